@@ -1,0 +1,38 @@
+package io.bordermine.cli;
+
+import io.bordermine.core.BordermineException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/bordermine}. */
+@Command(
+    name = "bordermine",
+    description = "Keeps the frequent itemsets of many sites current.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    version = "bordermine 0.1.0",
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Main())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler(Main::reportFailure)
+            .execute(arguments));
+  }
+
+  private static int reportFailure(
+      Exception failure, CommandLine command, CommandLine.ParseResult parseResult)
+      throws Exception {
+    if (failure instanceof BordermineException error) {
+      command.getErr().println("error: " + error.getCode() + ": " + error.getMessage());
+      return error.getCode().getExitStatus();
+    }
+    throw failure;
+  }
+}

@@ -1,0 +1,59 @@
+package io.bordermine.coordinator;
+
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.SitePosition;
+import java.util.List;
+
+/** The leading coordinator's view of the cluster. */
+public record EngineStatus(
+    Membership membership,
+    Cut published,
+    long cutTimeMillis,
+    int activeQueryCount,
+    List<TierStatus> tiers,
+    List<SiteStatus> sites) {
+  /**
+   * One plan and its totals.
+   *
+   * @param floorSupport the lowest support that the tier answers without expansion
+   * @param ready false while the tier is being expanded
+   */
+  public record TierStatus(
+      double floorSupport, int trackedItemsetCount, int reportedCandidateCount, boolean ready) {}
+
+  /** How a site responds to requests. */
+  public enum SiteHealth {
+    HEALTHY,
+    SLOW,
+    UNREACHABLE
+  }
+
+  /**
+   * One site.
+   *
+   * @param latest the newest position that either copy has reported
+   * @param blockingReason why the site delays exact answers; empty if it does not
+   */
+  public record SiteStatus(
+      String site,
+      SiteHealth health,
+      SitePosition latest,
+      String blockingReason,
+      List<NodeStatus> copies) {}
+
+  /**
+   * One copy of a site that has connected since this coordinator started.
+   *
+   * @param serving whether the copy is connected and answers requests
+   * @param silenceMillis the time since its last heartbeat
+   * @param problem why it cannot serve or cannot accept writes; empty when it is healthy
+   */
+  public record NodeStatus(
+      String node,
+      long epoch,
+      boolean serving,
+      long sequence,
+      long silenceMillis,
+      String problem) {}
+}

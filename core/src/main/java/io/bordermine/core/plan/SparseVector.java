@@ -1,0 +1,57 @@
+package io.bordermine.core.plan;
+
+import java.util.Arrays;
+
+/** An immutable vector: non-negative {@code keys} in ascending order and their non-zero values. */
+public record SparseVector(long[] keys, long[] values) {
+  public static final SparseVector EMPTY = new SparseVector(new long[0], new long[0]);
+
+  /** Returns the non-zero elements of {@code dense} from {@code fromIndex} on, keyed by index. */
+  public static SparseVector fromDense(long[] dense, int fromIndex) {
+    int size = 0;
+    for (int index = fromIndex; index < dense.length; index++) {
+      size += dense[index] != 0 ? 1 : 0;
+    }
+    long[] keys = new long[size];
+    long[] values = new long[size];
+    for (int index = fromIndex, next = 0; next < size; index++) {
+      keys[next] = index;
+      values[next] = dense[index];
+      next += dense[index] != 0 ? 1 : 0;
+    }
+    return new SparseVector(keys, values);
+  }
+
+  public int size() {
+    return keys.length;
+  }
+
+  public SparseVector add(SparseVector other) {
+    return size() == 0 ? other : combine(other, 1);
+  }
+
+  public SparseVector subtract(SparseVector other) {
+    return combine(other, -1);
+  }
+
+  private SparseVector combine(SparseVector other, int sign) {
+    if (other.size() == 0) {
+      return this;
+    }
+    long[] sumKeys = new long[size() + other.size()];
+    long[] sums = new long[sumKeys.length];
+    int left = 0;
+    int right = 0;
+    int size = 0;
+    while (left < size() || right < other.size()) {
+      long leftKey = left < size() ? keys[left] : Long.MAX_VALUE;
+      long rightKey = right < other.size() ? other.keys[right] : Long.MAX_VALUE;
+      long sum = leftKey <= rightKey ? values[left++] : 0;
+      sum += rightKey <= leftKey ? sign * other.values[right++] : 0;
+      sumKeys[size] = Math.min(leftKey, rightKey);
+      sums[size] = sum;
+      size += sum != 0 ? 1 : 0;
+    }
+    return new SparseVector(Arrays.copyOf(sumKeys, size), Arrays.copyOf(sums, size));
+  }
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.bordermine</groupId>
+    <artifactId>bordermine</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>bordermine-formats</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-counting</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,38 @@
+package io.bordermine.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** One directory of files. Operations block, and are durable only after the matching sync. */
+public interface Disk {
+  /** Opens a file for reading and writing, and creates it if it is absent. */
+  File open(String name) throws IOException;
+
+  /** Returns the file names in ascending order. */
+  List<String> listFiles() throws IOException;
+
+  /** Deletes a file if it exists. */
+  void delete(String name) throws IOException;
+
+  /** Atomically renames a file, replacing {@code target}. */
+  void rename(String source, String target) throws IOException;
+
+  /** Makes earlier creations, deletions and renames durable. */
+  void syncDirectory() throws IOException;
+
+  /** An open file. Reads may run concurrently with one writer. */
+  interface File extends Closeable {
+    long size() throws IOException;
+
+    /** Fills {@code target}, or throws {@link java.io.EOFException}. */
+    void read(long offset, ByteBuffer target) throws IOException;
+
+    void write(long offset, ByteBuffer source) throws IOException;
+
+    void truncate(long size) throws IOException;
+
+    void sync() throws IOException;
+  }
+}

@@ -1,0 +1,16 @@
+package io.bordermine.runtime;
+
+import java.util.function.Function;
+
+/** Message connections between the nodes of one cluster. */
+public interface Network {
+  /** Accepts connections to {@code service}. The acceptor and its handlers run on {@code loop}. */
+  Cancellable listen(
+      String service, EventLoop loop, Function<Connection, Connection.Handler> acceptor);
+
+  /**
+   * Starts to connect. Messages may be sent at once. The handler runs on {@code loop}, never within
+   * this call, and a failure to connect is reported as a close.
+   */
+  Connection connect(Address address, EventLoop loop, Connection.Handler handler);
+}

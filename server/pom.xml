@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.bordermine</groupId>
+    <artifactId>bordermine</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>bordermine-server</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.javalin</groupId>
+      <artifactId>javalin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.bordermine</groupId>
+    <artifactId>bordermine</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>bordermine-site</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-counting</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
