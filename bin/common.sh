@@ -1,0 +1,94 @@
+# shellcheck shell=bash
+# Functions shared by the scripts in this directory. The caller sets $root.
+
+# Succeeds if $1 is the home directory of JDK 25 or newer.
+is_supported_jdk() {
+  local line
+  [[ -x $1/bin/java && -r $1/release ]] || return 1
+  while read -r line; do
+    if [[ $line =~ ^JAVA_VERSION=\"([0-9]+) ]]; then
+      ((BASH_REMATCH[1] >= 25))
+      return
+    fi
+  done <"$1/release"
+  return 1
+}
+
+# Exports JAVA_HOME, or exits with installation instructions.
+select_jdk() {
+  local candidate default_java
+  is_supported_jdk "${JAVA_HOME:-}" && return
+  default_java=$(readlink -f "$(command -v java)" 2>/dev/null || true)
+  for candidate in "${default_java%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    ~/.sdkman/candidates/java/* ~/.jdks/* {,~}/Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home; do
+    if is_supported_jdk "$candidate"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  cat >&2 <<'MESSAGE'
+error: bordermine requires JDK 25, and none was found. Install one, or set JAVA_HOME to it:
+  Debian 13, Ubuntu:  sudo apt install openjdk-25-jdk-headless
+  Fedora:             sudo dnf install java-25-openjdk-devel
+  macOS:              brew install --cask temurin@25
+  other systems:      https://adoptium.net/temurin/releases/?version=25
+MESSAGE
+  exit 1
+}
+
+# Runs Maven in the checkout.
+run_maven() {
+  if ! command -v mvn >/dev/null; then
+    echo "error: building bordermine requires Maven 3.8 or newer (package 'maven')" >&2
+    return 1
+  fi
+  (
+    cd "${root:?}" || exit
+    MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" mvn --batch-mode --no-transfer-progress "$@"
+  )
+}
+
+# Succeeds if no source is newer than the last build. Directories reveal deleted files.
+is_build_current() {
+  local stamp=$root/target/current/stamp
+  [[ -e $stamp ]] || return 1
+  [[ -z $(find "$root/pom.xml" "$root"/*/pom.xml "$root"/*/src/main "$root/console" \
+    -name node_modules -prune -o -newer "$stamp" -print -quit 2>/dev/null) ]]
+}
+
+# Makes target/current a build of the current sources. Each build has its own directory, because
+# overwriting the jars of a running process would crash it.
+update_build() {
+  is_build_current && return
+  mkdir -p "$root/target/builds"
+  (
+    if command -v flock >/dev/null; then flock 9; fi
+    is_build_current && exit
+    echo "Building bordermine..." >&2
+    build=$(mktemp -d "$root/target/builds/XXXXXX")
+    chmod 755 "$build"
+    touch "$build/stamp"
+    rm -rf "$root/cli/target/lib"
+    if ! run_maven --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package \
+      >"$build/maven.log" 2>&1; then
+      cat "$build/maven.log" >&2
+      rm -rf "$build"
+      exit 1
+    fi
+    cp "$root/cli/target/bordermine.jar" "$build"
+    mv "$root/cli/target/lib" "$build"
+    ln -sfn "builds/${build##*/}" "$root/target/current"
+    delete_unused_builds "$build"
+  ) 9>"$root/target/build.lock"
+}
+
+# Deletes every build that is neither $1 nor named on the command line of a process.
+delete_unused_builds() {
+  local directory command_lines
+  command_lines=$(ps -A -ww -o args= 2>/dev/null) || return 0
+  for directory in "$root"/target/builds/*; do
+    [[ $directory == "$1" || $command_lines == *"$directory"* ]] || rm -rf "$directory"
+  done
+}

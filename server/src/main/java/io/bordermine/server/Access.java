@@ -1,0 +1,10 @@
+package io.bordermine.server;
+
+/** The token that an endpoint requires. An administrator token satisfies every level. */
+public enum Access {
+  PUBLIC,
+  ANALYST,
+  /** An ingestion token for the site in the path parameter {@code {site}}. */
+  INGESTION,
+  ADMINISTRATOR
+}
