@@ -1,0 +1,319 @@
+package io.bordermine.simulation;
+
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.Network;
+import io.bordermine.simulation.SimulatedProcess.Listener;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The connections between all nodes. Without faults, each is reliable and ordered. */
+public final class SimulatedNetwork {
+  private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
+  private static final Connection.Peer UNRESTRICTED_PEER =
+      new Connection.Peer() {
+        @Override
+        public boolean hasRole(String role) {
+          return true;
+        }
+
+        @Override
+        public boolean hostsSite(String site) {
+          return true;
+        }
+      };
+
+  private final Simulation simulation;
+  private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
+  private final Set<Link> cutLinks = new HashSet<>();
+  private final Map<String, Connection.Peer> identities = new HashMap<>();
+  private final List<Consumer<Message>> taps = new ArrayList<>();
+  private Predicate<Message> dropFilter = _ -> false;
+  private Duration minDelay = Duration.ofMillis(1);
+  private Duration jitter = Duration.ofMillis(9);
+  private Duration silenceTimeout = Duration.ofSeconds(10);
+  private double lossRate;
+  private double repeatRate;
+  private double reorderRate;
+
+  /** A message as it is sent, between two hosts, on a connection to {@code service}. */
+  public record Message(String source, String target, String service, byte[] payload) {}
+
+  private record Link(String source, String target) {}
+
+  SimulatedNetwork(Simulation simulation) {
+    this.simulation = simulation;
+    simulation.schedule(KEEPALIVE_INTERVAL, this::closeSilentConnections);
+  }
+
+  /** Sets the range of the one-way delay. */
+  public void setDelay(Duration minimum, Duration maximum) {
+    minDelay = minimum;
+    jitter = maximum.minus(minimum);
+  }
+
+  /** Sets the probabilities that a message is lost, is delivered twice, or is overtaken. */
+  public void setFaultRates(double loss, double repeat, double reorder) {
+    lossRate = loss;
+    repeatRate = repeat;
+    reorderRate = reorder;
+  }
+
+  /** Sets how long a connection stays open while its peer is cut off, paused or without power. */
+  public void setSilenceTimeout(Duration timeout) {
+    silenceTimeout = timeout;
+  }
+
+  /** Loses every message that matches {@code filter}. */
+  public void setDropFilter(Predicate<Message> filter) {
+    dropFilter = filter;
+  }
+
+  /** Sets what the certificate of {@code host} permits. By default it permits everything. */
+  public void setIdentity(String host, Connection.Peer identity) {
+    identities.put(host, identity);
+  }
+
+  /** Shows every sent message to {@code tap}, including those that are then lost. */
+  public void addTap(Consumer<Message> tap) {
+    taps.add(tap);
+  }
+
+  /** Loses everything from {@code source} to {@code target}. The other direction is unaffected. */
+  public void cutLink(String source, String target) {
+    cutLinks.add(new Link(source, target));
+  }
+
+  public void restoreLink(String source, String target) {
+    cutLinks.remove(new Link(source, target));
+  }
+
+  /** Cuts both directions between {@code host} and every other existing node. */
+  public void isolateHost(String host) {
+    for (SimulatedNode other : simulation.getNodes()) {
+      if (!other.getHost().equals(host)) {
+        cutLink(host, other.getHost());
+        cutLink(other.getHost(), host);
+      }
+    }
+  }
+
+  /** Restores every link and ends loss, repeats and reordering. */
+  public void clearFaults() {
+    cutLinks.clear();
+    setDropFilter(_ -> false);
+    setFaultRates(0, 0, 0);
+  }
+
+  Network attachProcess(SimulatedProcess process) {
+    return new Network() {
+      @Override
+      public Cancellable listen(
+          String service, EventLoop loop, Function<Connection, Connection.Handler> acceptor) {
+        Listener listener = new Listener(loop, acceptor);
+        if (process.listeners.putIfAbsent(service, listener) != null) {
+          throw new IllegalStateException("service " + service + " already has a listener");
+        }
+        return () -> process.listeners.remove(service, listener);
+      }
+
+      @Override
+      public Connection connect(Address address, EventLoop loop, Connection.Handler handler) {
+        Endpoint client = new Endpoint(process, address.host(), address.service(), loop);
+        client.handler = handler;
+        client.acceptTime = client.drawOrderedArrivalTime();
+        if (process.isRunning()) {
+          simulation.scheduleAt(client.acceptTime, () -> acceptConnection(client));
+        }
+        return client;
+      }
+    };
+  }
+
+  private void acceptConnection(Endpoint client) {
+    String clientHost = client.process.getHost();
+    if (isCut(clientHost, client.remoteHost) || isCut(client.remoteHost, clientHost)) {
+      return;
+    }
+    SimulatedNode node = simulation.findNode(client.remoteHost);
+    SimulatedProcess process = node == null ? null : node.getProcess();
+    Listener listener = process == null ? null : process.listeners.get(client.service);
+    if (process == null || listener == null) {
+      simulation.scheduleAt(drawArrivalTime(), () -> client.receiveClose("connection refused"));
+      return;
+    }
+    Endpoint server = new Endpoint(process, clientHost, client.service, listener.loop());
+    server.remote = client;
+    client.remote = server;
+    listener.loop().execute(() -> server.handler = listener.acceptor().apply(server));
+  }
+
+  /** Closes the connections of a killed process, as its operating system would. */
+  void resetConnections(SimulatedProcess process) {
+    for (Endpoint endpoint : List.copyOf(openEndpoints)) {
+      if (endpoint.process.equals(process)) {
+        endpoint.closeWithReason("process killed");
+      }
+    }
+  }
+
+  private void closeSilentConnections() {
+    openEndpoints.removeIf(endpoint -> !endpoint.process.isRunning());
+    long now = simulation.getNanoTime();
+    for (Endpoint endpoint : openEndpoints) {
+      if (endpoint.receivesKeepalives()) {
+        endpoint.lastKeepaliveTime = now;
+      } else if (now - endpoint.lastKeepaliveTime >= silenceTimeout.toNanos()
+          && endpoint.process.isResponsive()) {
+        endpoint.receiveClose("peer silent for " + silenceTimeout);
+      }
+    }
+    simulation.schedule(KEEPALIVE_INTERVAL, this::closeSilentConnections);
+  }
+
+  private boolean isCut(String source, String target) {
+    return !cutLinks.isEmpty() && cutLinks.contains(new Link(source, target));
+  }
+
+  private boolean drawFault(double rate) {
+    return rate > 0 && simulation.getRandom().nextDouble() < rate;
+  }
+
+  private long drawArrivalTime() {
+    return simulation.getNanoTime() + minDelay.toNanos() + simulation.drawDelayNanos(jitter);
+  }
+
+  /** One side of a connection. */
+  private final class Endpoint implements Connection {
+    final SimulatedProcess process;
+    final String remoteHost;
+    final String service;
+    final EventLoop loop;
+    @Nullable Handler handler;
+    @Nullable Endpoint remote;
+    boolean closed;
+    long acceptTime;
+    long lastArrivalTime;
+    long lastBulkArrivalTime;
+    long lastKeepaliveTime = simulation.getNanoTime();
+    long sentBytes;
+
+    Endpoint(SimulatedProcess process, String remoteHost, String service, EventLoop loop) {
+      this.process = process;
+      this.remoteHost = remoteHost;
+      this.service = service;
+      this.loop = loop;
+      openEndpoints.add(this);
+    }
+
+    @Override
+    public void send(byte[] message) {
+      transmitMessage(message, drawOrderedArrivalTime());
+    }
+
+    @Override
+    public void sendBulk(byte[] message) {
+      lastBulkArrivalTime = Math.max(lastBulkArrivalTime, drawLateArrivalTime(2));
+      transmitMessage(message, lastBulkArrivalTime);
+    }
+
+    private void transmitMessage(byte[] payload, long arrivalTime) {
+      if (closed || !process.isRunning()) {
+        return;
+      }
+      sentBytes += Integer.BYTES + payload.length;
+      Message message = new Message(process.getHost(), remoteHost, service, payload);
+      taps.forEach(tap -> tap.accept(message));
+      if (dropFilter.test(message) || drawFault(lossRate)) {
+        return;
+      }
+      Consumer<Endpoint> delivery = target -> target.receiveMessage(payload);
+      deliverAt(drawFault(reorderRate) ? drawLateArrivalTime(50) : arrivalTime, delivery);
+      if (drawFault(repeatRate)) {
+        deliverAt(drawLateArrivalTime(50), delivery);
+      }
+    }
+
+    long drawOrderedArrivalTime() {
+      lastArrivalTime = Math.max(lastArrivalTime, drawArrivalTime());
+      return lastArrivalTime;
+    }
+
+    private long drawLateArrivalTime(int delayFactor) {
+      return Math.max(acceptTime, drawArrivalTime())
+          + simulation.drawDelayNanos(minDelay.plus(jitter).multipliedBy(delayFactor));
+    }
+
+    private void deliverAt(long time, Consumer<Endpoint> delivery) {
+      simulation.scheduleAt(
+          time,
+          () -> {
+            if (remote != null && !isCut(process.getHost(), remoteHost)) {
+              delivery.accept(remote);
+            }
+          });
+    }
+
+    void receiveMessage(byte[] payload) {
+      loop.execute(() -> {
+        if (!closed && handler != null) {
+          handler.onMessage(payload);
+        }
+      });
+    }
+
+    void receiveClose(String reason) {
+      loop.execute(() -> closeWithReason(reason));
+    }
+
+    boolean receivesKeepalives() {
+      return remote != null
+          && !remote.closed
+          && remote.process.isResponsive()
+          && !isCut(remoteHost, process.getHost());
+    }
+
+    @Override
+    public Peer getPeer() {
+      return identities.getOrDefault(remoteHost, UNRESTRICTED_PEER);
+    }
+
+    @Override
+    public long getSentBytes() {
+      return sentBytes;
+    }
+
+    @Override
+    public void close() {
+      if (process.isRunning()) {
+        closeWithReason("closed locally");
+      }
+    }
+
+    void closeWithReason(String reason) {
+      if (closed) {
+        return;
+      }
+      closed = true;
+      openEndpoints.remove(this);
+      loop.execute(() -> {
+        if (handler != null) {
+          handler.onClose(reason);
+        }
+      });
+      deliverAt(drawOrderedArrivalTime(), target -> target.receiveClose("closed by peer"));
+    }
+  }
+}

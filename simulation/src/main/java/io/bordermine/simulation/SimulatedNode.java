@@ -1,0 +1,117 @@
+package io.bordermine.simulation;
+
+import io.bordermine.runtime.NodeRuntime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk, a wall clock and at most one running process. */
+public final class SimulatedNode {
+  /** The wall-clock time at the start of every run, on a node without clock skew. */
+  public static final Instant START_TIME = Instant.parse("2027-01-01T00:00:00Z");
+
+  private final Simulation simulation;
+  private final String host;
+  private final SimulatedDisk disk;
+  private @Nullable SimulatedProcess process;
+  private Duration clockSkew = Duration.ZERO;
+  private Duration maxDiskDelay = Duration.ofMillis(10);
+  private Duration maxWorkerDelay = Duration.ofMillis(10);
+
+  SimulatedNode(Simulation simulation, String host) {
+    this.simulation = simulation;
+    this.host = host;
+    disk = new SimulatedDisk(simulation.getRandom());
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Starts a new process. The runtimes of earlier processes stay inert. */
+  public NodeRuntime start() {
+    if (process != null) {
+      throw new IllegalStateException("host " + host + " is already running");
+    }
+    SimulatedProcess started = new SimulatedProcess(simulation, this);
+    process = started;
+    Executor workers = task -> started.executeWithin(maxWorkerDelay, task);
+    return new NodeRuntime(
+        started,
+        simulation.getNetwork().attachProcess(started),
+        disk.mount(started::isRunning),
+        task -> started.executeWithin(maxDiskDelay, task),
+        workers,
+        workers,
+        1,
+        new SplittableRandom(simulation.getRandom().nextLong()));
+  }
+
+  /** Returns whether a process exists, paused or not. */
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Kills the process, if any. Its peers see their connections close; unsynced writes survive. */
+  public void crash() {
+    SimulatedProcess crashed = stopProcess();
+    if (crashed != null) {
+      simulation.getNetwork().resetConnections(crashed);
+    }
+  }
+
+  /** Kills the process, if any, without a message to its peers, and damages unsynced writes. */
+  public void losePower() {
+    stopProcess();
+    disk.losePower();
+  }
+
+  private @Nullable SimulatedProcess stopProcess() {
+    SimulatedProcess stopped = process;
+    process = null;
+    disk.cancelFault();
+    return stopped;
+  }
+
+  /** Defers every task of the process, if any, until {@link #resume}. */
+  public void pause() {
+    if (process != null) {
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    if (process != null) {
+      process.resume();
+    }
+  }
+
+  /** Sets the offset of the wall clock. Monotonic time is not affected. */
+  public void setClockSkew(Duration skew) {
+    clockSkew = skew;
+  }
+
+  /** Sets the longest delay before a task on the disk executor runs. */
+  public void setMaxDiskDelay(Duration delay) {
+    maxDiskDelay = delay;
+  }
+
+  /** Sets the longest delay before a task on either worker pool runs. */
+  public void setMaxWorkerDelay(Duration delay) {
+    maxWorkerDelay = delay;
+  }
+
+  long getCurrentTimeMillis() {
+    return START_TIME.toEpochMilli() + clockSkew.toMillis() + simulation.getNanoTime() / 1_000_000;
+  }
+
+  @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+}

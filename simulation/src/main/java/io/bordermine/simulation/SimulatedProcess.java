@@ -1,0 +1,122 @@
+package io.bordermine.simulation;
+
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node's process, from its start to its crash, and its event loop. */
+final class SimulatedProcess implements EventLoop {
+  final Map<String, Listener> listeners = new HashMap<>();
+  private final Simulation simulation;
+  private final SimulatedNode node;
+  private final Queue<Runnable> readyTasks = new ArrayDeque<>();
+  // Monotonic clocks of different processes are not comparable.
+  private final long clockOrigin;
+  private boolean paused;
+
+  record Listener(EventLoop loop, Function<Connection, Connection.Handler> acceptor) {}
+
+  SimulatedProcess(Simulation simulation, SimulatedNode node) {
+    this.simulation = simulation;
+    this.node = node;
+    clockOrigin = simulation.getRandom().nextLong(Duration.ofDays(100).toNanos());
+  }
+
+  @Override
+  public long nanoTime() {
+    return clockOrigin + simulation.getNanoTime();
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return node.getCurrentTimeMillis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    executeAt(simulation.getNanoTime(), task);
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    Timer timer = new Timer(task);
+    executeAt(simulation.getNanoTime() + Math.max(0, delay.toNanos()), timer);
+    return timer;
+  }
+
+  void executeWithin(Duration maxDelay, Runnable task) {
+    executeAt(simulation.getNanoTime() + simulation.drawDelayNanos(maxDelay), task);
+  }
+
+  void executeAt(long time, Runnable task) {
+    simulation.scheduleAt(
+        time,
+        () -> {
+          if (isRunning()) {
+            readyTasks.add(task);
+            runReadyTasks();
+          }
+        });
+  }
+
+  private void runReadyTasks() {
+    try {
+      while (isResponsive() && !readyTasks.isEmpty()) {
+        readyTasks.remove().run();
+      }
+    } catch (RuntimeException e) {
+      // A task that a crash interrupts unwinds with an exception, which nobody observes.
+      if (isRunning()) {
+        throw e;
+      }
+    }
+  }
+
+  String getHost() {
+    return node.getHost();
+  }
+
+  boolean isRunning() {
+    return equals(node.getProcess());
+  }
+
+  boolean isResponsive() {
+    return isRunning() && !paused;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    simulation.schedule(Duration.ZERO, this::runReadyTasks);
+  }
+
+  private static final class Timer implements Runnable, Cancellable {
+    private @Nullable Runnable task;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}
