@@ -1,0 +1,33 @@
+package io.bordermine.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An idempotent request, independent of the node that serves it.
+ *
+ * @param target the encoded path and query string
+ */
+public record ApiRequest(String method, String target, @Nullable RequestBody body) {
+  /** Creates a GET request. A parameter whose value is a collection is repeated. */
+  public static ApiRequest createGet(String path, Map<String, ?> parameters) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    parameters.forEach((name, value) -> {
+      for (Object element : value instanceof Collection<?> values ? values : List.of(value)) {
+        query.add(name + "=" + encodeComponent(element.toString()));
+      }
+    });
+    return new ApiRequest("GET", path + query, null);
+  }
+
+  /** Percent-encodes a path segment or a parameter value. */
+  public static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,164 @@
+package io.bordermine.client;
+
+import static io.bordermine.client.ApiRequest.encodeComponent;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
+import java.io.EOFException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A thread-safe, blocking client of one cluster. Every failure is a {@link BordermineException};
+ * after {@code UNAVAILABLE}, {@code REPLICA_UNAVAILABLE} or {@code OVERLOADED} the outcome of a
+ * write is unknown.
+ */
+public final class BordermineClient implements AutoCloseable {
+  private static final Duration DEFAULT_QUERY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration QUERY_TIMEOUT_MARGIN = Duration.ofSeconds(10);
+  private static final Duration SITE_IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final ClientSettings settings;
+  private final HttpTransport transport;
+  private final NodeGroup coordinators;
+
+  public BordermineClient(ClientSettings settings) {
+    this.settings = settings;
+    transport = new HttpTransport(settings);
+    coordinators = new NodeGroup(transport, settings.queryUrls(), settings.retryTimeout());
+  }
+
+  /** Creates a client without a token. */
+  public static BordermineClient fromClusterFile(Path clusterFile) {
+    return new BordermineClient(ClientSettings.fromClusterFile(ClusterFile.read(clusterFile)));
+  }
+
+  /** Returns the sorted ids of the sites whose URL is known. */
+  public List<String> getSites() {
+    return settings.siteUrls().keySet().stream().sorted().toList();
+  }
+
+  public WriteReply insertBatch(
+      String site, String batchId, @Nullable LocalDate date, RequestBody body) {
+    String target = getBatchPath(site, batchId) + (date == null ? "" : "?date=" + date);
+    return writeOperation(site, new ApiRequest("PUT", target, body));
+  }
+
+  public WriteReply expireBatch(String site, String batchId) {
+    return writeOperation(site, new ApiRequest("DELETE", getBatchPath(site, batchId), null));
+  }
+
+  /** Returns the committed operations of {@code site} from {@code fromSequence} on. */
+  public List<LogEntry> readLog(String site, long fromSequence) {
+    return callSite(
+        site,
+        ApiRequest.createGet(getSitePath(site) + "/log", Map.of("from", fromSequence)),
+        body -> {
+          List<LogEntry> entries = new ArrayList<>();
+          JsonLineReader reader = new JsonLineReader(body);
+          for (JsonNode line = reader.readLine(); line != null; line = reader.readLine()) {
+            entries.add(Json.MAPPER.treeToValue(line, LogEntry.class));
+          }
+          return entries;
+        });
+  }
+
+  /**
+   * Returns the exact answer. If the stream breaks, the query is sent to another coordinator with
+   * the remainder of its {@code timeoutMs}.
+   *
+   * @param query the fields of the request, such as {@code Map.of("minSupport", "0.05%")}
+   * @param onAnswer receives every answer as it arrives, the exact one too
+   */
+  public QueryAnswer runQuery(Map<String, ?> query, Consumer<QueryAnswer> onAnswer) {
+    Duration timeout =
+        query.get("timeoutMs") instanceof Number millis
+            ? Duration.ofMillis(millis.longValue())
+            : DEFAULT_QUERY_TIMEOUT;
+    long startNanos = System.nanoTime();
+    AtomicBoolean sent = new AtomicBoolean();
+    return coordinators.sendRequest(
+        () -> {
+          Map<String, Object> fields = new HashMap<>(query);
+          if (sent.getAndSet(true)) {
+            Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
+            fields.put("timeoutMs", Math.max(1, remaining.toMillis()));
+          }
+          return new ApiRequest("POST", "/v1/queries", RequestBody.ofJson(fields));
+        },
+        timeout.plus(QUERY_TIMEOUT_MARGIN),
+        body -> {
+          JsonLineReader reader = new JsonLineReader(body);
+          for (JsonNode line = reader.readLine(); line != null; line = reader.readLine()) {
+            QueryAnswer answer = Json.MAPPER.treeToValue(line, QueryAnswer.class);
+            onAnswer.accept(answer);
+            if (answer.isExact()) {
+              reader.discardRemainder();
+              return answer;
+            }
+          }
+          throw new EOFException("the stream ended before the exact answer");
+        });
+  }
+
+  /** Downloads a whole result. After {@code RESULT_EXPIRED}, run the query again. */
+  public ItemsetTable readResult(String resultId) {
+    return downloadResult(resultId, Map.of("format", "ndjson"), ResultParser::parseResult);
+  }
+
+  /** Streams a result, selected and formatted by {@code parameters}, to {@code reader}. */
+  public <T> T downloadResult(
+      String resultId, Map<String, ?> parameters, ResponseReader<T> reader) {
+    return callCoordinator(
+        ApiRequest.createGet("/v1/results/" + encodeComponent(resultId), parameters), reader);
+  }
+
+  /** Sends a request to the leading coordinator and returns its JSON reply. */
+  public JsonNode callCoordinator(ApiRequest request) {
+    return callCoordinator(request, body -> Json.MAPPER.readTree(body.readAllBytes()));
+  }
+
+  public <T> T callCoordinator(ApiRequest request, ResponseReader<T> reader) {
+    return coordinators.sendRequest(
+        () -> request, DEFAULT_QUERY_TIMEOUT.plus(QUERY_TIMEOUT_MARGIN), reader);
+  }
+
+  /** Sends a request to the primary of {@code site}. */
+  public <T> T callSite(String site, ApiRequest request, ResponseReader<T> reader) {
+    URI url = settings.siteUrls().get(site);
+    if (url == null) {
+      throw new BordermineException(ErrorCode.NOT_FOUND, "the cluster has no site '" + site + "'");
+    }
+    return new NodeGroup(transport, List.of(url), settings.retryTimeout())
+        .sendRequest(() -> request, SITE_IDLE_TIMEOUT, reader);
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private WriteReply writeOperation(String site, ApiRequest request) {
+    return callSite(
+        site, request, body -> Json.MAPPER.readValue(body.readAllBytes(), WriteReply.class));
+  }
+
+  private static String getSitePath(String site) {
+    return "/v1/sites/" + encodeComponent(site);
+  }
+
+  private static String getBatchPath(String site, String batchId) {
+    return getSitePath(site) + "/batches/" + encodeComponent(batchId);
+  }
+}

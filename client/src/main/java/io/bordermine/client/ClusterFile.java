@@ -1,0 +1,70 @@
+package io.bordermine.client;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The public fields of {@code cluster.json}.
+ *
+ * @param caFile the PEM file of the certificate authority, if the URLs use TLS
+ */
+public record ClusterFile(
+    List<URI> queryUrls,
+    List<ProcessEntry> processes,
+    List<SiteEntry> sites,
+    @Nullable String caFile) {
+  public ClusterFile {
+    Objects.requireNonNull(queryUrls, "queryUrls is missing");
+    Objects.requireNonNull(processes, "processes is missing");
+    Objects.requireNonNull(sites, "sites is missing");
+  }
+
+  /** Reads {@code file} and resolves a relative {@code caFile} against its directory. */
+  public static ClusterFile read(Path file) {
+    try {
+      ClusterFile cluster = Json.MAPPER.readValue(file.toFile(), ClusterFile.class);
+      return new ClusterFile(
+          cluster.queryUrls,
+          cluster.processes,
+          cluster.sites,
+          cluster.caFile == null ? null : file.resolveSibling(cluster.caFile).toString());
+    } catch (JacksonException e) {
+      throw new BordermineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "cannot read the cluster file " + file + ": " + e.getOriginalMessage());
+    }
+  }
+
+  /** Returns the URL of each site's primary, ordered by site id. */
+  public Map<String, URI> getPrimaryUrls() {
+    Map<String, URI> processUrls =
+        processes.stream().collect(Collectors.toMap(ProcessEntry::id, ProcessEntry::url));
+    Map<String, URI> primaryUrls = new TreeMap<>();
+    for (SiteEntry site : sites) {
+      URI url = processUrls.get(site.primary);
+      if (url == null) {
+        throw new BordermineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "the cluster file has no process '" + site.primary + "', the primary of " + site.id);
+      }
+      primaryUrls.put(site.id, url);
+    }
+    return primaryUrls;
+  }
+
+  /** One process; {@code role} is {@code site}, {@code aggregator} or {@code coordinator}. */
+  public record ProcessEntry(
+      String id, String role, URI url, String dataDirectory, String pidFile) {}
+
+  /** One site; {@code primary} and {@code replica} are process ids. */
+  public record SiteEntry(String id, String primary, String replica) {}
+}

@@ -1,0 +1,132 @@
+package io.bordermine.client;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one attempt at a request: credentials, redirects and error responses. */
+final class HttpTransport implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_REDIRECTS = 3;
+  private static final int MAX_ERROR_BYTES = 1 << 20;
+
+  private final HttpClient httpClient;
+  private final @Nullable String token;
+
+  HttpTransport(ClientSettings settings) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    if (settings.caFile() != null) {
+      builder.sslContext(createSslContext(settings.caFile()));
+    }
+    httpClient = builder.build();
+    token = settings.token();
+  }
+
+  /**
+   * Sends {@code request} to {@code nodeUrl}. Redirects are followed here because the JDK drops the
+   * Authorization header when the origin changes.
+   *
+   * @param idleTimeout the longest silence to accept from a node that answers health checks
+   * @param onSuccess receives the URL of the node that accepted the request
+   */
+  <T> T sendRequest(
+      URI nodeUrl,
+      ApiRequest request,
+      Duration idleTimeout,
+      Consumer<URI> onSuccess,
+      ResponseReader<T> reader)
+      throws IOException, InterruptedException {
+    URI url = nodeUrl.resolve(request.target());
+    for (int redirectCount = 0; redirectCount <= MAX_REDIRECTS; redirectCount++) {
+      try (MonitoredExchange exchange =
+          new MonitoredExchange(httpClient, buildRequest(url, request), idleTimeout)) {
+        HttpResponse<InputStream> response = exchange.awaitResponse();
+        if (response.statusCode() / 100 == 2) {
+          onSuccess.accept(url.resolve("/"));
+          return exchange.readBody(reader);
+        }
+        byte[] body = exchange.readBody(stream -> stream.readNBytes(MAX_ERROR_BYTES));
+        String location = response.headers().firstValue("Location").orElse(null);
+        if (response.statusCode() != 307 || location == null) {
+          throw ApiException.fromResponse(response.statusCode(), body, getRetryAfter(response));
+        }
+        url = url.resolve(location);
+      }
+    }
+    throw new IOException("more than " + MAX_REDIRECTS + " redirects");
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+
+  private HttpRequest buildRequest(URI url, ApiRequest request) throws IOException {
+    HttpRequest.Builder builder = HttpRequest.newBuilder(url);
+    if (token != null) {
+      if (!url.getScheme().equals("https")
+          && !InetAddress.getByName(url.getHost()).isLoopbackAddress()) {
+        throw new BordermineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "a token is not sent without TLS; use an https URL for " + url.getAuthority());
+      }
+      builder.header("Authorization", "Bearer " + token);
+    }
+    RequestBody body = request.body();
+    return body == null
+        ? builder.method(request.method(), BodyPublishers.noBody()).build()
+        : builder
+            .header("Content-Type", body.contentType())
+            .method(request.method(), BodyPublishers.ofByteArray(body.content()))
+            .build();
+  }
+
+  private static Duration getRetryAfter(HttpResponse<?> response) {
+    return response
+        .headers()
+        .firstValue("Retry-After")
+        .filter(value -> value.matches("\\d{1,6}"))
+        .map(value -> Duration.ofSeconds(Long.parseLong(value)))
+        .orElse(Duration.ZERO);
+  }
+
+  private static SSLContext createSslContext(Path caFile) {
+    try (InputStream input = Files.newInputStream(caFile)) {
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null, null);
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+      }
+      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, factory.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new BordermineException(
+          ErrorCode.INVALID_ARGUMENT, "cannot read the CA certificate " + caFile + ": " + e);
+    }
+  }
+}

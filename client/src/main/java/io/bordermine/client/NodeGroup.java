@@ -1,0 +1,104 @@
+package io.bordermine.client;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/** Nodes that serve the same requests. A failed request is repeated at the next node. */
+final class NodeGroup {
+  private static final long MIN_BACKOFF_MILLIS = 20;
+  private static final long MAX_BACKOFF_MILLIS = 400;
+
+  private final HttpTransport transport;
+  private final List<URI> urls;
+  private final Duration retryTimeout;
+
+  /** The node that last accepted a request, which saves the redirect to the leader. */
+  private volatile int preferredIndex;
+
+  NodeGroup(HttpTransport transport, List<URI> urls, Duration retryTimeout) {
+    this.transport = transport;
+    this.urls = urls.stream().map(url -> url.resolve("/")).toList();
+    this.retryTimeout = retryTimeout;
+  }
+
+  /**
+   * Repeats a request until it succeeds, fails permanently, or {@code retryTimeout} has passed
+   * since its first failure.
+   *
+   * @param requestFactory called for each attempt, so that a request can resume
+   */
+  <T> T sendRequest(
+      Supplier<ApiRequest> requestFactory, Duration idleTimeout, ResponseReader<T> reader) {
+    int firstIndex = preferredIndex;
+    long deadlineNanos = 0;
+    long backoffMillis = MIN_BACKOFF_MILLIS;
+    try {
+      for (int attempt = 0; ; attempt++) {
+        URI url = urls.get((firstIndex + attempt) % urls.size());
+        BordermineException failure;
+        long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
+        try {
+          return transport.sendRequest(
+              url, requestFactory.get(), idleTimeout, this::preferNode, reader);
+        } catch (ApiException e) {
+          if (!e.isTransient()) {
+            throw e;
+          }
+          failure = e;
+          // Retry-After has whole seconds: too coarse for an election or a reconnecting replica.
+          if (e.getCode() == ErrorCode.OVERLOADED) {
+            delayMillis += e.getRetryAfter().toMillis();
+          }
+        } catch (IOException e) {
+          failure = describeFailure(url, e);
+          if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+            throw failure;
+          }
+        }
+        if (attempt == 0) {
+          deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        }
+        long remainingMillis = Math.max(0, (deadlineNanos - System.nanoTime()) / 1_000_000);
+        if (remainingMillis == 0 && attempt + 1 >= urls.size()) {
+          throw failure;
+        }
+        Thread.sleep(Math.min(delayMillis, remainingMillis));
+        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new BordermineException(ErrorCode.UNAVAILABLE, "the request was interrupted");
+    }
+  }
+
+  private void preferNode(URI url) {
+    int index = urls.indexOf(url);
+    if (index >= 0) {
+      preferredIndex = index;
+    }
+  }
+
+  private static BordermineException describeFailure(URI url, IOException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return new BordermineException(
+            ErrorCode.UNAUTHENTICATED,
+            "the certificate of %s is not trusted (%s); pass the cluster's CA with --ca-file"
+                .formatted(url, cause.getMessage()));
+      }
+    }
+    return new BordermineException(
+        ErrorCode.UNAVAILABLE,
+        failure instanceof ConnectException
+            ? "cannot connect to " + url
+            : "the request to " + url + " failed: " + failure.getMessage());
+  }
+}

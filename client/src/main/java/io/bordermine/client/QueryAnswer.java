@@ -1,0 +1,25 @@
+package io.bordermine.client;
+
+import java.util.List;
+import java.util.Map;
+
+/** One approximate or exact line of a query stream. Numbers that the line lacks are 0. */
+public record QueryAnswer(
+    String status,
+    String resultId,
+    Map<String, Long> cut,
+    long basketCount,
+    long minCount,
+    long itemsetCount,
+    long unlistedUpperBound,
+    List<String> laggingSites,
+    List<String> unreachableSites,
+    List<Itemset> itemsets) {
+  public boolean isExact() {
+    return status.equals("exact");
+  }
+
+  /** An exact answer sets {@code count}; an approximate answer sets the other three numbers. */
+  public record Itemset(
+      List<String> items, long count, long lowerBound, long upperBound, long estimate) {}
+}
