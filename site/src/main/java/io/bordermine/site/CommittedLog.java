@@ -39,9 +39,10 @@ public interface CommittedLog {
    * The state of a copy.
    *
    * @param committed includes every acknowledged operation; null while the copy must not serve
+   * @param loggedSequence the end of this copy's log, committed or not
    * @param problem why the copy cannot serve or cannot accept writes; empty when it is healthy
    */
-  record State(@Nullable SitePosition committed, long epoch, String problem) {}
+  record State(@Nullable SitePosition committed, long loggedSequence, long epoch, String problem) {}
 
   /**
    * An insert or an expiry.

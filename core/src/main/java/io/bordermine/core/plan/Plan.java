@@ -91,48 +91,63 @@ public final class Plan {
 
   /** Returns the successor of this plan. Existing indexes and item ids keep their meaning. */
   public Plan extend(PlanDelta delta) {
-    List<String> newNames = new ArrayList<>(itemNames);
-    int newSize = size() + delta.itemNames().size() + delta.candidateKeys().length;
-    int[] newParents = Arrays.copyOf(parents, newSize);
-    int[] newItems = Arrays.copyOf(items, newSize);
-    int index = size();
-    for (String name : delta.itemNames()) {
-      newItems[index++] = newNames.size();
-      newNames.add(name);
-    }
-    for (long key : delta.candidateKeys()) {
-      int parent = getKeyParent(key);
-      int item = getKeyItem(key);
-      if (parent <= ROOT || parent >= index || item < 0 || item >= newItems[parent]) {
-        throw new IllegalArgumentException(
-            "plan index %d cannot have parent %d and item %d".formatted(index, parent, item));
-      }
-      newParents[index] = parent;
-      newItems[index++] = item;
-    }
-    BitSet newExpanded = BitSet.valueOf(expanded.toLongArray());
-    for (int expandedIndex : delta.expandedIndexes()) {
-      if (expandedIndex < 0 || expandedIndex >= newSize) {
-        throw new IllegalArgumentException(
-            "expanded index %d is outside a plan of size %d".formatted(expandedIndex, newSize));
-      }
-      newExpanded.set(expandedIndex);
-    }
-    return new Plan(
-        computeVersion(delta),
-        delta.quotaSupport(),
-        List.copyOf(newNames),
-        newParents,
-        newItems,
-        newExpanded);
+    return extendAll(List.of(delta));
   }
 
-  private long computeVersion(PlanDelta delta) {
+  /** Applies {@code deltas} in order, without building the plans in between. */
+  public Plan extendAll(List<PlanDelta> deltas) {
+    int newSize =
+        size()
+            + deltas.stream()
+                .mapToInt(delta -> delta.itemNames().size() + delta.candidateKeys().length)
+                .sum();
+    List<String> newNames = new ArrayList<>(itemNames);
+    int[] newParents = Arrays.copyOf(parents, newSize);
+    int[] newItems = Arrays.copyOf(items, newSize);
+    BitSet newExpanded = BitSet.valueOf(expanded.toLongArray());
+    long newVersion = version;
+    int index = size();
+    for (PlanDelta delta : deltas) {
+      for (String name : delta.itemNames()) {
+        newItems[index++] = newNames.size();
+        newNames.add(name);
+      }
+      for (long key : delta.candidateKeys()) {
+        int parent = getKeyParent(key);
+        int item = getKeyItem(key);
+        if (parent <= ROOT || parent >= index || item < 0 || item >= newItems[parent]) {
+          throw new IllegalArgumentException(
+              "plan index %d cannot have parent %d and item %d".formatted(index, parent, item));
+        }
+        newParents[index] = parent;
+        newItems[index++] = item;
+      }
+      for (int expandedIndex : delta.expandedIndexes()) {
+        if (expandedIndex < 0 || expandedIndex >= index) {
+          throw new IllegalArgumentException(
+              "expanded index %d is outside a plan of size %d".formatted(expandedIndex, index));
+        }
+        newExpanded.set(expandedIndex);
+      }
+      newVersion = computeVersion(newVersion, delta);
+    }
+    return deltas.isEmpty()
+        ? this
+        : new Plan(
+            newVersion,
+            deltas.getLast().quotaSupport(),
+            List.copyOf(newNames),
+            newParents,
+            newItems,
+            newExpanded);
+  }
+
+  private static long computeVersion(long baseVersion, PlanDelta delta) {
     int nameBytes = delta.itemNames().stream().mapToInt(name -> 4 + 2 * name.length()).sum();
     ByteBuffer buffer =
         ByteBuffer.allocate(
             24 + nameBytes + 8 * delta.candidateKeys().length + 4 * delta.expandedIndexes().length);
-    buffer.putLong(version).putDouble(delta.quotaSupport());
+    buffer.putLong(baseVersion).putDouble(delta.quotaSupport());
     buffer.putInt(delta.itemNames().size()).putInt(delta.candidateKeys().length);
     for (String name : delta.itemNames()) {
       buffer.putInt(name.length());

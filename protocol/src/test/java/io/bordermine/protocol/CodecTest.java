@@ -1,0 +1,121 @@
+package io.bordermine.protocol;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.wire.PlanChain;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  private static SparseVector createVector(Random random) {
+    long[] keys =
+        LongStream.generate(() ->
+                Plan.createKey(
+                    random.nextInt(1 << random.nextInt(20)),
+                    random.nextInt(1 << random.nextInt(31))))
+            .limit(random.nextInt(1 << random.nextInt(12)))
+            .sorted()
+            .distinct()
+            .toArray();
+    boolean signed = random.nextBoolean();
+    return new SparseVector(
+        keys,
+        Arrays.stream(keys)
+            .map(key ->
+                (1 + random.nextLong(1L << random.nextInt(56)))
+                    * (signed && random.nextBoolean() ? -1 : 1))
+            .toArray());
+  }
+
+  @Test
+  void vectorsSurviveEncoding() {
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 2000; iteration++) {
+      SparseVector expected = createVector(random);
+      SparseVector actual = VectorCodec.decode(VectorCodec.encode(expected));
+      assertArrayEquals(expected.keys(), actual.keys());
+      assertArrayEquals(expected.values(), actual.values());
+    }
+  }
+
+  @Test
+  void corruptVectorsAreRejectedOrWellFormed() {
+    Random random = new Random(2);
+    int rejectedCount = 0;
+    for (int iteration = 0; iteration < 5000; iteration++) {
+      byte[] bytes = VectorCodec.encode(createVector(random)).toByteArray();
+      if (bytes.length > 0) {
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      }
+      try {
+        long[] keys = VectorCodec.decode(ByteString.copyFrom(bytes)).keys();
+        assertArrayEquals(
+            Arrays.stream(keys).filter(key -> key >= 0).sorted().distinct().toArray(), keys);
+      } catch (IllegalArgumentException e) {
+        rejectedCount++;
+      }
+    }
+    assertTrue(rejectedCount > 0);
+  }
+
+  @Test
+  void countDifferencesTakeLittleMoreThanTheirEntropy() {
+    Random random = new Random(3);
+    long[] differences =
+        LongStream.generate(() -> Math.round(random.nextGaussian())).limit(25_000).toArray();
+    double entropyBits =
+        Arrays.stream(differences)
+            .boxed()
+            .collect(Collectors.groupingBy(value -> value, Collectors.counting()))
+            .values()
+            .stream()
+            .mapToDouble(
+                count -> -count * Math.log((double) count / differences.length) / Math.log(2))
+            .sum();
+    double ratio =
+        8 * VectorCodec.encode(SparseVector.fromDense(differences, 0)).size() / entropyBits;
+    assertTrue(ratio < 1.25, "ratio " + ratio);
+  }
+
+  @Test
+  void chainRebuildsThePlanAndVersionCoversTheQuota() {
+    PlanDelta first =
+        new PlanDelta(0.1, List.of("tea", "jam", "rye"), new long[0], new int[] {1, 2, 3});
+    PlanDelta second =
+        new PlanDelta(
+            0.1,
+            List.of("oil"),
+            new long[] {Plan.createKey(3, 0), Plan.createKey(3, 1)},
+            new int[] {5});
+    Plan expected = Plan.EMPTY.extend(first).extend(second);
+    PlanChain chain =
+        PlanChain.newBuilder()
+            .setVersion(expected.getVersion())
+            .addDeltas(PlanCodec.encode(first))
+            .addDeltas(PlanCodec.encode(second))
+            .build();
+    Plan actual = PlanCodec.decodeChain(chain);
+    assertEquals(List.of("tea", "jam", "rye", "oil"), actual.getItemNames());
+    assertEquals(6, actual.findChild(3, 1));
+    assertTrue(actual.isExpanded(5));
+    assertFalse(actual.isExpanded(6));
+    ByteString otherQuota =
+        PlanCodec.encode(
+            new PlanDelta(0.2, first.itemNames(), first.candidateKeys(), first.expandedIndexes()));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> PlanCodec.decodeChain(chain.toBuilder().setDeltas(0, otherQuota).build()));
+  }
+}
