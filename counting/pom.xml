@@ -12,5 +12,9 @@
       <groupId>io.bordermine</groupId>
       <artifactId>bordermine-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,51 @@
+package io.bordermine.counting;
+
+/**
+ * Loops over <em>entries</em>: baskets in one array, each preceded by a separator of value 0.
+ *
+ * <p>Basket lengths are unpredictable, so these loops treat separators as data and do not branch.
+ */
+final class Entries {
+  private Entries() {}
+
+  /** Returns -1 for a separator and 0 for an item. */
+  static int getSeparatorMask(int entry) {
+    return (entry - 1) >> 31;
+  }
+
+  static void addToHistogram(int[] entries, int size, int[] counts) {
+    for (int index = 0; index < size; index++) {
+      counts[entries[index]]++;
+    }
+  }
+
+  /**
+   * Replaces each entry by its element of {@code mapping}, drops negative results, and returns the
+   * new size.
+   */
+  static int mapEntries(int[] entries, int size, int[] mapping) {
+    int newSize = 0;
+    for (int index = 0; index < size; index++) {
+      int mapped = mapping[entries[index]];
+      entries[newSize] = mapped;
+      newSize += ~mapped >>> 31;
+    }
+    return newSize;
+  }
+
+  /** Drops the baskets of fewer than two items, and returns the new size. */
+  static int dropShortBaskets(int[] entries, int size) {
+    int newSize = 0;
+    int basketStart = 0;
+    for (int index = 0; index < size; index++) {
+      int entry = entries[index];
+      int separatorMask = getSeparatorMask(entry);
+      int length = (newSize - basketStart) & separatorMask;
+      int shortMask = (length - 3) >> 31;
+      newSize -= length & shortMask;
+      basketStart += length & ~shortMask;
+      entries[newSize++] = entry;
+    }
+    return newSize - basketStart < 3 ? basketStart : newSize;
+  }
+}

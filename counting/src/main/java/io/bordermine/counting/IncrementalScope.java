@@ -1,0 +1,107 @@
+package io.bordermine.counting;
+
+import io.bordermine.core.plan.Plan;
+
+/** Some tracked itemsets, and the joins with an operand that a base plan does not expand. */
+final class IncrementalScope implements PlanScope {
+  private static final byte REPORTED = 1;
+  private static final byte OPERAND = 2;
+  private static final byte VISITED = 4;
+  private static final byte HAS_NEW_JOINS = 8;
+  private static final byte CHILDREN_MARKED = 16;
+
+  private final Plan base;
+  private final Plan plan;
+  private final byte[] flags;
+
+  IncrementalScope(Plan base, Plan plan, int[] trackedIndexes) {
+    this.base = base;
+    this.plan = plan;
+    this.flags = new byte[plan.size()];
+    flags[Plan.ROOT] = OPERAND;
+    for (int index : trackedIndexes) {
+      flags[index] |= REPORTED;
+      markOperandsOf(index);
+    }
+    for (int index = 1; index < plan.size(); index++) {
+      if (plan.isExpanded(index)
+          && !base.isExpanded(index)
+          && !hasFlag(plan.getParent(index), CHILDREN_MARKED)) {
+        markNewJoins(plan.getParent(index));
+      }
+    }
+  }
+
+  /** Marks the joins among the children of {@code parent}, of which one is newly expanded. */
+  private void markNewJoins(int parent) {
+    flags[parent] |= CHILDREN_MARKED;
+    int firstChild = Plan.ABSENT;
+    boolean hasNewOperand = false;
+    for (int offset = plan.getChildStart(parent); offset < plan.getChildEnd(parent); offset++) {
+      int child = plan.getChild(offset);
+      if (!plan.isExpanded(child)) {
+        continue;
+      }
+      hasNewOperand |= !base.isExpanded(child);
+      if (firstChild == Plan.ABSENT) {
+        firstChild = child;
+        continue;
+      }
+      markOperand(firstChild);
+      markOperand(child);
+      if (hasNewOperand) {
+        flags[child] |= VISITED | HAS_NEW_JOINS;
+      }
+    }
+  }
+
+  private void markOperand(int index) {
+    if (!hasFlag(index, OPERAND)) {
+      flags[index] |= OPERAND;
+      markOperandsOf(index);
+    }
+  }
+
+  private void markOperandsOf(int index) {
+    int parent = plan.getParent(index);
+    if (parent > Plan.ROOT) {
+      int sibling = findSibling(parent, plan.getItem(index));
+      if (sibling == Plan.ABSENT) {
+        throw new IllegalArgumentException(
+            "plan index %d is not a join of two tracked siblings".formatted(index));
+      }
+      flags[parent] |= VISITED;
+      markOperand(parent);
+      markOperand(sibling);
+    }
+  }
+
+  private int findSibling(int index, int item) {
+    return plan.findChild(plan.getParent(index), item);
+  }
+
+  private boolean hasFlag(int index, byte flag) {
+    return (flags[index] & flag) != 0;
+  }
+
+  @Override
+  public boolean isReported(int index) {
+    return hasFlag(index, REPORTED);
+  }
+
+  @Override
+  public boolean isOperand(int index) {
+    return hasFlag(index, OPERAND);
+  }
+
+  @Override
+  public boolean isVisited(int index) {
+    return hasFlag(index, VISITED);
+  }
+
+  @Override
+  public boolean includesCandidate(int index, int item) {
+    return hasFlag(index, HAS_NEW_JOINS)
+        && !(base.isExpanded(index) && base.isExpanded(findSibling(index, item)));
+  }
+}

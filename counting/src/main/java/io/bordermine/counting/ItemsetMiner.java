@@ -1,0 +1,84 @@
+package io.bordermine.counting;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.plan.Plan;
+import java.util.Arrays;
+import java.util.List;
+
+/** Finds the frequent itemsets of local baskets. */
+public final class ItemsetMiner {
+  private ItemsetMiner() {}
+
+  /**
+   * Returns all itemsets with a count of at least {@code minCount}.
+   *
+   * @throws BordermineException {@code RESULT_TOO_LARGE} for more than {@code maxItemsets}
+   */
+  public static ItemsetTree mine(
+      List<Segment> segments,
+      ItemDictionary dictionary,
+      long minCount,
+      long maxItemsets,
+      ScanContext context) {
+    if (minCount < 1) {
+      throw new IllegalArgumentException("minCount must be at least 1, but is " + minCount);
+    }
+    OutputLimit limit =
+        new OutputLimit(
+            maxItemsets,
+            () ->
+                "the result at minCount %d exceeds the limit of %d itemsets"
+                    .formatted(minCount, maxItemsets));
+    Scan scan = new Scan(segments, dictionary, context);
+    int[] itemCounts = scan.countItems();
+    int[] codes = rankItems(itemCounts, minCount);
+    limit.checkTotal(codes.length - 1);
+    String[] names = new String[codes.length - 1];
+    Extensions items = new Extensions();
+    for (int rank = 1; rank < codes.length; rank++) {
+      names[rank - 1] = dictionary.getName(codes[rank]);
+      items.add(rank, rank);
+    }
+    List<ThresholdGuide> guides =
+        scan.searchItemsets(
+            items, codes, () -> new ThresholdGuide(codes.length, (int) minCount, limit));
+
+    int size = codes.length;
+    for (ThresholdGuide guide : guides) {
+      size += guide.counts.size();
+    }
+    limit.checkTotal(size - 1);
+    int[] parents = new int[size];
+    int[] ranks = new int[size];
+    int[] counts = new int[size];
+    int node = Plan.ROOT;
+    for (; node < codes.length; node++) {
+      ranks[node] = node;
+      counts[node] = itemCounts[codes[node]];
+    }
+    for (ThresholdGuide guide : guides) {
+      int shift = node - codes.length;
+      guide.lastRanks.getElements(0, ranks, node, guide.counts.size());
+      guide.counts.getElements(0, counts, node, guide.counts.size());
+      for (int parent : guide.parents.toIntArray()) {
+        parents[node++] = parent < codes.length ? parent : parent + shift;
+      }
+    }
+    return new ItemsetTree(names, parents, ranks, counts);
+  }
+
+  /** Returns the separator, then the codes of the frequent items by descending count. */
+  private static int[] rankItems(int[] itemCounts, long minCount) {
+    long[] keys = new long[itemCounts.length];
+    int size = 1;
+    for (int code = 1; code < itemCounts.length; code++) {
+      if (itemCounts[code] >= minCount) {
+        keys[size++] = (long) -itemCounts[code] << 32 | code;
+      }
+    }
+    Arrays.sort(keys, 1, size);
+    int[] codes = new int[size];
+    Arrays.setAll(codes, rank -> (int) keys[rank]);
+    return codes;
+  }
+}

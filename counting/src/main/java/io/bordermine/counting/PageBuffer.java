@@ -1,0 +1,68 @@
+package io.bordermine.counting;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * One thread's buffer for encoding and decoding pages.
+ *
+ * <p>A page has 16 bits for each entry. A code that does not fit is stored as {@link #ESCAPE}, and
+ * follows the entries with 32 bits.
+ */
+final class PageBuffer {
+  private static final int ESCAPE = 0xFFFF;
+
+  private short[] narrowEntries = new short[0];
+  private int[] entries = new int[0];
+
+  /** Returns the entry array, grown to at least {@code entryCount} with its content preserved. */
+  int[] reserveEntries(int entryCount) {
+    if (entries.length < entryCount) {
+      entries = IntArrays.grow(entries, entryCount);
+      narrowEntries = new short[entries.length];
+    }
+    return entries;
+  }
+
+  /** Copies the first {@code entryCount} entries to new memory of {@code arena}. */
+  MemorySegment writeEntries(int entryCount, Arena arena) {
+    int escapeCount = 0;
+    for (int index = 0; index < entryCount; index++) {
+      narrowEntries[index] = (short) Math.min(entries[index], ESCAPE);
+      escapeCount += (ESCAPE - 1 - entries[index]) >>> 31;
+    }
+    long offset = (long) Short.BYTES * entryCount;
+    MemorySegment memory = arena.allocate(offset + (long) Integer.BYTES * escapeCount, Short.BYTES);
+    MemorySegment.copy(narrowEntries, 0, memory, JAVA_SHORT, 0, entryCount);
+    for (int index = 0; offset < memory.byteSize(); index++) {
+      if (entries[index] >= ESCAPE) {
+        memory.set(JAVA_INT_UNALIGNED, offset, entries[index]);
+        offset += Integer.BYTES;
+      }
+    }
+    return memory;
+  }
+
+  /** Returns an array that starts with the page's entries and is valid until the next call. */
+  int[] readPage(Segment.Page page) {
+    int entryCount = page.entryCount();
+    MemorySegment memory = page.memory();
+    reserveEntries(entryCount);
+    MemorySegment.copy(memory, JAVA_SHORT, 0, narrowEntries, 0, entryCount);
+    for (int index = 0; index < entryCount; index++) {
+      entries[index] = narrowEntries[index] & 0xFFFF;
+    }
+    long offset = (long) Short.BYTES * entryCount;
+    for (int index = 0; offset < memory.byteSize(); index++) {
+      if (entries[index] == ESCAPE) {
+        entries[index] = memory.get(JAVA_INT_UNALIGNED, offset);
+        offset += Integer.BYTES;
+      }
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,118 @@
+package io.bordermine.counting;
+
+import static io.bordermine.counting.ItemDictionary.SEPARATOR;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.plan.Plan;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Counts the tracked itemsets and the candidates of one plan. Reuse an instance: it caches the
+ * dictionary codes of the plan's items.
+ */
+public final class PlanCounter {
+  private final Plan plan;
+  private final ItemDictionary dictionary;
+  private final int[] cachedCodes;
+
+  public PlanCounter(Plan plan, ItemDictionary dictionary) {
+    this.plan = plan;
+    this.dictionary = dictionary;
+    this.cachedCodes = new int[plan.getItemNames().size() + 1];
+  }
+
+  /**
+   * Counts all tracked itemsets, all untracked items, and the candidates above {@code watermark}.
+   *
+   * @throws BordermineException {@code RESULT_TOO_LARGE} for more than {@code maxCandidates}
+   */
+  public PlanCounts count(
+      List<Segment> segments, long watermark, long maxCandidates, ScanContext context) {
+    Scan scan = new Scan(segments, dictionary, context);
+    PlanCounts counts = countScope(scan, new PlanScope.Complete(plan), watermark, maxCandidates);
+    int[] itemCounts = scan.countItems().clone();
+    for (int code : resolveCodes()) {
+      if (code < itemCounts.length) {
+        itemCounts[code] = 0;
+      }
+    }
+    Map<String, Long> untrackedItems = new LinkedHashMap<>();
+    for (int code = 1; code < itemCounts.length; code++) {
+      if (itemCounts[code] != 0) {
+        untrackedItems.put(dictionary.getName(code), (long) itemCounts[code]);
+      }
+    }
+    return new PlanCounts(
+        counts.basketCount(), counts.tracked(), counts.candidates(), untrackedItems);
+  }
+
+  /**
+   * Counts only {@code trackedIndexes} and the candidates above {@code watermark} that have an
+   * operand which {@code base} does not expand.
+   *
+   * @param base a predecessor of this counter's plan, or the plan itself for no candidates
+   * @throws BordermineException {@code RESULT_TOO_LARGE} for more than {@code maxCandidates}
+   */
+  public PlanCounts countAdded(
+      Plan base,
+      int[] trackedIndexes,
+      List<Segment> segments,
+      long watermark,
+      long maxCandidates,
+      ScanContext context) {
+    return countScope(
+        new Scan(segments, dictionary, context),
+        new IncrementalScope(base, plan, trackedIndexes),
+        watermark,
+        maxCandidates);
+  }
+
+  private PlanCounts countScope(Scan scan, PlanScope scope, long watermark, long maxCandidates) {
+    OutputLimit limit =
+        new OutputLimit(
+            maxCandidates,
+            () ->
+                "more than %d candidates have a count above %d"
+                    .formatted(maxCandidates, watermark));
+    int[] codes = resolveCodes();
+    PlanGuide total = new PlanGuide(plan, scope, watermark, limit);
+    total.reportCount(Plan.ROOT, scan.getBasketCount());
+    Extensions items = new Extensions();
+    for (int offset = plan.getChildStart(Plan.ROOT);
+        offset < plan.getChildEnd(Plan.ROOT);
+        offset++) {
+      int index = plan.getChild(offset);
+      int rank = plan.getChildItem(offset) + 1;
+      if (!scan.isKnownCode(codes[rank])) {
+        continue;
+      }
+      if (scope.isReported(index)) {
+        int count = scan.countItems()[codes[rank]];
+        if (count == 0) {
+          continue;
+        }
+        total.reportCount(index, count);
+      }
+      total.addOperand(index, rank, items);
+    }
+    for (PlanGuide guide :
+        scan.searchItemsets(items, codes, () -> new PlanGuide(plan, scope, watermark, limit))) {
+      total.tracked.addAll(guide.tracked);
+      total.candidates.addAll(guide.candidates);
+    }
+    limit.checkTotal(total.candidates.size());
+    return new PlanCounts(scan.getBasketCount(), total.tracked, total.candidates, Map.of());
+  }
+
+  /** Returns the code of each rank, or the separator for an item that the dictionary lacks. */
+  private synchronized int[] resolveCodes() {
+    for (int rank = 1; rank < cachedCodes.length; rank++) {
+      if (cachedCodes[rank] == SEPARATOR) {
+        cachedCodes[rank] = dictionary.findCode(plan.getItemNames().get(rank - 1));
+      }
+    }
+    return cachedCodes.clone();
+  }
+}

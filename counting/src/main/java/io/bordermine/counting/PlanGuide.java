@@ -1,0 +1,55 @@
+package io.bordermine.counting;
+
+import io.bordermine.core.plan.Plan;
+
+/** Follows a plan. A node is a plan index, and a rank is a plan item id plus 1. */
+final class PlanGuide implements SearchGuide {
+  final CountList tracked = new CountList();
+  final CountList candidates = new CountList();
+
+  private final Plan plan;
+  private final PlanScope scope;
+  private final int watermark;
+  private final OutputLimit limit;
+
+  PlanGuide(Plan plan, PlanScope scope, long watermark, OutputLimit limit) {
+    this.plan = plan;
+    this.scope = scope;
+    this.watermark = Math.clamp(watermark, 0, Integer.MAX_VALUE);
+    this.limit = limit;
+  }
+
+  @Override
+  public void visitRow(int node, int[] row, int[] ranks, int rankCount, Extensions extensions) {
+    for (int offset = plan.getChildStart(node), end = plan.getChildEnd(node);
+        offset < end;
+        offset++) {
+      int rank = plan.getChildItem(offset) + 1;
+      if (row[rank] != 0) {
+        reportCount(plan.getChild(offset), row[rank]);
+        addOperand(plan.getChild(offset), rank, extensions);
+        row[rank] = 0;
+      }
+    }
+    for (int index = 0; index < rankCount; index++) {
+      int rank = ranks[index];
+      if (row[rank] > watermark && scope.includesCandidate(node, rank - 1)) {
+        candidates.add(Plan.createKey(node, rank - 1), row[rank]);
+        limit.recordElement(candidates.size());
+      }
+      row[rank] = 0;
+    }
+  }
+
+  void reportCount(int index, long count) {
+    if (count != 0 && scope.isReported(index)) {
+      tracked.add(index, count);
+    }
+  }
+
+  void addOperand(int index, int rank, Extensions extensions) {
+    if (scope.isOperand(index)) {
+      extensions.add(rank, scope.isVisited(index) ? index : Extensions.NOT_VISITED);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.bordermine.counting;
+
+import io.bordermine.core.plan.Plan;
+
+/** The part of a plan that one scan counts. Arguments are plan indexes. */
+interface PlanScope {
+  /** Returns whether the scan reports the itemset's count. */
+  boolean isReported(int index);
+
+  /** Returns whether the itemset is an operand of a join that the scan counts. */
+  boolean isOperand(int index);
+
+  /** Returns whether the scan counts the extensions of an operand. */
+  boolean isVisited(int index);
+
+  /** Returns whether the scan reports the candidate that adds {@code item} to {@code index}. */
+  boolean includesCandidate(int index, int item);
+
+  /** All tracked itemsets and all candidates. */
+  record Complete(Plan plan) implements PlanScope {
+    @Override
+    public boolean isReported(int index) {
+      return true;
+    }
+
+    @Override
+    public boolean isOperand(int index) {
+      return plan.isExpanded(index);
+    }
+
+    @Override
+    public boolean isVisited(int index) {
+      return true;
+    }
+
+    @Override
+    public boolean includesCandidate(int index, int item) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.bordermine.counting;
+
+import static io.bordermine.counting.ItemDictionary.SEPARATOR;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the phases of one scan: count the items, sort the baskets, and search each item. */
+final class Scan {
+  /**
+   * Occurrence lists take twice the memory of the baskets, so a large scan builds them for one
+   * range of ranks at a time. See journal/counting-kernel.md.
+   */
+  private static final int RANK_RANGE_COUNT = 3;
+
+  private static final long MIN_RANGE_OCCURRENCES = 1 << 24;
+
+  private final List<Segment.Page> pages;
+  private final long basketCount;
+  private final int codeCount;
+  private final ScanContext context;
+  private int @Nullable [] itemCounts;
+
+  Scan(List<Segment> segments, ItemDictionary dictionary, ScanContext context) {
+    this.pages = Segment.listPages(segments);
+    this.basketCount = Segment.countBaskets(segments);
+    this.codeCount = dictionary.size() + 1;
+    this.context = context;
+    if (basketCount > Integer.MAX_VALUE) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "one scan has %d baskets, but the limit is %d".formatted(basketCount, Integer.MAX_VALUE));
+    }
+  }
+
+  long getBasketCount() {
+    return basketCount;
+  }
+
+  /** Returns whether {@code code} had been assigned to an item when the scan began. */
+  boolean isKnownCode(int code) {
+    return code != SEPARATOR && code < codeCount;
+  }
+
+  /** Returns the count of each dictionary code. Only the first call reads the baskets. */
+  int[] countItems() {
+    if (itemCounts == null) {
+      record Histogram(PageBuffer buffer, int[] counts) {}
+      List<Histogram> histograms =
+          context.runLoop(
+              pages.size(),
+              () -> new Histogram(new PageBuffer(), new int[codeCount]),
+              (histogram, index) -> {
+                Segment.Page page = pages.get(index);
+                Entries.addToHistogram(
+                    histogram.buffer().readPage(page), page.entryCount(), histogram.counts());
+              });
+      itemCounts = histograms.getFirst().counts();
+      for (Histogram histogram : histograms.subList(1, histograms.size())) {
+        for (int code = 0; code < codeCount; code++) {
+          itemCounts[code] += histogram.counts()[code];
+        }
+      }
+    }
+    return itemCounts;
+  }
+
+  /**
+   * Searches the itemsets of two or more {@code items}, and returns the guides that it created.
+   *
+   * @param codes the dictionary code of each rank
+   */
+  <G extends SearchGuide> List<G> searchItemsets(
+      Extensions items, int[] codes, Supplier<G> guideFactory) {
+    List<G> guides = new ArrayList<>();
+    if (items.size < 2) {
+      return guides;
+    }
+    SortedBlock[] blocks = sortBaskets(items, codes);
+    long[] occurrenceTotals = new long[items.size + 1];
+    for (int index = 0; index < items.size; index++) {
+      occurrenceTotals[index + 1] = occurrenceTotals[index];
+      if (items.nodes[index] != Extensions.NOT_VISITED) {
+        for (SortedBlock block : blocks) {
+          occurrenceTotals[index + 1] += block.getOccurrenceCount(items.ranks[index]);
+        }
+      }
+    }
+    long rangeSize =
+        Math.max(MIN_RANGE_OCCURRENCES, occurrenceTotals[items.size] / RANK_RANGE_COUNT);
+    for (int start = 0, end = 0; start < items.size; start = end) {
+      while (end < items.size && occurrenceTotals[end] - occurrenceTotals[start] <= rangeSize) {
+        end++;
+      }
+      for (ProjectionSearch<G> search : searchRange(blocks, items, start, end, guideFactory)) {
+        guides.add(search.getGuide());
+      }
+    }
+    return guides;
+  }
+
+  private <G extends SearchGuide> List<ProjectionSearch<G>> searchRange(
+      SortedBlock[] blocks, Extensions items, int start, int end, Supplier<G> guideFactory) {
+    context.runLoop(
+        blocks.length,
+        () -> items,
+        (_, index) -> blocks[index].indexOccurrences(items, start, end));
+    return context.runLoop(
+        end - start,
+        () -> new ProjectionSearch<>(guideFactory.get(), items, context),
+        (search, index) -> search.searchItem(blocks, start + index));
+  }
+
+  private SortedBlock[] sortBaskets(Extensions items, int[] codes) {
+    List<List<Segment.Page>> groups = groupPages();
+    SortedBlock[] blocks = new SortedBlock[groups.size()];
+    context.runLoop(
+        blocks.length,
+        () -> new BasketSorter(items, codes, codeCount, context),
+        (sorter, index) -> blocks[index] = sorter.sortPages(groups.get(index)));
+    return blocks;
+  }
+
+  /** Splits the pages into groups of similar size, equally many for each thread. */
+  private List<List<Segment.Page>> groupPages() {
+    long entryCount = 0;
+    for (Segment.Page page : pages) {
+      entryCount += page.entryCount();
+    }
+    long threadEntryCount = entryCount / context.parallelism() + 1;
+    long groupSize =
+        threadEntryCount / Math.ceilDiv(threadEntryCount, SortedBlock.TARGET_ENTRY_COUNT);
+    List<List<Segment.Page>> groups = new ArrayList<>();
+    for (int start = 0, end = 0; start < pages.size(); start = end) {
+      for (long size = 0; end < pages.size() && size <= groupSize; end++) {
+        size += pages.get(end).entryCount();
+      }
+      groups.add(pages.subList(start, end));
+    }
+    return groups;
+  }
+}

@@ -1,0 +1,166 @@
+package io.bordermine.counting;
+
+import static io.bordermine.counting.ItemDictionary.SEPARATOR;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The baskets of one batch as immutable off-heap dictionary codes.
+ *
+ * <p>A new segment has one reference, and releasing the last reference frees its memory. A scan
+ * that reads a freed segment fails with {@link IllegalStateException}.
+ */
+public final class Segment {
+  /** The largest number of items in one basket. */
+  public static final int MAX_BASKET_LENGTH = 1 << 20;
+
+  private static final int PAGE_ENTRY_COUNT = 1 << 13;
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  private final Arena arena = Arena.ofShared();
+  private final Cleaner.Cleanable deallocation = CLEANER.register(this, arena::close);
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final List<Page> pages = new ArrayList<>(1);
+  private int basketCount;
+
+  private Segment() {}
+
+  /** Encodes {@code batch} and adds its new items to {@code dictionary}. */
+  public static Segment encode(BasketBatch batch, ItemDictionary dictionary) {
+    int[] codes = dictionary.encodeNames(batch.itemNames());
+    int[] offsets = batch.offsets();
+    Segment segment = new Segment();
+    PageBuffer buffer = new PageBuffer();
+    for (int first = 0, end = 0; first < batch.getBasketCount(); first = end) {
+      int entryCount = 0;
+      for (; end < batch.getBasketCount() && entryCount < PAGE_ENTRY_COUNT; end++) {
+        entryCount += 1 + checkBasketLength(offsets[end + 1] - offsets[end]);
+      }
+      encodeBaskets(batch, first, end, codes, buffer.reserveEntries(entryCount));
+      segment.addPage(buffer, entryCount, end - first);
+    }
+    return segment;
+  }
+
+  private static int checkBasketLength(int length) {
+    if (length > MAX_BASKET_LENGTH) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a basket has %d items, but the limit is %d".formatted(length, MAX_BASKET_LENGTH));
+    }
+    return length;
+  }
+
+  /** Marks the separators first, so that no loop depends on a basket's length. */
+  private static void encodeBaskets(
+      BasketBatch batch, int first, int end, int[] codes, int[] entries) {
+    int[] offsets = batch.offsets();
+    int[] items = batch.items();
+    int entryCount = offsets[end] - offsets[first] + end - first;
+    Arrays.fill(entries, 0, entryCount, -1);
+    for (int basket = first; basket < end; basket++) {
+      entries[offsets[basket] - offsets[first] + basket - first] = SEPARATOR;
+    }
+    for (int index = 0, source = offsets[first]; index < entryCount; index++) {
+      int itemMask = entries[index];
+      entries[index] = codes[items[source]] & itemMask;
+      source -= itemMask;
+    }
+  }
+
+  /** Returns a new segment of at most {@code maxBaskets} evenly spaced baskets. */
+  public static Segment sample(List<Segment> segments, int maxBaskets) {
+    long totalCount = countBaskets(segments);
+    Segment sample = new Segment();
+    PageBuffer input = new PageBuffer();
+    PageBuffer output = new PageBuffer();
+    int entryCount = 0;
+    int basketCount = 0;
+    long remainder = 0;
+    for (Page page : listPages(segments)) {
+      int[] source = input.readPage(page);
+      int[] target = output.reserveEntries(entryCount + page.entryCount());
+      boolean selected = false;
+      for (int index = 0; index < page.entryCount(); index++) {
+        if (source[index] == SEPARATOR) {
+          remainder += maxBaskets;
+          selected = remainder >= totalCount;
+          remainder -= selected ? totalCount : 0;
+          basketCount += selected ? 1 : 0;
+        }
+        target[entryCount] = source[index];
+        entryCount += selected ? 1 : 0;
+      }
+      if (entryCount >= PAGE_ENTRY_COUNT) {
+        sample.addPage(output, entryCount, basketCount);
+        entryCount = 0;
+        basketCount = 0;
+      }
+    }
+    sample.addPage(output, entryCount, basketCount);
+    return sample;
+  }
+
+  private void addPage(PageBuffer buffer, int entryCount, int pageBasketCount) {
+    pages.add(new Page(this, buffer.writeEntries(entryCount, arena), entryCount));
+    basketCount += pageBasketCount;
+  }
+
+  /** Returns the total number of baskets in {@code segments}. */
+  public static long countBaskets(List<Segment> segments) {
+    return segments.stream().mapToLong(Segment::getBasketCount).sum();
+  }
+
+  static List<Page> listPages(List<Segment> segments) {
+    List<Page> pages = new ArrayList<>();
+    for (Segment segment : segments) {
+      pages.addAll(segment.pages);
+    }
+    return pages;
+  }
+
+  public int getBasketCount() {
+    return basketCount;
+  }
+
+  /** Returns the size of the off-heap memory. */
+  public long getByteSize() {
+    return pages.stream().mapToLong(page -> page.memory().byteSize()).sum();
+  }
+
+  /** Adds a reference, which a call of {@link #release} must remove. */
+  public void retain() {
+    addReferences(1);
+  }
+
+  /** Removes a reference, and frees the memory if it was the last. */
+  public void release() {
+    if (addReferences(-1) == 0) {
+      deallocation.clean();
+    }
+  }
+
+  private int addReferences(int difference) {
+    int previous = referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + difference);
+    if (previous == 0) {
+      throw new IllegalStateException("the segment's last reference has been released");
+    }
+    return previous + difference;
+  }
+
+  /**
+   * Whole baskets in the format of {@link PageBuffer}, few enough to decode within the L1 cache.
+   *
+   * @param owner keeps the cleaner from freeing {@code memory} during a scan
+   * @param entryCount the number of items and separators
+   */
+  record Page(Segment owner, MemorySegment memory, int entryCount) {}
+}

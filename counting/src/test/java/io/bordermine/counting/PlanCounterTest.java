@@ -1,0 +1,120 @@
+package io.bordermine.counting;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.SparseVector;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class PlanCounterTest {
+  private static final long NO_LIMIT = Long.MAX_VALUE;
+
+  @Property(tries = 150, seed = "1")
+  void matchesReferenceWhilePlanGrows(@ForAll long seed) {
+    Random random = new Random(seed);
+    TestBaskets baskets = TestBaskets.createRandom(random);
+    Plan plan = Plan.EMPTY;
+    for (int round = 0; round < 7; round++) {
+      Plan base = plan;
+      plan = extendRandomly(base, random);
+      PlanCounter counter = new PlanCounter(plan, baskets.dictionary);
+      int watermark = random.nextInt(3);
+      ScanContext context = TestBaskets.createContext(random);
+
+      PlanCounts all = counter.count(baskets.segments, watermark, NO_LIMIT, context);
+      assertTracked(baskets, plan, IntStream.range(0, plan.size()).toArray(), all);
+      assertCandidates(baskets, plan, listCandidates(Plan.EMPTY, plan), watermark, all);
+      Map<String, Long> untracked = new HashMap<>();
+      baskets.basketsByItem.forEach((item, set) -> untracked.put(item, (long) set.cardinality()));
+      plan.getItemNames().forEach(untracked::remove);
+      assertEquals(untracked, all.untrackedItems());
+
+      int[] indexes =
+          random.ints(random.nextInt(1 << random.nextInt(9)), 0, plan.size()).distinct().toArray();
+      PlanCounts added =
+          counter.countAdded(base, indexes, baskets.segments, watermark, NO_LIMIT, context);
+      assertTracked(baskets, plan, indexes, added);
+      assertCandidates(baskets, plan, listCandidates(base, plan), watermark, added);
+    }
+  }
+
+  private static Plan extendRandomly(Plan base, Random random) {
+    List<String> names =
+        random
+            .ints(random.nextInt(1 << random.nextInt(7)), 0, 1 + random.nextInt(80))
+            .mapToObj(item -> "i" + item)
+            .distinct()
+            .filter(name -> !base.getItemNames().contains(name))
+            .toList();
+    List<Long> candidates = listCandidates(Plan.EMPTY, base);
+    Collections.shuffle(candidates, random);
+    long[] keys =
+        candidates.stream().limit(random.nextInt(400)).mapToLong(key -> key).sorted().toArray();
+    double expandedFraction = random.nextInt(3) == 0 ? 0.02 : 0.8;
+    int[] expanded =
+        IntStream.range(1, base.size() + names.size() + keys.length)
+            .filter(_ -> random.nextDouble() < expandedFraction)
+            .toArray();
+    return base.extend(new PlanDelta(0, names, keys, expanded));
+  }
+
+  /** Lists the untracked joins of {@code plan} that are not joins of {@code base}. */
+  private static List<Long> listCandidates(Plan base, Plan plan) {
+    List<Long> keys = new ArrayList<>();
+    for (int index = 1; index < plan.size(); index++) {
+      for (int item = 0; item < plan.getItem(index); item++) {
+        int sibling = plan.findChild(plan.getParent(index), item);
+        if (sibling != Plan.ABSENT
+            && plan.isExpanded(index)
+            && plan.isExpanded(sibling)
+            && !(base.isExpanded(index) && base.isExpanded(sibling))
+            && plan.findChild(index, item) == Plan.ABSENT) {
+          keys.add(Plan.createKey(index, item));
+        }
+      }
+    }
+    return keys;
+  }
+
+  private static void assertTracked(
+      TestBaskets baskets, Plan plan, int[] indexes, PlanCounts actual) {
+    TreeMap<Long, Long> expected = new TreeMap<>();
+    for (int index : indexes) {
+      expected.put((long) index, baskets.countItemset(TestBaskets.getItemset(plan, index)));
+    }
+    assertCountsAbove(0, expected, actual.tracked());
+  }
+
+  private static void assertCandidates(
+      TestBaskets baskets, Plan plan, List<Long> keys, int watermark, PlanCounts actual) {
+    TreeMap<Long, Long> expected = new TreeMap<>();
+    for (long key : keys) {
+      Set<String> itemset = TestBaskets.getItemset(plan, Plan.getKeyParent(key));
+      itemset.add(plan.getItemNames().get(Plan.getKeyItem(key)));
+      expected.put(key, baskets.countItemset(itemset));
+    }
+    assertCountsAbove(watermark, expected, actual.candidates());
+  }
+
+  private static void assertCountsAbove(
+      int watermark, SortedMap<Long, Long> expected, CountList actual) {
+    SparseVector vector = actual.toVector();
+    assertEquals(
+        expected.entrySet().stream().filter(entry -> entry.getValue() > watermark).toList(),
+        IntStream.range(0, vector.size())
+            .mapToObj(index -> Map.entry(vector.keys()[index], vector.values()[index]))
+            .toList());
+  }
+}
