@@ -1,0 +1,187 @@
+package io.bordermine.runtime.security;
+
+import io.bordermine.runtime.system.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.PKIXCertPathChecker;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import javax.net.ssl.CertPathTrustManagerParameters;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The key of one process, and what it needs to verify peers and tokens. Thread-safe. */
+public final class Credentials {
+  public static final String AUTHORITY_FILE = "ca.pem";
+  public static final String REVOCATIONS_FILE = "revoked.pem";
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+
+  private final Path keyFile;
+  private final Path revocationsFile;
+  private final X509Certificate authority;
+  private final ReplaceableKeyManager keyManager = new ReplaceableKeyManager();
+
+  /** Saves a signature check for each request. Only signed tokens enter, which bounds it. */
+  private final Map<String, Token> verifiedTokens = new ConcurrentHashMap<>();
+
+  private volatile RevocationList revocations;
+  private volatile SSLContext sslContext;
+
+  public Credentials(Path directory, String processId)
+      throws IOException, GeneralSecurityException {
+    keyFile = getKeyFile(directory, processId);
+    revocationsFile = directory.resolve(REVOCATIONS_FILE);
+    authority = Pem.parseCertificate(Files.readString(directory.resolve(AUTHORITY_FILE)));
+    revocations =
+        RevocationList.parse(Files.readAllBytes(revocationsFile), authority.getPublicKey());
+    installKey(Files.readString(keyFile));
+    sslContext = createSslContext();
+  }
+
+  /** Returns the file that holds both the key and the certificate, so one rename replaces them. */
+  public static Path getKeyFile(Path directory, String processId) {
+    return directory.resolve(processId + ".pem");
+  }
+
+  public static X509Certificate readCertificate(Path file)
+      throws IOException, GeneralSecurityException {
+    return Pem.parseCertificate(Files.readString(file));
+  }
+
+  /** Adopts a replaced key or revocation file, and stores a newer list that a peer has sent. */
+  public void reloadFiles() throws IOException, GeneralSecurityException {
+    String keyText = Files.readString(keyFile);
+    if (!Pem.parseCertificate(keyText).equals(getCertificate())) {
+      installKey(keyText);
+      sslContext = createSslContext();
+      LOG.info("loaded certificate {}", getCertificate().getSerialNumber().toString(16));
+    }
+    if (offerRevocations(Files.readAllBytes(revocationsFile)).size() < revocations.size()) {
+      FileDisk.replaceFile(
+          revocationsFile, Pem.formatBlock(Pem.REVOCATION_LIST, revocations.encoded()));
+    }
+  }
+
+  /** Verifies a revocation list, adopts it if it is newer, and returns it. */
+  public synchronized RevocationList offerRevocations(byte[] encoded)
+      throws GeneralSecurityException {
+    RevocationList offered = RevocationList.parse(encoded, authority.getPublicKey());
+    if (offered.size() > revocations.size()) {
+      revocations = offered;
+      sslContext = createSslContext();
+      LOG.info("loaded a revocation list with {} entries", offered.size());
+    }
+    return offered;
+  }
+
+  public RevocationList getRevocations() {
+    return revocations;
+  }
+
+  /** Returns the claims of {@code text} unless it is malformed, foreign or revoked. */
+  public Optional<Token> verifyToken(String text) {
+    Optional<Token> token = Optional.ofNullable(verifiedTokens.get(text));
+    if (token.isEmpty()) {
+      token = Token.verify(text, authority.getPublicKey());
+      token.ifPresent(claims -> verifiedTokens.put(text, claims));
+    }
+    return token.filter(claims -> !revocations.contains(claims.serial()));
+  }
+
+  /**
+   * Returns a context that always presents the newest key. Every change of credentials creates a
+   * new one, because a session resumed from an older context would skip the certificate checks.
+   */
+  public SSLContext getSslContext() {
+    return sslContext;
+  }
+
+  public X509Certificate getCertificate() {
+    return keyManager.getCertificate();
+  }
+
+  public KeyManager getKeyManager() {
+    return keyManager;
+  }
+
+  /** Returns a trust manager for the cluster's unrevoked certificates with an accepted role. */
+  public TrustManager createTrustManager(Predicate<String> acceptedRoles)
+      throws GeneralSecurityException {
+    var parameters = new PKIXBuilderParameters(Set.of(new TrustAnchor(authority, null)), null);
+    parameters.setRevocationEnabled(false);
+    parameters.addCertPathChecker(new PeerChecker(acceptedRoles));
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(new CertPathTrustManagerParameters(parameters));
+    return factory.getTrustManagers()[0];
+  }
+
+  private void installKey(String keyText) throws IOException, GeneralSecurityException {
+    X509Certificate certificate = Pem.parseCertificate(keyText);
+    if (!certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
+      throw new GeneralSecurityException(keyFile + " belongs to another cluster");
+    }
+    keyManager.replaceKey(Pem.parsePrivateKey(keyText), certificate);
+  }
+
+  private SSLContext createSslContext() throws GeneralSecurityException {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(
+        new KeyManager[] {keyManager}, new TrustManager[] {createTrustManager(role -> true)}, null);
+    return context;
+  }
+
+  private final class PeerChecker extends PKIXCertPathChecker {
+    private final Predicate<String> acceptedRoles;
+
+    PeerChecker(Predicate<String> acceptedRoles) {
+      this.acceptedRoles = acceptedRoles;
+    }
+
+    @Override
+    public void check(Certificate certificate, Collection<String> unresolvedExtensions)
+        throws CertPathValidatorException {
+      var peer = (X509Certificate) certificate;
+      String subject = "certificate " + peer.getSerialNumber().toString(16);
+      if (revocations.contains(peer.getSerialNumber())) {
+        throw new CertPathValidatorException(subject + " is revoked");
+      }
+      try {
+        String role = NodeIdentity.fromCertificate(peer).role();
+        if (!acceptedRoles.test(role)) {
+          throw new CertPathValidatorException(subject + " has the refused role " + role);
+        }
+      } catch (CertificateParsingException e) {
+        throw new CertPathValidatorException(e);
+      }
+    }
+
+    @Override
+    public void init(boolean forward) {}
+
+    @Override
+    public boolean isForwardCheckingSupported() {
+      return true;
+    }
+
+    @Override
+    public Set<String> getSupportedExtensions() {
+      return Set.of();
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.bordermine.runtime.security;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.net.InetAddress;
+
+/** The hosts that a process without credentials may serve. */
+public final class Loopback {
+  private Loopback() {}
+
+  /** Never resolves {@code host}: a foreign name can resolve to a loopback address. */
+  public static boolean isLoopback(String host) {
+    try {
+      return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException notLiteral) {
+      return false;
+    }
+  }
+
+  public static void requireLoopback(String host) {
+    if (!isLoopback(host)) {
+      throw new BordermineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "host %s is not a loopback address, so it requires credentials; run `cluster init`"
+              .formatted(host));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Event loops, thread pools and disks backed by the operating system. */
+package io.bordermine.runtime.system;

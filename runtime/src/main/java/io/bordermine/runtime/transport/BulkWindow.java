@@ -1,0 +1,50 @@
+package io.bordermine.runtime.transport;
+
+import java.util.ArrayDeque;
+
+/**
+ * Limits the unacknowledged bulk bytes to what the link delivers in its minimum round trip plus a
+ * target queueing delay. Bytes that TCP has accepted cannot be overtaken, so that delay is what a
+ * small message waits. See journal/transport.md.
+ */
+final class BulkWindow {
+  private static final long MIN_WINDOW_BYTES = 32 << 10;
+  private static final long INITIAL_WINDOW_BYTES = 64 << 10;
+  private static final long MAX_WINDOW_BYTES = 16 << 20;
+  private static final long MIN_QUEUE_NANOS = 50_000_000;
+  private static final long MAX_QUEUE_NANOS = 150_000_000;
+
+  private final ArrayDeque<SentChunk> unacknowledged = new ArrayDeque<>();
+  private long windowBytes = INITIAL_WINDOW_BYTES;
+  private long inFlightBytes;
+  private long minRoundTripNanos = Long.MAX_VALUE;
+
+  /** {@code inFlightBytes} includes the chunk: all of them are delivered in its round trip. */
+  private record SentChunk(int length, long inFlightBytes, long sentNanos) {}
+
+  boolean isOpen() {
+    return inFlightBytes + FrameType.MAX_PAYLOAD_BYTES <= windowBytes;
+  }
+
+  void recordSend(int length, long nowNanos) {
+    inFlightBytes += length;
+    unacknowledged.add(new SentChunk(length, inFlightBytes, nowNanos));
+  }
+
+  /** Records the acknowledgement of the oldest chunk. */
+  void recordAcknowledgement(long nowNanos) {
+    SentChunk chunk = unacknowledged.remove();
+    inFlightBytes -= chunk.length;
+    long roundTripNanos = Math.max(1, nowNanos - chunk.sentNanos);
+    minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+    long targetNanos =
+        minRoundTripNanos + Math.clamp(minRoundTripNanos, MIN_QUEUE_NANOS, MAX_QUEUE_NANOS);
+    long estimate = chunk.inFlightBytes * targetNanos / roundTripNanos;
+    if (roundTripNanos <= targetNanos) {
+      // Without a queue, a low estimate only means that the sender had little to send. Growth is
+      // limited because a traffic shaper's burst looks like a fast link.
+      estimate = Math.clamp(estimate, windowBytes, windowBytes + 2L * chunk.length);
+    }
+    windowBytes = Math.clamp(estimate, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
+}

@@ -1,0 +1,33 @@
+package io.bordermine.runtime.transport;
+
+/** The first byte of a frame. */
+final class FrameType {
+  /** Lane of {@code Connection.send}. */
+  static final int MESSAGE = 0;
+
+  /** Lane of {@code Connection.sendBulk}. */
+  static final int BULK = 1;
+
+  /** Lane of revocation lists. */
+  static final int REVOCATIONS = 2;
+
+  static final int HELLO = 3;
+
+  /** Holds the number of bulk frames received since the previous acknowledgement. */
+  static final int ACKNOWLEDGEMENT = 4;
+
+  static final int KEEPALIVE = 5;
+
+  /** Holds the reason in UTF-8. */
+  static final int CLOSE = 6;
+
+  /** Set on every frame of a lane's message except the last. */
+  static final int CONTINUED_FLAG = 0x80;
+
+  static final int HEADER_BYTES = 3;
+
+  /** A full frame fills one TLS record. */
+  static final int MAX_PAYLOAD_BYTES = 16384 - HEADER_BYTES;
+
+  private FrameType() {}
+}

@@ -1,0 +1,41 @@
+package io.bordermine.runtime.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.ProtocolException;
+
+/**
+ * The first frame in each direction.
+ *
+ * @param revocationCount the size of the sender's revocation list, which only grows
+ */
+record Hello(String clusterId, String service, int revocationCount) {
+  static final int PROTOCOL_VERSION = 1;
+
+  ByteBuf encode() throws IOException {
+    var output = new ByteBufOutputStream(Unpooled.buffer());
+    output.writeShort(PROTOCOL_VERSION);
+    output.writeUTF(clusterId);
+    output.writeUTF(service);
+    output.writeInt(revocationCount);
+    return output.buffer();
+  }
+
+  static Hello decode(ByteBuf payload, String expectedClusterId) throws IOException {
+    var input = new ByteBufInputStream(payload);
+    int version = input.readUnsignedShort();
+    if (version != PROTOCOL_VERSION) {
+      throw new ProtocolException(
+          "protocol version is %d, expected %d".formatted(version, PROTOCOL_VERSION));
+    }
+    var hello = new Hello(input.readUTF(), input.readUTF(), input.readInt());
+    if (!hello.clusterId.equals(expectedClusterId)) {
+      throw new ProtocolException(
+          "clusterId is %s, expected %s".formatted(hello.clusterId, expectedClusterId));
+    }
+    return hello;
+  }
+}

@@ -1,0 +1,95 @@
+package io.bordermine.runtime.transport;
+
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.NodeIdentity;
+import io.bordermine.runtime.security.RevocationList;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import java.util.Set;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates a peer by its certificate, and exchanges revocation lists with it. */
+final class MutualTls implements PeerSecurity {
+  private final Credentials credentials;
+  private final SSLEngine engine;
+  private volatile NodeIdentity peer = new NodeIdentity("", Set.of());
+  private BigInteger peerSerial = BigInteger.ZERO;
+  private int peerRevocationCount;
+
+  /** {@code remote} is the address to connect to, or null on the accepting side. */
+  MutualTls(Credentials credentials, @Nullable Address remote) {
+    this.credentials = credentials;
+    engine =
+        remote == null
+            ? credentials.getSslContext().createSSLEngine()
+            : credentials.getSslContext().createSSLEngine(remote.host(), remote.port());
+    engine.setUseClientMode(remote != null);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setProtocols(new String[] {"TLSv1.3"});
+    if (remote == null) {
+      parameters.setNeedClientAuth(true);
+    } else {
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    }
+    engine.setSSLParameters(parameters);
+  }
+
+  @Override
+  public void installHandler(ChannelPipeline pipeline) {
+    var handler = new SslHandler(engine);
+    // The silence timeout of the connection also covers the handshake.
+    handler.setHandshakeTimeoutMillis(0);
+    pipeline.addLast(handler);
+  }
+
+  @Override
+  public void identifyPeer(int revocationCount) throws IOException, GeneralSecurityException {
+    var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+    peer = NodeIdentity.fromCertificate(certificate);
+    peerSerial = certificate.getSerialNumber();
+    peerRevocationCount = revocationCount;
+  }
+
+  @Override
+  public boolean isPeerRevoked() {
+    return credentials.getRevocations().contains(peerSerial);
+  }
+
+  @Override
+  public int getRevocationCount() {
+    return credentials.getRevocations().size();
+  }
+
+  @Override
+  public Optional<byte[]> takeNewerRevocations() {
+    RevocationList list = credentials.getRevocations();
+    if (list.size() <= peerRevocationCount) {
+      return Optional.empty();
+    }
+    peerRevocationCount = list.size();
+    return Optional.of(list.encoded());
+  }
+
+  @Override
+  public void receiveRevocations(byte[] encoded) throws GeneralSecurityException {
+    peerRevocationCount = credentials.offerRevocations(encoded).size();
+  }
+
+  @Override
+  public boolean hasRole(String role) {
+    return peer.role().equals(role);
+  }
+
+  @Override
+  public boolean hostsSite(String site) {
+    return peer.sites().contains(site);
+  }
+}

@@ -1,0 +1,320 @@
+package io.bordermine.runtime.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketException;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One end of a connection: handshake, lanes, keepalive and close. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
+  private static final long MAX_QUEUED_BYTES = 2L * TcpNetwork.MAX_MESSAGE_BYTES;
+  private static final int QUEUE_ENTRY_BYTES = 64;
+
+  // Silence is counted in ticks, so that a process that was paused does not blame its peers.
+  private static final int KEEPALIVE_TICKS = 2;
+  private static final int SILENCE_TIMEOUT_TICKS = 8;
+
+  private final TcpNetwork network;
+  private final Channel channel;
+  private final PeerSecurity security;
+  private final SentByteCounter sentBytes = new SentByteCounter();
+  private final Lane messageLane = new Lane(FrameType.MESSAGE);
+  private final Lane bulkLane = new Lane(FrameType.BULK);
+  private final Lane revocationLane = new Lane(FrameType.REVOCATIONS);
+  private final List<Lane> lanesByPriority = List.of(revocationLane, messageLane, bulkLane);
+  private final BulkWindow window = new BulkWindow();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private volatile @Nullable Inbox inbox;
+  private volatile boolean closed;
+
+  /** The service to request; empty on the accepting side. */
+  private String requestedService = "";
+
+  private boolean helloSent;
+  private boolean helloReceived;
+  private int unacknowledgedChunkCount;
+  private int ticksSinceRead;
+  private int ticksSinceWrite;
+
+  TcpConnection(TcpNetwork network, Channel channel, PeerSecurity security) {
+    this.network = network;
+    this.channel = channel;
+    this.security = security;
+  }
+
+  /** Makes this the connecting side. */
+  void requestService(String service, EventLoop loop, Handler handler) {
+    requestedService = service;
+    attachHandler(loop, connection -> handler);
+  }
+
+  void installHandlers() {
+    int maxFrameBytes = FrameType.HEADER_BYTES + FrameType.MAX_PAYLOAD_BYTES;
+    channel.pipeline().addLast(sentBytes);
+    security.installHandler(channel.pipeline());
+    channel.pipeline().addLast(new LengthFieldBasedFrameDecoder(maxFrameBytes, 1, 2), this);
+  }
+
+  /** Returns the memory that {@code message} holds in a queue. */
+  static long getQueuedSize(byte[] message) {
+    return (long) message.length + QUEUE_ENTRY_BYTES;
+  }
+
+  @Override
+  public void send(byte[] message) {
+    enqueueMessage(messageLane, message);
+  }
+
+  @Override
+  public void sendBulk(byte[] message) {
+    enqueueMessage(bulkLane, message);
+  }
+
+  @Override
+  public Peer getPeer() {
+    return security;
+  }
+
+  @Override
+  public long getSentBytes() {
+    return sentBytes.getCount();
+  }
+
+  @Override
+  public void close() {
+    Objects.requireNonNull(inbox).discardMessages();
+    runOnChannelThread(() -> {
+      flushLanes();
+      closeWithReason("closed");
+    });
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    long tickMillis = network.getTickInterval().toMillis();
+    var timer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(this::runTick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(future -> timer.cancel(false));
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) throws IOException {
+    var hello = new Hello(network.getClusterId(), requestedService, security.getRevocationCount());
+    writeFrame(FrameType.HELLO, hello.encode());
+    helloSent = true;
+    flushLanes();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+      throws IOException, GeneralSecurityException {
+    if (closed) {
+      return;
+    }
+    ticksSinceRead = 0;
+    int header = frame.getUnsignedByte(frame.readerIndex());
+    int type = header & ~FrameType.CONTINUED_FLAG;
+    boolean continued = type != header;
+    ByteBuf payload = frame.skipBytes(FrameType.HEADER_BYTES);
+    if (helloReceived == (type == FrameType.HELLO)) {
+      throw new ProtocolException("frame type " + type + " violates the handshake");
+    }
+    switch (type) {
+      case FrameType.HELLO -> receiveHello(Hello.decode(payload, network.getClusterId()));
+      case FrameType.MESSAGE -> deliverMessage(messageLane.receiveChunk(payload, continued));
+      case FrameType.BULK -> {
+        unacknowledgedChunkCount++;
+        deliverMessage(bulkLane.receiveChunk(payload, continued));
+      }
+      case FrameType.REVOCATIONS -> {
+        byte[] list = revocationLane.receiveChunk(payload, continued);
+        if (list != null) {
+          security.receiveRevocations(list);
+        }
+      }
+      case FrameType.ACKNOWLEDGEMENT -> {
+        for (int count = payload.readInt(); count > 0; count--) {
+          window.recordAcknowledgement(System.nanoTime());
+        }
+      }
+      case FrameType.KEEPALIVE -> {}
+      case FrameType.CLOSE -> closeWithReason("peer: " + payload.toString(UTF_8));
+      default -> throw new ProtocolException("unknown frame type " + type);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (unacknowledgedChunkCount > 0) {
+      writeFrame(FrameType.ACKNOWLEDGEMENT, Unpooled.copyInt(unacknowledgedChunkCount));
+      unacknowledgedChunkCount = 0;
+    }
+    flushLanes();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      scheduleFlush();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeWithReason("connection closed by the peer");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (!closed && !(failure instanceof SocketException)) {
+      LOG.warn("closing the connection with {}: {}", channel.remoteAddress(), failure.toString());
+    }
+    closeWithReason(failure.toString());
+  }
+
+  /** Notifies the handler and, with best effort, the peer. Runs on the channel's thread. */
+  void closeWithReason(String reason) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    lanesByPriority.forEach(Lane::clear);
+    if (inbox != null) {
+      inbox.deliverClose(reason);
+    }
+    if (!channel.isActive()) {
+      channel.close();
+      return;
+    }
+    writeFrame(FrameType.CLOSE, Unpooled.copiedBuffer("%.1000s".formatted(reason), UTF_8));
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    long lingerMillis = network.getTickInterval().toMillis();
+    channel.eventLoop().schedule(() -> channel.close(), lingerMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void attachHandler(EventLoop loop, Function<Connection, Handler> acceptor) {
+    Inbox created = new Inbox(channel, loop);
+    inbox = created;
+    created.attachHandler(() -> acceptor.apply(this));
+  }
+
+  private void receiveHello(Hello hello) throws IOException, GeneralSecurityException {
+    helloReceived = true;
+    security.identifyPeer(hello.revocationCount());
+    if (inbox == null) {
+      network
+          .findListener(hello.service())
+          .ifPresentOrElse(
+              listener -> attachHandler(listener.loop(), listener.acceptor()),
+              () -> closeWithReason("no listener for service " + hello.service()));
+    }
+  }
+
+  private void deliverMessage(byte @Nullable [] message) {
+    if (message != null) {
+      Objects.requireNonNull(inbox).deliverMessage(message);
+    }
+  }
+
+  private void enqueueMessage(Lane lane, byte[] message) {
+    if (message.length > TcpNetwork.MAX_MESSAGE_BYTES) {
+      closeOverLimit("message", message.length, TcpNetwork.MAX_MESSAGE_BYTES);
+    } else if (queuedBytes.addAndGet(getQueuedSize(message)) > MAX_QUEUED_BYTES) {
+      closeOverLimit("send queue", queuedBytes.get(), MAX_QUEUED_BYTES);
+    } else if (!closed) {
+      lane.addMessage(message);
+      scheduleFlush();
+    }
+  }
+
+  private void closeOverLimit(String subject, long byteCount, long limit) {
+    var failure =
+        new ProtocolException(
+            "%s of %d bytes exceeds the limit of %d".formatted(subject, byteCount, limit));
+    runOnChannelThread(() -> channel.pipeline().fireExceptionCaught(failure));
+  }
+
+  private void scheduleFlush() {
+    if (flushScheduled.compareAndSet(false, true)) {
+      runOnChannelThread(() -> {
+        flushScheduled.set(false);
+        flushLanes();
+      });
+    }
+  }
+
+  private void runOnChannelThread(Runnable task) {
+    if (!closed) {
+      channel.eventLoop().execute(task);
+    }
+  }
+
+  private void flushLanes() {
+    if (!helloSent) {
+      return;
+    }
+    for (Lane lane : lanesByPriority) {
+      boolean bulk = lane.frameType == FrameType.BULK;
+      while (!closed && lane.hasChunk() && channel.isWritable() && (!bulk || window.isOpen())) {
+        ByteBuf chunk = lane.takeChunk();
+        int length = chunk.readableBytes();
+        if (bulk) {
+          window.recordSend(length, System.nanoTime());
+        }
+        queuedBytes.addAndGet(-(long) length - (lane.isContinued() ? 0 : QUEUE_ENTRY_BYTES));
+        writeFrame(lane.frameType | (lane.isContinued() ? FrameType.CONTINUED_FLAG : 0), chunk);
+      }
+    }
+    channel.flush();
+  }
+
+  private void writeFrame(int header, ByteBuf payload) {
+    ticksSinceWrite = 0;
+    int length = payload.readableBytes();
+    ByteBuf frame = channel.alloc().ioBuffer(FrameType.HEADER_BYTES + length);
+    channel.write(frame.writeByte(header).writeShort(length).writeBytes(payload));
+  }
+
+  private void runTick() {
+    if (closed) {
+      return;
+    }
+    if (security.isPeerRevoked()) {
+      closeWithReason("certificate is revoked");
+    } else if (channel.config().isAutoRead() && ++ticksSinceRead >= SILENCE_TIMEOUT_TICKS) {
+      long millis = network.getTickInterval().toMillis() * SILENCE_TIMEOUT_TICKS;
+      closeWithReason("peer was silent for " + millis + " ms");
+    } else if (helloReceived) {
+      security.takeNewerRevocations().ifPresent(list -> enqueueMessage(revocationLane, list));
+      if (++ticksSinceWrite >= KEEPALIVE_TICKS) {
+        writeFrame(FrameType.KEEPALIVE, Unpooled.EMPTY_BUFFER);
+        channel.flush();
+      }
+    }
+  }
+}

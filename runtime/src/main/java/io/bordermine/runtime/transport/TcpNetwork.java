@@ -1,0 +1,166 @@
+package io.bordermine.runtime.transport;
+
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.Network;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.Loopback;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The network of one process: its node port and its outgoing connections. */
+public final class TcpNetwork implements Network, AutoCloseable {
+  public static final int MAX_MESSAGE_BYTES = 256 << 20;
+  private static final int CONNECT_TIMEOUT_MILLIS = 4000;
+
+  private final String clusterId;
+  private final @Nullable Credentials credentials;
+  private final Duration tickInterval;
+  private final EventLoopGroup threads;
+  private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
+
+  record Listener(EventLoop loop, Function<Connection, Connection.Handler> acceptor) {}
+
+  /** Without {@code credentials}, connections are plaintext and the port is loopback only. */
+  public TcpNetwork(String clusterId, @Nullable Credentials credentials, int threadCount) {
+    this(clusterId, credentials, threadCount, Duration.ofSeconds(2));
+  }
+
+  TcpNetwork(
+      String clusterId, @Nullable Credentials credentials, int threadCount, Duration tickInterval) {
+    this.clusterId = clusterId;
+    this.credentials = credentials;
+    this.tickInterval = tickInterval;
+    threads =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            Thread.ofPlatform().name("network-", 0).daemon().factory(),
+            NioIoHandler.newFactory());
+  }
+
+  /** Opens the node port and returns its number. Port 0 selects a free one. */
+  public int bind(String host, int port) throws IOException {
+    if (credentials == null) {
+      Loopback.requireLoopback(host);
+    }
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    createConnection(channel, null).installHandlers();
+                  }
+                })
+            .bind(host, port)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s".formatted(host, port, binding.cause()), binding.cause());
+    }
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  @Override
+  public Cancellable listen(
+      String service, EventLoop loop, Function<Connection, Connection.Handler> acceptor) {
+    var listener = new Listener(loop, acceptor);
+    if (listeners.putIfAbsent(service, listener) != null) {
+      throw new IllegalStateException("service " + service + " already has a listener");
+    }
+    return () -> listeners.remove(service, listener);
+  }
+
+  @Override
+  public Connection connect(Address address, EventLoop loop, Connection.Handler handler) {
+    return connectOverLink(address, loop, handler, null);
+  }
+
+  /** Returns a view whose connections to {@code addresses} share one emulated link. */
+  public Network withLinkLimit(LinkLimit limit, Predicate<Address> addresses) {
+    var link = new EmulatedLink(limit);
+    return new Network() {
+      @Override
+      public Cancellable listen(
+          String service, EventLoop loop, Function<Connection, Connection.Handler> acceptor) {
+        return TcpNetwork.this.listen(service, loop, acceptor);
+      }
+
+      @Override
+      public Connection connect(Address address, EventLoop loop, Connection.Handler handler) {
+        return connectOverLink(address, loop, handler, addresses.test(address) ? link : null);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5000);
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+
+  Duration getTickInterval() {
+    return tickInterval;
+  }
+
+  Optional<Listener> findListener(String service) {
+    return Optional.ofNullable(listeners.get(service));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The listener handles the result.
+  private Connection connectOverLink(
+      Address address, EventLoop loop, Connection.Handler handler, @Nullable EmulatedLink link) {
+    Channel channel = new NioSocketChannel();
+    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    if (link != null) {
+      channel.pipeline().addLast(link.createHandler());
+    }
+    TcpConnection connection = createConnection(channel, address);
+    connection.requestService(address.service(), loop, handler);
+    connection.installHandlers();
+    threads.register(channel);
+    // Name resolution blocks, so it runs neither on the caller's loop nor on a network thread.
+    Thread.startVirtualThread(() ->
+        channel
+            .connect(new InetSocketAddress(address.host(), address.port()))
+            .addListener(result -> {
+              if (!result.isSuccess()) {
+                connection.closeWithReason(
+                    "cannot connect to %s:%d: %s"
+                        .formatted(address.host(), address.port(), result.cause()));
+              }
+            }));
+    return connection;
+  }
+
+  private TcpConnection createConnection(Channel channel, @Nullable Address remote) {
+    return new TcpConnection(
+        this,
+        channel,
+        credentials == null ? PeerSecurity.PLAINTEXT : new MutualTls(credentials, remote));
+  }
+}
