@@ -12,5 +12,14 @@
       <groupId>io.bordermine</groupId>
       <artifactId>bordermine-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <!-- parquet-java, with replacements for the few Hadoop classes that it refers to. -->
+    <dependency>
+      <groupId>blue.strategic.parquet</groupId>
+      <artifactId>parquet-floor</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,47 @@
+package io.bordermine.core.analysis;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Immutable display names and categories of items. */
+public final class ItemCatalog {
+  public static final ItemCatalog EMPTY = new ItemCatalog(List.of());
+
+  private final Map<String, Item> itemsByCode = new LinkedHashMap<>();
+
+  /** One item; {@code code} is its text in baskets. */
+  public record Item(String code, @Nullable String name, @Nullable String category) {}
+
+  public ItemCatalog(List<Item> items) {
+    for (Item item : items) {
+      Item previous = itemsByCode.put(item.code(), item);
+      if (previous != null && !previous.equals(item)) {
+        throw Parameters.createError(
+            "the catalog has two different entries for code '" + item.code() + "'");
+      }
+    }
+  }
+
+  public List<Item> getItems() {
+    return List.copyOf(itemsByCode.values());
+  }
+
+  /** Returns the display name of an item, which is its code if it has no name. */
+  public String getName(String code) {
+    Item item = itemsByCode.get(code);
+    return item == null || item.name() == null || item.name().isEmpty() ? code : item.name();
+  }
+
+  public String[] getNames(String[] codes) {
+    return Arrays.stream(codes).map(this::getName).toArray(String[]::new);
+  }
+
+  /** Returns the category of an item, which is empty if it has none. */
+  public String getCategory(String code) {
+    Item item = itemsByCode.get(code);
+    return item == null || item.category() == null ? "" : item.category();
+  }
+}

@@ -1,0 +1,111 @@
+package io.bordermine.core.analysis;
+
+import io.bordermine.core.ItemsetTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Conditions that an itemset must all meet.
+ *
+ * @param includeCategories the itemset needs an item of each of these categories
+ * @param search for each word, the itemset needs an item whose code, name or category contains it
+ */
+public record ItemsetFilter(
+    ItemsetKind kind,
+    int minLength,
+    int maxLength,
+    List<String> include,
+    List<String> exclude,
+    List<String> includeCategories,
+    List<String> excludeCategories,
+    String search) {
+  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+
+  /** Each requirement takes one bit of an item's mask, and the sign bit marks an exclusion. */
+  private static final int MAX_REQUIREMENT_COUNT = Long.SIZE - 1;
+
+  public static final ItemsetFilter NONE = ofKind(ItemsetKind.ALL);
+
+  public ItemsetFilter {
+    Parameters.checkRange("minLength", minLength, 1, Integer.MAX_VALUE);
+    Parameters.checkRange("maxLength", maxLength, minLength, Integer.MAX_VALUE);
+    Parameters.checkRange(
+        "the total number of include items, includeCategory values and search words",
+        (long) include.size() + includeCategories.size() + splitWords(search).size(),
+        0,
+        MAX_REQUIREMENT_COUNT);
+  }
+
+  public static ItemsetFilter ofKind(ItemsetKind kind) {
+    return new ItemsetFilter(
+        kind, 1, Integer.MAX_VALUE, List.of(), List.of(), List.of(), List.of(), "");
+  }
+
+  /** Returns a test of the rows of {@code table} for every condition except {@code kind}. */
+  IntPredicate createRowPredicate(ItemsetTable table, ItemCatalog catalog) {
+    int[] offsets = table.offsets();
+    IntPredicate hasLength =
+        row -> {
+          int length = offsets[row + 1] - offsets[row];
+          return length >= minLength && length <= maxLength;
+        };
+    List<Predicate<String>> requirements = createRequirements(catalog);
+    if (requirements.isEmpty() && exclude.isEmpty() && excludeCategories.isEmpty()) {
+      return hasLength;
+    }
+    long[] itemMasks = computeItemMasks(table.itemNames(), requirements, catalog);
+    long expectedMask = (1L << requirements.size()) - 1;
+    int[] items = table.items();
+    return hasLength.and(row -> {
+      long mask = 0;
+      for (int index = offsets[row]; index < offsets[row + 1]; index++) {
+        mask |= itemMasks[items[index]];
+      }
+      return mask == expectedMask;
+    });
+  }
+
+  private List<Predicate<String>> createRequirements(ItemCatalog catalog) {
+    List<Predicate<String>> requirements = new ArrayList<>();
+    include.forEach(item -> requirements.add(item::equals));
+    for (String category : includeCategories) {
+      requirements.add(code -> catalog.getCategory(code).equals(category));
+    }
+    for (String word : splitWords(search)) {
+      requirements.add(code ->
+          (code + " " + catalog.getName(code) + " " + catalog.getCategory(code))
+              .toLowerCase(Locale.ROOT)
+              .contains(word));
+    }
+    return requirements;
+  }
+
+  private long[] computeItemMasks(
+      String[] codes, List<Predicate<String>> requirements, ItemCatalog catalog) {
+    Set<String> excludedItems = Set.copyOf(exclude);
+    Set<String> excludedCategories = Set.copyOf(excludeCategories);
+    long[] masks = new long[codes.length];
+    for (int item = 0; item < codes.length; item++) {
+      String code = codes[item];
+      if (excludedItems.contains(code) || excludedCategories.contains(catalog.getCategory(code))) {
+        masks[item] = Long.MIN_VALUE;
+      }
+      for (int bit = 0; bit < requirements.size(); bit++) {
+        masks[item] |= requirements.get(bit).test(code) ? 1L << bit : 0;
+      }
+    }
+    return masks;
+  }
+
+  private static List<String> splitWords(String text) {
+    return WHITESPACE
+        .splitAsStream(text.toLowerCase(Locale.ROOT))
+        .filter(word -> !word.isEmpty())
+        .toList();
+  }
+}

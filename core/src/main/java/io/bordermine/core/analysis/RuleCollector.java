@@ -1,0 +1,70 @@
+package io.bordermine.core.analysis;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/** Keeps the rules with the highest sort keys. Among equal keys, the earlier rule wins. */
+final class RuleCollector {
+  static final int MAX_RULE_COUNT = 5_000_000;
+  private static final int MIN_BUFFER_SIZE = 256;
+
+  private record Rule(double key, int itemsetRow, int antecedentRow, int consequentRow) {}
+
+  private final List<Rule> rules = new ArrayList<>();
+  private final int offset;
+  private final long capacity;
+
+  /** The lowest key kept once there are {@code capacity} rules; NaN until then. */
+  private double cutoff = Double.NaN;
+
+  RuleCollector(int offset, int limit) {
+    this.offset = offset;
+    this.capacity = (long) offset + limit;
+    if (limit == 0) {
+      cutoff = Double.POSITIVE_INFINITY;
+    }
+  }
+
+  int getRuleCount() {
+    return rules.size();
+  }
+
+  boolean isRejected(double key) {
+    return key <= cutoff;
+  }
+
+  void addRule(double key, int itemsetRow, int antecedentRow, int consequentRow) {
+    rules.add(new Rule(key, itemsetRow, antecedentRow, consequentRow));
+    if (Math.min(rules.size(), capacity) > MAX_RULE_COUNT) {
+      throw new BordermineException(
+          ErrorCode.RESULT_TOO_LARGE,
+          "more than the limit of %d rules match; pass limit, or raise minConfidence or minLift"
+              .formatted(MAX_RULE_COUNT));
+    }
+    if (rules.size() >= capacity + Math.max(MIN_BUFFER_SIZE, capacity / 4)) {
+      sortAndTruncate();
+      cutoff = rules.getLast().key();
+    }
+  }
+
+  private void sortAndTruncate() {
+    rules.sort((first, second) -> Double.compare(second.key(), first.key()));
+    rules.subList((int) Math.min(capacity, rules.size()), rules.size()).clear();
+  }
+
+  RuleTable createTable(FrequentItemsets source) {
+    sortAndTruncate();
+    return new RuleTable(
+        selectRows(source, Rule::antecedentRow).toTable(),
+        selectRows(source, Rule::consequentRow).toTable(),
+        selectRows(source, Rule::itemsetRow).toTable().counts(),
+        source.getBasketCount());
+  }
+
+  private ItemsetSelection selectRows(FrequentItemsets source, ToIntFunction<Rule> getRow) {
+    return new ItemsetSelection(source, rules.stream().skip(offset).mapToInt(getRow).toArray());
+  }
+}

@@ -1,0 +1,35 @@
+package io.bordermine.core.analysis;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A filtered, sorted page of association rules.
+ *
+ * @param minimums inclusive lower limits
+ * @param antecedent items that the antecedent must contain
+ * @param consequent items that the consequent must contain
+ * @param sort rules are ordered by this measure, then by count, both descending
+ */
+public record RuleQuery(
+    Map<RuleMeasure, BigDecimal> minimums,
+    List<String> antecedent,
+    List<String> consequent,
+    int maxAntecedentLength,
+    int maxConsequentLength,
+    RuleMeasure sort,
+    int offset,
+    int limit) {
+  public RuleQuery {
+    Parameters.checkRange("maxAntecedentLength", maxAntecedentLength, 1, Integer.MAX_VALUE);
+    Parameters.checkRange("maxConsequentLength", maxConsequentLength, 1, Integer.MAX_VALUE);
+    BigDecimal minConfidence = minimums.getOrDefault(RuleMeasure.CONFIDENCE, BigDecimal.ZERO);
+    if (minConfidence.signum() < 0 || minConfidence.compareTo(BigDecimal.ONE) > 0) {
+      throw Parameters.createError(
+          "minConfidence must be a fraction from 0 to 1 (such as 0.6) or a percentage (such as"
+              + " 60%), but is "
+              + minConfidence);
+    }
+  }
+}

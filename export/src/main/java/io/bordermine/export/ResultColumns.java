@@ -1,0 +1,86 @@
+package io.bordermine.export;
+
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.RuleMeasure;
+import io.bordermine.core.analysis.RuleTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The output columns of a result. Passing a catalog adds display names beside each item list. */
+public final class ResultColumns {
+  private final int rowCount;
+  private final List<Column> columns = new ArrayList<>();
+  private final List<Column> jsonColumns = new ArrayList<>();
+
+  private ResultColumns(int rowCount) {
+    this.rowCount = rowCount;
+  }
+
+  /** Returns the items of each row without a count. */
+  public static ResultColumns ofItems(ItemsetTable table, @Nullable ItemCatalog catalog) {
+    ResultColumns result = new ResultColumns(table.getRowCount());
+    result.addItemLists("items", "names", table, catalog);
+    return result;
+  }
+
+  public static ResultColumns ofItemsets(
+      ItemsetTable table, long basketCount, @Nullable ItemCatalog catalog) {
+    ResultColumns result = ofItems(table, catalog);
+    long[] counts = table.counts();
+    ItemsetTable.Bounds bounds = table.bounds();
+    if (bounds == null) {
+      result.addColumn(new Column.Counts("count", counts));
+      result.columns.add(new Column.Ratios("support", row -> (double) counts[row] / basketCount));
+    } else {
+      result.addColumn(new Column.Counts("lowerBound", bounds.lower()));
+      result.addColumn(new Column.Counts("upperBound", bounds.upper()));
+      result.addColumn(new Column.Counts("estimate", counts));
+    }
+    return result;
+  }
+
+  public static ResultColumns ofRules(RuleTable rules, @Nullable ItemCatalog catalog) {
+    ResultColumns result = new ResultColumns(rules.getRowCount());
+    result.addItemLists("antecedent", "antecedentNames", rules.antecedents(), catalog);
+    result.addItemLists("consequent", "consequentNames", rules.consequents(), catalog);
+    result.addColumn(new Column.Counts("count", rules.counts()));
+    result.addColumn(new Column.Counts("antecedentCount", rules.antecedents().counts()));
+    result.addColumn(new Column.Counts("consequentCount", rules.consequents().counts()));
+    for (RuleMeasure measure : RuleMeasure.values()) {
+      result.addColumn(
+          new Column.Ratios(
+              measure.name().toLowerCase(Locale.ROOT), row -> rules.computeMeasure(measure, row)));
+    }
+    return result;
+  }
+
+  private void addItemLists(
+      String codeColumn, String nameColumn, ItemsetTable table, @Nullable ItemCatalog catalog) {
+    addColumn(new Column.ItemLists(codeColumn, table.itemNames(), table.offsets(), table.items()));
+    if (catalog != null) {
+      String[] names = catalog.getNames(table.itemNames());
+      addColumn(new Column.ItemLists(nameColumn, names, table.offsets(), table.items()));
+    }
+  }
+
+  private void addColumn(Column column) {
+    columns.add(column);
+    jsonColumns.add(column);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  List<Column> getColumns() {
+    return columns;
+  }
+
+  /** Omits an itemset's support, which would make each line half as long again. */
+  List<Column> getJsonColumns() {
+    return jsonColumns;
+  }
+}

@@ -1,0 +1,141 @@
+package io.bordermine.export;
+
+import io.bordermine.export.TextBuffer.Fragment;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/**
+ * Encodes rows as JSON or CSV. Each item is escaped once, and an itemset row allocates nothing in
+ * JSON. Several threads may encode ranges of rows at once.
+ *
+ * <p>An item list is a JSON array in CSV too. The cell then starts with a bracket, so a spreadsheet
+ * reads it neither as a formula nor as a number, and no item text needs to be altered.
+ */
+public final class RowEncoder {
+  private static final int BLOCK_BYTES = 1 << 18;
+
+  private final int rowCount;
+  private final Column[] columns;
+  private final boolean csv;
+  private final Fragment header;
+
+  /** The text before each column. */
+  private final Fragment[] prefixes;
+
+  private final Fragment rowSuffix;
+  private final Fragment lastRowSuffix;
+
+  /** Escaped items by column and id, filled on demand. A race only encodes an item twice. */
+  private final @Nullable Fragment[][] encodedItems;
+
+  public static RowEncoder forNdjson(ResultColumns result) {
+    return new RowEncoder(result, false, "}\n", "}\n");
+  }
+
+  /** Returns an encoder of the elements of a JSON array, without its brackets. */
+  public static RowEncoder forJsonElements(ResultColumns result) {
+    return new RowEncoder(result, false, "},", "}");
+  }
+
+  static RowEncoder forCsv(ResultColumns result) {
+    return new RowEncoder(result, true, "\n", "\n");
+  }
+
+  private RowEncoder(ResultColumns result, boolean csv, String rowEnd, String lastRowEnd) {
+    List<Column> columnList = csv ? result.getColumns() : result.getJsonColumns();
+    this.rowCount = result.getRowCount();
+    this.columns = columnList.toArray(Column[]::new);
+    this.csv = csv;
+    String names = columnList.stream().map(Column::name).collect(Collectors.joining(","));
+    header = Fragment.encodeText(csv ? names + rowEnd : "");
+    prefixes = new Fragment[columns.length];
+    encodedItems = new Fragment[columns.length][0];
+    String quote = csv ? "\"" : "";
+    String cellEnd = "";
+    for (int index = 0; index < columns.length; index++) {
+      String prefix = index > 0 ? cellEnd + "," : csv ? "" : "{";
+      prefix += csv ? "" : "\"" + columns[index].name() + "\":";
+      cellEnd = "";
+      if (columns[index] instanceof Column.ItemLists lists) {
+        prefix += quote + "[";
+        cellEnd = "]" + quote;
+        encodedItems[index] = new Fragment[lists.labels().length];
+      }
+      prefixes[index] = Fragment.encodeText(prefix);
+    }
+    rowSuffix = Fragment.encodeText(cellEnd + rowEnd);
+    lastRowSuffix = Fragment.encodeText(cellEnd + lastRowEnd);
+  }
+
+  public void writeRows(OutputStream output) throws IOException {
+    writeRows(0, rowCount, output);
+  }
+
+  /** Writes the rows from {@code fromRow} to before {@code toRow}. */
+  public void writeRows(int fromRow, int toRow, OutputStream output) throws IOException {
+    TextBuffer buffer = new TextBuffer();
+    if (fromRow == 0) {
+      buffer.appendFragment(header);
+    }
+    int row = fromRow;
+    do {
+      while (row < toRow && buffer.getSize() < BLOCK_BYTES) {
+        appendRow(row++, buffer);
+      }
+      buffer.drainTo(output);
+    } while (row < toRow);
+  }
+
+  private void appendRow(int row, TextBuffer buffer) {
+    for (int index = 0; index < columns.length; index++) {
+      buffer.appendFragment(prefixes[index]);
+      Column column = columns[index];
+      if (column instanceof Column.ItemLists lists) {
+        appendItems(lists, encodedItems[index], row, buffer);
+      } else if (column instanceof Column.Counts counts) {
+        buffer.appendCount(counts.values()[row]);
+      } else if (column instanceof Column.Ratios ratios) {
+        buffer.appendFragment(Fragment.encodeText(formatRatio(ratios.values().applyAsDouble(row))));
+      }
+    }
+    buffer.appendFragment(row == rowCount - 1 ? lastRowSuffix : rowSuffix);
+  }
+
+  private void appendItems(
+      Column.ItemLists lists, @Nullable Fragment[] fragments, int row, TextBuffer buffer) {
+    for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
+      int item = lists.items()[index];
+      Fragment fragment = fragments[item];
+      if (fragment == null) {
+        fragment = encodeItem(lists.labels()[item]);
+        fragments[item] = fragment;
+      }
+      buffer.appendFragment(fragment);
+    }
+    buffer.removeLastByte();
+  }
+
+  /** Returns the item as a JSON string followed by a comma. */
+  private Fragment encodeItem(String label) {
+    StringBuilder text = new StringBuilder("\"");
+    JsonStringEncoder.getInstance().quoteAsString(label, text);
+    String json = text.append("\",").toString();
+    return Fragment.encodeText(csv ? escapeForCsv(json) : json);
+  }
+
+  /** In some locales a spreadsheet splits at semicolons, even inside these quotes. */
+  private static String escapeForCsv(String json) {
+    return json.replace("\"", "\"\"").replace(";", "\\u003b");
+  }
+
+  private String formatRatio(double value) {
+    if (Double.isNaN(value)) {
+      return csv ? "" : "null";
+    }
+    return csv || Double.isFinite(value) ? Double.toString(value) : "\"" + value + "\"";
+  }
+}

@@ -1,0 +1,67 @@
+package io.bordermine.export;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import tools.jackson.core.io.NumberOutput;
+
+/** A growable byte buffer that is fast at appending short pre-encoded fragments. */
+final class TextBuffer {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final int INLINE_BYTES = 2 * Long.BYTES;
+  private static final int MAX_COUNT_BYTES = 20;
+
+  /** UTF-8 text whose first 16 bytes are also held in two words, to be copied with two stores. */
+  record Fragment(long firstWord, long secondWord, int length, byte[] bytes) {
+    static Fragment encodeText(String text) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      byte[] padded = Arrays.copyOf(bytes, INLINE_BYTES);
+      return new Fragment(
+          (long) WORDS.get(padded, 0), (long) WORDS.get(padded, Long.BYTES), bytes.length, bytes);
+    }
+  }
+
+  private byte[] bytes = new byte[1 << 12];
+  private int size;
+
+  void appendFragment(Fragment fragment) {
+    ensureRemaining(fragment.length() + INLINE_BYTES);
+    if (fragment.length() <= INLINE_BYTES) {
+      WORDS.set(bytes, size, fragment.firstWord());
+      WORDS.set(bytes, size + Long.BYTES, fragment.secondWord());
+    } else {
+      System.arraycopy(fragment.bytes(), 0, bytes, size, fragment.length());
+    }
+    size += fragment.length();
+  }
+
+  void appendCount(long count) {
+    ensureRemaining(MAX_COUNT_BYTES);
+    size = NumberOutput.outputLong(count, bytes, size);
+  }
+
+  void removeLastByte() {
+    size--;
+  }
+
+  private void ensureRemaining(int byteCount) {
+    if (bytes.length - size < byteCount) {
+      bytes = Arrays.copyOf(bytes, 2 * (size + byteCount));
+    }
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  /** Writes the content and empties this buffer. */
+  void drainTo(OutputStream output) throws IOException {
+    output.write(bytes, 0, size);
+    size = 0;
+  }
+}
