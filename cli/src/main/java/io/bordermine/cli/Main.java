@@ -1,5 +1,6 @@
 package io.bordermine.cli;
 
+import io.bordermine.cli.workload.GenerateCommand;
 import io.bordermine.core.BordermineException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     version = "bordermine 0.1.0",
     subcommands = {
       CommandLine.HelpCommand.class,
+      GenerateCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -1,0 +1,142 @@
+package io.bordermine.workload.generator;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Draws the baskets of one batch. */
+final class BatchGenerator {
+  private static final int MAX_TARGET_LENGTH = 260;
+  private static final int MAX_LENGTH = MAX_TARGET_LENGTH + 64;
+  private static final AliasTable TARGET_LENGTHS =
+      new AliasTable(
+          IntStream.rangeClosed(0, MAX_TARGET_LENGTH)
+              .mapToDouble(BatchGenerator::computeLengthWeight)
+              .toArray());
+
+  private static final int PROMOTION_INTERVALS = 7 * Chain.DAY_INTERVALS;
+
+  /** Of 4,096 draws, this many go to the chain's promoted items, one to each item. */
+  private static final int CHAIN_PROMOTIONS = 60;
+
+  private static final int SITE_PROMOTIONS = 20;
+  private static final int PROMOTION_RANKS = 8_000;
+  private static final int DRIFT_PERIOD_INTERVALS = 365 * Chain.DAY_INTERVALS;
+  private static final int SALE_FIRST_RANK = 20_000;
+  private static final int SALE_ITEM_COUNT = 20;
+  private static final int LAUNCH_ITEM_COUNT = 1_600;
+  private static final int LAUNCH_DRAWS = 25;
+
+  private final long seed;
+  private final Catalog catalog;
+  private final Catalog.Assortment assortment;
+  private final BatchKey key;
+  private final long[] basketBitmap = new long[(Catalog.ITEM_COUNT + LAUNCH_ITEM_COUNT) / 64 + 1];
+  private final int[] offsets;
+  private int[] items;
+  private int basketCount;
+  private int itemCount;
+
+  BatchGenerator(long seed, Catalog catalog, BatchKey key, int capacity) {
+    this.seed = seed;
+    this.catalog = catalog;
+    this.assortment = catalog.getAssortment(key.siteIndex());
+    this.key = key;
+    this.offsets = new int[capacity + 1];
+    this.items = new int[11 * capacity + MAX_LENGTH];
+  }
+
+  /** A gamma distribution, plus about one bulk order of any length in 7,000 baskets. */
+  private static double computeLengthWeight(int length) {
+    return length == 0 ? 0 : StrictMath.sqrt(length) * StrictMath.exp(-length / 6.3) + 8e-6;
+  }
+
+  private static long combineHash(long hash, long value) {
+    return HashCommon.murmurHash3(hash * 0x9E3779B97F4A7C15L + value + 1);
+  }
+
+  void appendInterval(int interval, int count) {
+    long siteSeed = combineHash(seed, key.siteIndex());
+    SplittableRandom random =
+        new SplittableRandom(
+            combineHash(combineHash(siteSeed, key.kind().name().hashCode()), interval));
+    for (int basket = 0; basket < count; basket++) {
+      int start = itemCount;
+      items = IntArrays.grow(items, start + MAX_LENGTH);
+      addRegularItems(interval, random);
+      addEventItems(random);
+      for (int offset = start; offset < itemCount; offset++) {
+        basketBitmap[items[offset] >> 6] = 0;
+      }
+      offsets[++basketCount] = itemCount;
+    }
+  }
+
+  private void addRegularItems(int interval, SplittableRandom random) {
+    int season = (int) (256L * interval / DRIFT_PERIOD_INTERVALS);
+    int end = itemCount + TARGET_LENGTHS.sampleIndex(random.nextLong());
+    while (itemCount < end) {
+      long bits = random.nextLong();
+      int promotion = (int) (bits >>> 52);
+      if (promotion < CHAIN_PROMOTIONS + SITE_PROMOTIONS) {
+        addPromotedItem(promotion, interval / PROMOTION_INTERVALS);
+        continue;
+      }
+      int pattern = assortment.demand().sampleIndex(random.nextLong());
+      // A triangle wave moves up to half of the demand to the substitute, whose phase is opposite.
+      int phase = (byte) ((pattern >> 1) * 157 + (pattern << 7) + season);
+      pattern ^= (((int) (bits >>> 44) & 255) - Math.abs(phase)) >>> 31;
+      if (pattern < Catalog.ITEM_COUNT) {
+        addItem(catalog.getCode(pattern));
+      } else {
+        // Each member is kept with probability 7/8.
+        addBundle(pattern - Catalog.ITEM_COUNT, (int) (bits | (bits >>> 14) | (bits >>> 28)));
+      }
+    }
+  }
+
+  private void addPromotedItem(int promotion, int week) {
+    long scope = combineHash(seed, promotion < CHAIN_PROMOTIONS ? -1 : -2L - key.siteIndex());
+    int rank = Math.floorMod(combineHash(combineHash(scope, week), promotion), PROMOTION_RANKS);
+    if (assortment.stocked()[rank]) {
+      addItem(catalog.getCode(rank));
+    }
+  }
+
+  private void addBundle(int bundle, int memberMask) {
+    Baskets bundles = assortment.bundles();
+    int start = bundles.offsets()[bundle];
+    int length = bundles.offsets()[bundle + 1] - start;
+    for (int mask = memberMask & ((1 << length) - 1); mask != 0; mask &= mask - 1) {
+      addItem(bundles.items()[start + Integer.numberOfTrailingZeros(mask)]);
+    }
+  }
+
+  private void addEventItems(SplittableRandom random) {
+    switch (key.kind()) {
+      case REGULAR -> {}
+      case SALE -> {
+        for (int mask = random.nextInt(1 << SALE_ITEM_COUNT); mask != 0; mask &= mask - 1) {
+          addItem(catalog.getCode(SALE_FIRST_RANK + Integer.numberOfTrailingZeros(mask)));
+        }
+      }
+      case LAUNCH -> {
+        for (int draw = 0; draw < LAUNCH_DRAWS; draw++) {
+          addItem(Catalog.ITEM_COUNT + 1 + random.nextInt(LAUNCH_ITEM_COUNT));
+        }
+      }
+    }
+  }
+
+  private void addItem(int code) {
+    long word = basketBitmap[code >> 6];
+    items[itemCount] = code;
+    itemCount += (int) (~word >>> code) & 1;
+    basketBitmap[code >> 6] = word | (1L << code);
+  }
+
+  Baskets getBaskets() {
+    return new Baskets(items, offsets);
+  }
+}

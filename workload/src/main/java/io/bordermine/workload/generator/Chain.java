@@ -1,0 +1,112 @@
+package io.bordermine.workload.generator;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** A seeded chain of sites. Intervals {@code 0} to {@code WINDOW_INTERVALS - 1} are its history. */
+public final class Chain {
+  public static final int INTERVAL_SECONDS = 600;
+  public static final int DAY_INTERVALS = 144;
+  public static final int WINDOW_INTERVALS = 90 * DAY_INTERVALS;
+
+  private static final int SIZE_RATIO = 20;
+  private static final int MAX_SITE_COUNT = 100_000;
+  private static final long MAX_MEAN_SITE_BASKETS = 1_000_000_000;
+  private static final int BULK_BATCH_BASKETS = 80_000;
+  private static final double GOLDEN_RATIO = 0.6180339887498949;
+
+  private final long seed;
+  private final Catalog catalog;
+  private final long[] siteSizes;
+
+  /** Creates a chain whose history has exactly {@code basketCount} baskets. */
+  public Chain(long seed, int siteCount, long basketCount) {
+    if (siteCount < 1
+        || siteCount > MAX_SITE_COUNT
+        || basketCount < 0
+        || basketCount / siteCount > MAX_MEAN_SITE_BASKETS) {
+      throw new BordermineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a chain needs 1 to %d sites and 0 to %d baskets per site, but has sites=%d and baskets=%d"
+              .formatted(MAX_SITE_COUNT, MAX_MEAN_SITE_BASKETS, siteCount, basketCount));
+    }
+    this.seed = seed;
+    this.catalog = new Catalog(seed);
+    this.siteSizes = computeSiteSizes(siteCount, basketCount);
+  }
+
+  /**
+   * Returns log-uniform sizes in a low-discrepancy order, so that consecutive sites, which share a
+   * machine, have a total near the mean. Site 0 has about the median size.
+   */
+  private static long[] computeSiteSizes(int siteCount, long basketCount) {
+    double[] points = new double[siteCount];
+    Arrays.setAll(points, site -> (0.5 + site * GOLDEN_RATIO) % 1);
+    double[] sorted = Arrays.stream(points).sorted().toArray();
+    double[] prefixSums = new double[siteCount + 1];
+    for (int site = 0; site < siteCount; site++) {
+      double quantile = Arrays.binarySearch(sorted, points[site]) / Math.max(1.0, siteCount - 1);
+      prefixSums[site + 1] = prefixSums[site] + StrictMath.pow(SIZE_RATIO, quantile);
+    }
+    double scale = basketCount / prefixSums[siteCount];
+    long[] sizes = new long[siteCount];
+    Arrays.setAll(
+        sizes,
+        site -> Math.round(prefixSums[site + 1] * scale) - Math.round(prefixSums[site] * scale));
+    return sizes;
+  }
+
+  /** Returns the id that a local cluster gives to a site. */
+  public static String formatSiteId(int siteIndex) {
+    return String.format(Locale.ROOT, "site-%03d", siteIndex);
+  }
+
+  public int getSiteCount() {
+    return siteSizes.length;
+  }
+
+  /** Returns the number of regular baskets in any full window of a site. */
+  public long getSiteSize(int siteIndex) {
+    return siteSizes[siteIndex];
+  }
+
+  /** Divides the history from {@code firstInterval} on into batches for bulk loading. */
+  public List<BatchKey> splitHistory(int siteIndex, int firstInterval) {
+    long intervals =
+        (long) BULK_BATCH_BASKETS * WINDOW_INTERVALS / Math.max(1, siteSizes[siteIndex]);
+    int step = Math.clamp(intervals, 1, WINDOW_INTERVALS);
+    List<BatchKey> keys = new ArrayList<>();
+    for (int start = firstInterval; start < WINDOW_INTERVALS; start += step) {
+      keys.add(BatchKey.createRegular(siteIndex, start, Math.min(step, WINDOW_INTERVALS - start)));
+    }
+    return keys;
+  }
+
+  public int countBaskets(BatchKey key) {
+    return countBaskets(key, key.firstInterval(), key.firstInterval() + key.intervalCount());
+  }
+
+  private int countBaskets(BatchKey key, int startInterval, int endInterval) {
+    long size = siteSizes[key.siteIndex()];
+    int divisor =
+        switch (key.kind()) {
+          case REGULAR -> WINDOW_INTERVALS;
+          case SALE -> 100 * BatchKey.EVENT_INTERVALS;
+          case LAUNCH -> 25 * BatchKey.EVENT_INTERVALS;
+        };
+    return Math.toIntExact(size * endInterval / divisor - size * startInterval / divisor);
+  }
+
+  public Baskets generateBatch(BatchKey key) {
+    BatchGenerator generator = new BatchGenerator(seed, catalog, key, countBaskets(key));
+    for (int index = 0; index < key.intervalCount(); index++) {
+      int interval = key.firstInterval() + index;
+      generator.appendInterval(interval, countBaskets(key, interval, interval + 1));
+    }
+    return generator.getBaskets();
+  }
+}
