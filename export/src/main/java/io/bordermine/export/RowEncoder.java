@@ -17,6 +17,7 @@ import tools.jackson.core.io.JsonStringEncoder;
  */
 public final class RowEncoder {
   private static final int BLOCK_BYTES = 1 << 18;
+  private static final int ESTIMATED_ROW_BYTES = 64;
 
   private final int rowCount;
   private final Column[] columns;
@@ -77,7 +78,7 @@ public final class RowEncoder {
 
   /** Writes the rows from {@code fromRow} to before {@code toRow}. */
   public void writeRows(int fromRow, int toRow, OutputStream output) throws IOException {
-    TextBuffer buffer = new TextBuffer();
+    TextBuffer buffer = createBuffer(toRow - fromRow);
     if (fromRow == 0) {
       buffer.appendFragment(header);
     }
@@ -88,6 +89,19 @@ public final class RowEncoder {
       }
       buffer.drainTo(output);
     } while (row < toRow);
+  }
+
+  /** Returns the rows from {@code fromRow} to before {@code toRow}, without a header. */
+  public byte[] encodeRows(int fromRow, int toRow) {
+    TextBuffer buffer = createBuffer(toRow - fromRow);
+    for (int row = fromRow; row < toRow; row++) {
+      appendRow(row, buffer);
+    }
+    return buffer.toByteArray();
+  }
+
+  private static TextBuffer createBuffer(long rowCount) {
+    return new TextBuffer((int) Math.min(BLOCK_BYTES, ESTIMATED_ROW_BYTES * rowCount));
   }
 
   private void appendRow(int row, TextBuffer buffer) {

@@ -26,8 +26,12 @@ final class TextBuffer {
     }
   }
 
-  private byte[] bytes = new byte[1 << 12];
+  private byte[] bytes;
   private int size;
+
+  TextBuffer(int initialCapacity) {
+    bytes = new byte[initialCapacity];
+  }
 
   void appendFragment(Fragment fragment) {
     ensureRemaining(fragment.length() + INLINE_BYTES);
@@ -57,6 +61,10 @@ final class TextBuffer {
 
   int getSize() {
     return size;
+  }
+
+  byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
   }
 
   /** Writes the content and empties this buffer. */

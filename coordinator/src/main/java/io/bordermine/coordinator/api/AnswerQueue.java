@@ -1,0 +1,53 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes answers from the engine to a request's thread. A newer answer replaces one that has not
+ * been taken, so a slow client retains at most one.
+ */
+final class AnswerQueue implements QueryEngine.Listener {
+  private final Semaphore events = new Semaphore(0);
+  private final AtomicReference<@Nullable Answer> pendingAnswer = new AtomicReference<>();
+  private volatile @Nullable BordermineException failure;
+
+  @Override
+  public void onAnswer(Answer answer) {
+    pendingAnswer.set(answer);
+    events.release();
+  }
+
+  @Override
+  public void onError(BordermineException error) {
+    failure = error;
+    events.release();
+  }
+
+  /**
+   * Returns the newest answer, or null if none arrives within the poll interval. Throws the
+   * engine's error after its last answer, and throws if the client has disconnected.
+   */
+  @Nullable Answer pollAnswer(ClientConnection connection) {
+    try {
+      if (!events.tryAcquire(ClientConnection.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+        connection.checkConnected();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new BordermineException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
+    }
+    BordermineException error = failure;
+    Answer answer = pendingAnswer.getAndSet(null);
+    if (answer == null && error != null) {
+      throw error;
+    }
+    return answer;
+  }
+}

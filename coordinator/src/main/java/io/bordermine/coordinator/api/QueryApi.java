@@ -1,0 +1,115 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.CatalogStore;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.server.Access;
+import io.bordermine.server.Routes;
+import io.javalin.http.Handler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** The analysts' endpoints on one coordinator. */
+public final class QueryApi implements AutoCloseable {
+  private static final long RECLAIM_INTERVAL_MILLIS = 250;
+
+  private final QueryEngine engine;
+  private final CatalogEndpoints catalog;
+  private final LeaderRouter router;
+  private final Limits limits;
+  private final MeterRegistry metrics;
+  private final ResultStore results;
+  private final ScheduledExecutorService reclaimer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("result-reclaimer").daemon().factory());
+
+  /**
+   * Limits beyond which requests get {@code OVERLOADED}.
+   *
+   * @param maxConcurrentRequests applies to each endpoint separately
+   * @param resultMemoryBytes for retained results
+   * @param workingMemoryBytes for replies that are being computed or sent
+   */
+  public record Limits(
+      int maxConcurrentRequests,
+      long resultMemoryBytes,
+      long workingMemoryBytes,
+      Duration resultRetention) {
+    /** Returns limits that leave half of the heap to the engine. */
+    public static Limits createDefault() {
+      long heapBytes = Runtime.getRuntime().maxMemory();
+      return new Limits(256, heapBytes / 4, heapBytes / 4, Duration.ofSeconds(60));
+    }
+  }
+
+  /** {@code spillDirectory} receives retained results that do not fit in memory. */
+  public QueryApi(
+      QueryEngine engine,
+      CatalogStore catalogStore,
+      LeaderRouter router,
+      Path spillDirectory,
+      Limits limits,
+      MeterRegistry metrics)
+      throws IOException {
+    this.engine = engine;
+    this.catalog = new CatalogEndpoints(catalogStore);
+    this.router = router;
+    this.limits = limits;
+    this.metrics = metrics;
+    results = new ResultStore(spillDirectory, limits);
+    metrics.gauge("bordermine.result.memory.bytes", results, ResultStore::getResidentBytes);
+    var _ =
+        reclaimer.scheduleWithFixedDelay(
+            results::reclaimMemory, 0, RECLAIM_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public void registerRoutes(Routes routes) {
+    var query = new QueryEndpoint(engine, results, catalog::getCatalog, router.localId(), metrics);
+    var watch = new WatchEndpoint(engine, results, catalog::getCatalog);
+    var counts = new CountEndpoint(engine);
+    var status = new StatusEndpoint(engine, router.localId());
+    var stored =
+        new ResultEndpoints(results, catalog::getCatalog, router, limits.workingMemoryBytes());
+    routes.post(
+        "/v1/queries",
+        Access.ANALYST,
+        router.requireLeader(limitConcurrency("queries", query::handleQuery)));
+    routes.post(
+        "/v1/watch",
+        Access.ANALYST,
+        router.requireLeader(limitConcurrency("watches", watch::handleWatch)));
+    routes.post(
+        "/v1/counts",
+        Access.ANALYST,
+        router.requireLeader(limitConcurrency("count requests", counts::handleCounts)));
+    routes.get(
+        "/v1/results/{resultId}",
+        Access.ANALYST,
+        stored.requireOwner(limitConcurrency("downloads", stored::handleItemsets)));
+    routes.get(
+        "/v1/results/{resultId}/rules",
+        Access.ANALYST,
+        stored.requireOwner(limitConcurrency("rule requests", stored::handleRules)));
+    routes.get("/v1/status", Access.ANALYST, router.requireLeader(status::handleStatus));
+    routes.get("/v1/catalog", Access.ANALYST, router.requireLeader(catalog::handleGet));
+    routes.put(
+        "/v1/catalog",
+        Access.ADMINISTRATOR,
+        router.requireLeader(
+            new ResourceLimit(1, "concurrent catalog upload").limitHandler(catalog::handlePut)));
+  }
+
+  private Handler limitConcurrency(String description, Handler handler) {
+    return new ResourceLimit(limits.maxConcurrentRequests(), "concurrent " + description)
+        .limitHandler(handler);
+  }
+
+  @Override
+  public void close() {
+    reclaimer.close();
+  }
+}

@@ -1,0 +1,69 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.core.Threshold;
+import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetKind;
+import io.bordermine.core.analysis.Parameters;
+import io.bordermine.core.analysis.RuleMeasure;
+import io.bordermine.core.analysis.RuleQuery;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/** Reads the groups of parameters that several endpoints take. */
+final class QueryParameters {
+  private static final int DEFAULT_TIMEOUT_MILLIS = 300_000;
+
+  private QueryParameters() {}
+
+  static Optional<Threshold> readThreshold(RequestParameters parameters) {
+    Optional<Threshold> minSupport = parameters.findText("minSupport").map(Threshold::parseSupport);
+    Optional<Threshold> minCount =
+        parameters
+            .findLong("minCount", Long.MIN_VALUE, Long.MAX_VALUE)
+            .map(Threshold.MinCount::new);
+    if (minSupport.isPresent() && minCount.isPresent()) {
+      throw Parameters.createError("pass either minSupport or minCount, not both");
+    }
+    return minSupport.or(() -> minCount);
+  }
+
+  static Duration readTimeout(RequestParameters parameters) {
+    return Duration.ofMillis(parameters.getInt("timeoutMs", 1, DEFAULT_TIMEOUT_MILLIS));
+  }
+
+  static ItemsetFilter readFilter(RequestParameters parameters) {
+    return new ItemsetFilter(
+        parameters.getEnum("kind", ItemsetKind.ALL),
+        parameters.getInt("minLength", 1, 1),
+        parameters.getInt("maxLength", 1, Integer.MAX_VALUE),
+        parameters.getStrings("include"),
+        parameters.getStrings("exclude"),
+        parameters.getStrings("includeCategory"),
+        parameters.getStrings("excludeCategory"),
+        parameters.findText("search").orElse(""));
+  }
+
+  static RuleQuery readRuleQuery(RequestParameters parameters, int offset, int limit) {
+    Map<RuleMeasure, BigDecimal> minimums = new EnumMap<>(RuleMeasure.class);
+    BiConsumer<String, RuleMeasure> readMinimum =
+        (name, measure) ->
+            parameters.findDecimal(name).ifPresent(value -> minimums.put(measure, value));
+    readMinimum.accept("minConfidence", RuleMeasure.CONFIDENCE);
+    readMinimum.accept("minLift", RuleMeasure.LIFT);
+    readMinimum.accept("minLeverage", RuleMeasure.LEVERAGE);
+    readMinimum.accept("minConviction", RuleMeasure.CONVICTION);
+    return new RuleQuery(
+        minimums,
+        parameters.getStrings("antecedent"),
+        parameters.getStrings("consequent"),
+        parameters.getInt("maxAntecedentLength", 1, Integer.MAX_VALUE),
+        parameters.getInt("maxConsequentLength", 1, Integer.MAX_VALUE),
+        parameters.getEnum("sort", RuleMeasure.LIFT),
+        offset,
+        limit);
+  }
+}

@@ -1,0 +1,47 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The JSON fields that several replies have in common. */
+final class ReplyFields {
+  private record MembershipJson(long version, int siteCount, Map<String, Long> joinedVersions) {}
+
+  private ReplyFields() {}
+
+  static Map<String, Object> createLine(String status) {
+    return new LinkedHashMap<>(Map.of("status", status));
+  }
+
+  static Map<String, Object> describeAnswer(Answer answer) {
+    Map<String, Object> fields =
+        describeCut(answer.cut(), answer.cutTimeMillis(), answer.membership());
+    fields.put("minCount", answer.minCount());
+    fields.put("laggingSites", answer.laggingSites());
+    fields.put("unreachableSites", answer.unreachableSites());
+    return fields;
+  }
+
+  static Map<String, Object> describeCut(Cut cut, long cutTimeMillis, Membership membership) {
+    Map<String, Long> sequences = new LinkedHashMap<>();
+    Map<String, Long> joinedVersions = new LinkedHashMap<>();
+    for (Membership.Member member : membership.members()) {
+      sequences.put(member.site(), cut.getPosition(member.site()).sequence());
+      if (member.joinedVersion() > 1) {
+        joinedVersions.put(member.site(), member.joinedVersion());
+      }
+    }
+    long ageMillis = Math.max(0, System.currentTimeMillis() - cutTimeMillis);
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("cut", sequences);
+    fields.put("cutAgeMs", cutTimeMillis == 0 ? Optional.empty() : ageMillis);
+    fields.put(
+        "membership", new MembershipJson(membership.version(), sequences.size(), joinedVersions));
+    fields.put("basketCount", cut.getBasketCount());
+    return fields;
+  }
+}

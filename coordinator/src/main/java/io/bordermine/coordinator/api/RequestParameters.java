@@ -1,0 +1,187 @@
+package io.bordermine.coordinator.api;
+
+import static io.bordermine.core.analysis.Parameters.createError;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.analysis.Parameters;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The validated fields of a JSON object, or parameters of a URL. A null field is absent. */
+final class RequestParameters {
+  private static final int MAX_BODY_BYTES = 1 << 20;
+
+  /** Parsing a decimal takes quadratic time. */
+  private static final int MAX_SCALAR_LENGTH = 4096;
+
+  private static final int MAX_QUOTED_LENGTH = 100;
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
+
+  private final JsonNode fields;
+  private final Set<String> knownNames = new LinkedHashSet<>();
+
+  RequestParameters(String description, JsonNode fields) {
+    if (!fields.isObject()) {
+      throw createTypeError(description, "a JSON object", fields);
+    }
+    this.fields = fields;
+  }
+
+  static RequestParameters readBody(Context context) throws IOException {
+    return readBody(context, MAX_BODY_BYTES);
+  }
+
+  static RequestParameters readBody(Context context, int maxBytes) throws IOException {
+    if (!context.queryParamMap().isEmpty()) {
+      throw createError(context.path() + " takes its parameters in the JSON body, not in the URL");
+    }
+    byte[] body = context.bodyInputStream().readNBytes(maxBytes + 1);
+    if (body.length > maxBytes) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED, "the request body exceeds the limit of " + maxBytes + " bytes");
+    }
+    try {
+      return new RequestParameters("the request body", JSON.readTree(body));
+    } catch (JacksonException e) {
+      throw createError("the request body is not valid JSON: " + e.getOriginalMessage());
+    } catch (NumberFormatException e) {
+      throw createError("the request body has a number whose exponent is out of range");
+    }
+  }
+
+  static RequestParameters readUrl(Context context) {
+    ObjectNode fields = JSON.createObjectNode();
+    context
+        .queryParamMap()
+        .forEach((name, values) ->
+            fields.set(name, JSON.valueToTree(values.size() == 1 ? values.getFirst() : values)));
+    return new RequestParameters("the URL", fields);
+  }
+
+  /** Fails if the request has a parameter that no getter has asked for. */
+  void rejectUnknownNames() {
+    for (String name : fields.propertyNames()) {
+      if (!knownNames.contains(name)) {
+        throw createError(
+            "unknown parameter '%s'; expected one of %s".formatted(truncateText(name), knownNames));
+      }
+    }
+  }
+
+  private Optional<JsonNode> findField(String name) {
+    knownNames.add(name);
+    return Optional.ofNullable(fields.get(name)).filter(value -> !value.isNull());
+  }
+
+  /** Returns a string, or the text of a number or boolean. */
+  Optional<String> findText(String name) {
+    return findField(name)
+        .map(value -> {
+          if (!value.isValueNode() || value.asString().length() > MAX_SCALAR_LENGTH) {
+            throw createTypeError(
+                name, "one value of at most " + MAX_SCALAR_LENGTH + " characters", value);
+          }
+          return value.asString();
+        });
+  }
+
+  Optional<Long> findLong(String name, long minimum, long maximum) {
+    return findText(name)
+        .map(text -> {
+          try {
+            long value = new BigDecimal(text).longValueExact();
+            return Parameters.checkRange(name, value, minimum, maximum);
+          } catch (NumberFormatException | ArithmeticException e) {
+            throw createTypeError(name, "a 64-bit integer", fields.get(name));
+          }
+        });
+  }
+
+  /** Values above the range of {@code int} are clamped, because they all mean "no limit". */
+  int getInt(String name, int minimum, int defaultValue) {
+    return findLong(name, minimum, Long.MAX_VALUE)
+        .map(value -> Math.clamp(value, minimum, Integer.MAX_VALUE))
+        .orElse(defaultValue);
+  }
+
+  /** Returns a number such as {@code 0.6}, which may also be written {@code 60%}. */
+  Optional<BigDecimal> findDecimal(String name) {
+    return findText(name)
+        .map(text -> {
+          try {
+            return new BigDecimal(text.strip().replaceFirst(" ?%$", "e-2"));
+          } catch (NumberFormatException e) {
+            throw createTypeError(name, "a number or a percentage", fields.get(name));
+          }
+        });
+  }
+
+  boolean getBoolean(String name) {
+    String text = findText(name).orElse("false");
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw createTypeError(name, "true or false", fields.get(name));
+    }
+    return Boolean.parseBoolean(text);
+  }
+
+  <E extends Enum<E>> E getEnum(String name, E defaultValue) {
+    String text = findText(name).orElse(defaultValue.name());
+    E[] constants = defaultValue.getDeclaringClass().getEnumConstants();
+    for (E constant : constants) {
+      if (constant.name().equalsIgnoreCase(text)) {
+        return constant;
+      }
+    }
+    String choices = Arrays.toString(constants).toLowerCase(Locale.ROOT);
+    throw createTypeError(name, "one of " + choices, fields.get(name));
+  }
+
+  /** Returns an array of strings, or a single string as a list; empty if absent. */
+  List<String> getStrings(String name) {
+    return findField(name)
+        .map(value -> value.isString() ? List.of(value.asString()) : toStrings(name, value))
+        .orElse(List.of());
+  }
+
+  List<JsonNode> getRequiredArray(String name) {
+    JsonNode array = findField(name).orElseThrow(() -> createError(name + " is required"));
+    if (!array.isArray()) {
+      throw createTypeError(name, "an array", array);
+    }
+    return array.valueStream().toList();
+  }
+
+  static List<String> toStrings(String name, JsonNode array) {
+    if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isString)) {
+      throw createTypeError(name, "an array of strings", array);
+    }
+    return array.valueStream().map(JsonNode::asString).toList();
+  }
+
+  private static BordermineException createTypeError(String name, String type, JsonNode actual) {
+    String text = actual.isMissingNode() ? "empty" : truncateText(actual.toString());
+    return createError("%s must be %s, but is %s".formatted(name, type, text));
+  }
+
+  private static String truncateText(String text) {
+    return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+  }
+}

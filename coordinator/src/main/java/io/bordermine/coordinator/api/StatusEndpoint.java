@@ -1,0 +1,60 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.Cut;
+import io.javalin.http.Context;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+
+/** Serves {@code GET /v1/status}. */
+record StatusEndpoint(QueryEngine engine, String coordinatorId) {
+  private record SiteJson(
+      String site,
+      String health,
+      long publishedSequence,
+      long latestSequence,
+      long basketCount,
+      String blockingReason,
+      List<CopyJson> copies) {}
+
+  private record CopyJson(
+      String node, long epoch, boolean serving, long sequence, long silenceMs, String problem) {}
+
+  void handleStatus(Context context) throws InterruptedException, ExecutionException {
+    EngineStatus status = new ClientConnection(context).awaitResult(engine.getStatus());
+    Map<String, Object> reply = new LinkedHashMap<>(Map.of("coordinator", coordinatorId));
+    reply.putAll(
+        ReplyFields.describeCut(status.published(), status.cutTimeMillis(), status.membership()));
+    reply.put("activeQueryCount", status.activeQueryCount());
+    reply.put("tiers", status.tiers());
+    reply.put(
+        "sites",
+        status.sites().stream().map(site -> describeSite(site, status.published())).toList());
+    context.json(reply);
+  }
+
+  private static SiteJson describeSite(EngineStatus.SiteStatus site, Cut published) {
+    return new SiteJson(
+        site.site(),
+        site.health().name().toLowerCase(Locale.ROOT),
+        published.getPosition(site.site()).sequence(),
+        site.latest().sequence(),
+        site.latest().getBasketCount(),
+        site.blockingReason(),
+        site.copies().stream().map(StatusEndpoint::describeCopy).toList());
+  }
+
+  private static CopyJson describeCopy(EngineStatus.NodeStatus copy) {
+    return new CopyJson(
+        copy.node(),
+        copy.epoch(),
+        copy.serving(),
+        copy.sequence(),
+        copy.silenceMillis(),
+        copy.problem());
+  }
+}
