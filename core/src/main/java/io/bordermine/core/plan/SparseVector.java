@@ -26,6 +26,30 @@ public record SparseVector(long[] keys, long[] values) {
     return keys.length;
   }
 
+  /** Adds each value to the element of {@code dense} that its key indexes. */
+  public void addTo(long[] dense) {
+    for (int index = 0; index < keys.length; index++) {
+      dense[Math.toIntExact(keys[index])] += values[index];
+    }
+  }
+
+  /** Returns this vector without the elements at {@code removedKeys}, which must ascend. */
+  public SparseVector removeKeys(long[] removedKeys) {
+    long[] keptKeys = new long[size()];
+    long[] keptValues = new long[size()];
+    int size = 0;
+    for (int index = 0, next = 0; index < keys.length; index++) {
+      while (next < removedKeys.length && removedKeys[next] < keys[index]) {
+        next++;
+      }
+      if (next == removedKeys.length || removedKeys[next] != keys[index]) {
+        keptKeys[size] = keys[index];
+        keptValues[size++] = values[index];
+      }
+    }
+    return new SparseVector(Arrays.copyOf(keptKeys, size), Arrays.copyOf(keptValues, size));
+  }
+
   public SparseVector add(SparseVector other) {
     return size() == 0 ? other : combine(other, 1);
   }

@@ -1,0 +1,162 @@
+package io.bordermine.coordinator.aggregation;
+
+import io.bordermine.coordinator.routing.ChildLink;
+import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Heartbeat;
+import io.bordermine.protocol.wire.PlanChain;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a group of site copies to the coordinators. */
+public final class Aggregator {
+  private static final int CACHED_PLAN_COUNT = 4;
+  private static final int MAX_RELAY_COUNT = 4096;
+  private static final Duration PLAN_REQUEST_INTERVAL = Duration.ofSeconds(2);
+
+  /** A copy that has been silent for longer is left out, so the coordinator sees its silence. */
+  private static final Duration MAX_RELAYED_SILENCE = Uplink.HEARTBEAT_INTERVAL.plusMillis(500);
+
+  private final NodeRuntime runtime;
+  private final ChildRegistry children;
+  private final Uplink uplink;
+  private final Map<Long, Relay> relays = new RecentMap<>(MAX_RELAY_COUNT);
+  private final Map<Long, byte[]> planMessages = new RecentMap<>(CACHED_PLAN_COUNT);
+  private final Map<Long, PlanFetch> planFetches = new RecentMap<>(4 * CACHED_PLAN_COUNT);
+  private final Heartbeat.Builder changedCopies = Heartbeat.newBuilder();
+  private Uplink.@Nullable Link leader;
+
+  private static final class PlanFetch {
+    final Set<ChildLink> waitingLinks = new LinkedHashSet<>();
+    long nextRequestNanos = Long.MIN_VALUE;
+  }
+
+  public Aggregator(NodeRuntime runtime, Uplink.Parents coordinators) {
+    this.runtime = runtime;
+    this.children = new ChildRegistry(runtime);
+    this.uplink = new Uplink(runtime, coordinators, new ParentListener());
+  }
+
+  /** Starts listening and connecting. Any thread may call it. */
+  public void start() {
+    runtime
+        .loop()
+        .execute(() -> {
+          children.setListener(new ChildListener());
+          children.start();
+          uplink.start();
+        });
+  }
+
+  private static CopyStatus createStatus(SiteCopy copy) {
+    return copy.status().toBuilder().setDisconnected(!copy.isConnected()).build();
+  }
+
+  private final class ParentListener implements Uplink.Listener {
+    @Override
+    public void onMessage(Uplink.Link link, DownstreamMessage message) {
+      switch (message.getBodyCase()) {
+        case REQUEST -> {
+          leader = link;
+          Request request = message.getRequest();
+          relays
+              .computeIfAbsent(
+                  request.getId(),
+                  id -> new Relay(runtime, children, link, request, () -> relays.remove(id)))
+              .forward(link, request.getRangesList());
+        }
+        case ACTIVE_PLANS -> {
+          leader = link;
+          children.broadcast(message);
+        }
+        case CANCELLED_REQUEST_ID ->
+            findRelay(message.getCancelledRequestId()).ifPresent(Relay::cancel);
+        case PLAN_CHAIN -> deliverPlan(message);
+        default -> {}
+      }
+    }
+
+    private void deliverPlan(DownstreamMessage message) {
+      PlanChain chain = message.getPlanChain();
+      byte[] bytes = message.toByteArray();
+      if (chain.getDeltasCount() > 0) {
+        planMessages.put(chain.getVersion(), bytes);
+      }
+      PlanFetch fetch = planFetches.remove(chain.getVersion());
+      if (fetch != null) {
+        fetch.waitingLinks.forEach(child -> child.sendBulk(bytes));
+      }
+    }
+
+    @Override
+    public Heartbeat createHeartbeat() {
+      long oldestNanos = runtime.loop().nanoTime() - MAX_RELAYED_SILENCE.toNanos();
+      return Heartbeat.newBuilder()
+          .addAllCopies(
+              children
+                  .streamCopies()
+                  .filter(copy -> copy.heardNanos() >= oldestNanos)
+                  .map(Aggregator::createStatus)
+                  .toList())
+          .build();
+    }
+  }
+
+  private Optional<Relay> findRelay(long requestId) {
+    return Optional.ofNullable(relays.get(requestId));
+  }
+
+  private final class ChildListener implements ChildRegistry.Listener {
+    @Override
+    public void onCopyChanged(SiteCopy copy) {
+      changedCopies.addCopies(createStatus(copy));
+      if (changedCopies.getCopiesCount() == 1) {
+        runtime
+            .loop()
+            .execute(() -> {
+              uplink.sendHeartbeat(changedCopies.build());
+              changedCopies.clear();
+            });
+      }
+    }
+
+    @Override
+    public void onReply(Reply reply) {
+      findRelay(reply.getRequestId()).ifPresent(relay -> relay.addReply(reply));
+    }
+
+    @Override
+    public void onRefusal(Refusal refusal) {
+      findRelay(refusal.getRequestId()).ifPresent(relay -> relay.forwardRefusal(refusal));
+    }
+
+    @Override
+    public void onMissingPlan(ChildLink link, long version) {
+      byte[] cached = planMessages.get(version);
+      if (cached != null) {
+        link.sendBulk(cached);
+        return;
+      }
+      PlanFetch fetch = planFetches.computeIfAbsent(version, _ -> new PlanFetch());
+      fetch.waitingLinks.add(link);
+      long now = runtime.loop().nanoTime();
+      if (leader != null && now >= fetch.nextRequestNanos) {
+        fetch.nextRequestNanos = now + PLAN_REQUEST_INTERVAL.toNanos();
+        leader.send(UpstreamMessage.newBuilder().setMissingPlanVersion(version).build());
+      }
+    }
+  }
+}

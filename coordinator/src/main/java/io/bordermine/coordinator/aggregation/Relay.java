@@ -1,0 +1,151 @@
+package io.bordermine.coordinator.aggregation;
+
+import io.bordermine.coordinator.routing.ChildLink;
+import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.coordinator.routing.OutgoingRequest;
+import io.bordermine.coordinator.routing.ReplySum;
+import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request on its way through an aggregator. The coordinator repeats whatever is lost here. */
+final class Relay {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Relay.class);
+
+  /** How long replies wait for others, so that a slow site does not delay its group. */
+  private static final Duration FLUSH_DELAY = Duration.ofMillis(20);
+
+  private static final Duration EXPANSION_FLUSH_DELAY = Duration.ofSeconds(1);
+
+  private final NodeRuntime runtime;
+  private final ChildRegistry children;
+  private final Request request;
+  private final OutgoingRequest outgoing;
+  private final Runnable onFinished;
+  private final Set<String> pendingSites = new HashSet<>();
+  private final Set<ChildLink> askedLinks = new LinkedHashSet<>();
+  private final Map<String, Reply> bufferedReplies = new LinkedHashMap<>();
+  private Uplink.Link parent;
+
+  Relay(
+      NodeRuntime runtime,
+      ChildRegistry children,
+      Uplink.Link parent,
+      Request request,
+      Runnable onFinished) {
+    this.runtime = runtime;
+    this.children = children;
+    this.parent = parent;
+    this.request = request;
+    this.outgoing = new OutgoingRequest(request);
+    this.onFinished = onFinished;
+  }
+
+  /** Sends the request to the copies that {@code ranges} name. */
+  void forward(Uplink.Link sender, List<SiteRange> ranges) {
+    parent = sender;
+    for (SiteRange range : ranges) {
+      Optional<SiteCopy> copy =
+          children.getCopies(range.getSite()).stream()
+              .filter(candidate ->
+                  candidate.isConnected() && candidate.getNode().equals(range.getNode()))
+              .findFirst();
+      if (copy.isEmpty()) {
+        parent.sendUnavailable(
+            request.getId(),
+            range.getSite(),
+            "node " + range.getNode() + " is not connected to its aggregator");
+      } else if (!bufferedReplies.containsKey(range.getSite())) {
+        pendingSites.add(range.getSite());
+        askedLinks.add(copy.get().link());
+        outgoing.sendTo(copy.get().link(), List.of(range));
+      }
+    }
+    finishIfComplete();
+  }
+
+  void addReply(Reply reply) {
+    if (reply.getRangesCount() != 1 || !pendingSites.remove(reply.getRanges(0).getSite())) {
+      return;
+    }
+    bufferedReplies.put(reply.getRanges(0).getSite(), reply);
+    if (request.hasSample()) {
+      // Each sample has its own plan, so samples do not add up.
+      flush();
+    } else if (bufferedReplies.size() == 1 && !pendingSites.isEmpty()) {
+      runtime
+          .loop()
+          .schedule(request.hasExpand() ? EXPANSION_FLUSH_DELAY : FLUSH_DELAY, this::flush);
+    }
+    finishIfComplete();
+  }
+
+  void forwardRefusal(Refusal refusal) {
+    if (pendingSites.remove(refusal.getSite())) {
+      parent.send(UpstreamMessage.newBuilder().setRefusal(refusal).build());
+      finishIfComplete();
+    }
+  }
+
+  void cancel() {
+    askedLinks.forEach(link -> link.sendCancellation(request.getId()));
+    bufferedReplies.clear();
+    onFinished.run();
+  }
+
+  private void finishIfComplete() {
+    if (pendingSites.isEmpty()) {
+      flush();
+      onFinished.run();
+    }
+  }
+
+  private void flush() {
+    List<Reply> replies = List.copyOf(bufferedReplies.values());
+    bufferedReplies.clear();
+    if (replies.size() <= 1) {
+      replies.forEach(this::sendReply);
+      return;
+    }
+    ReplySum sum =
+        new ReplySum(
+            request.hasProbe()
+                ? Runnable::run
+                : request.hasExpand() ? runtime.backgroundWorkers() : runtime.workers());
+    replies.forEach(sum::add);
+    List<SiteRange> ranges = replies.stream().map(reply -> reply.getRanges(0)).toList();
+    runtime
+        .loop()
+        .whenComplete(
+            sum.computeSum()
+                .thenApply(changes ->
+                    changes.encode().setRequestId(request.getId()).addAllRanges(ranges).build()),
+            this::sendReply,
+            failure ->
+                LOGGER.warn("Cannot merge the replies to request {}", request.getId(), failure));
+  }
+
+  private void sendReply(Reply reply) {
+    UpstreamMessage message = UpstreamMessage.newBuilder().setReply(reply).build();
+    if (request.hasExpand() || request.hasSample()) {
+      parent.sendBulk(message);
+    } else {
+      parent.send(message);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.bordermine.coordinator.engine;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The engine's counters. */
+record EngineMetrics(
+    Counter polledItemsets,
+    Counter reportedCandidates,
+    Counter expansionSteps,
+    Counter tierConstructions,
+    Counter siteRefreshes,
+    Counter repeatedRequests,
+    Counter replyBytes) {
+  static EngineMetrics register(MeterRegistry registry) {
+    return new EngineMetrics(
+        registry.counter("bordermine.polled.itemsets"),
+        registry.counter("bordermine.reported.candidates"),
+        registry.counter("bordermine.expansion.steps"),
+        registry.counter("bordermine.tier.constructions"),
+        registry.counter("bordermine.site.refreshes"),
+        registry.counter("bordermine.repeated.requests"),
+        registry.counter("bordermine.reply.received.bytes"));
+  }
+}

@@ -1,0 +1,265 @@
+package io.bordermine.coordinator.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.bordermine.coordinator.routing.ReplySum;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.protocol.wire.ExpandTask;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a new tier, or grows a copy of an existing one, at a pinned cut. The tiers that serve
+ * queries are refreshed meanwhile.
+ */
+final class Expansion {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Expansion.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+  /** The other copy would have to repeat all earlier steps, so it is asked late. */
+  private static final int ATTEMPTS_PER_COPY = 5;
+
+  private static final int MIN_SHARED_TASK_BYTES = 4096;
+
+  private final SessionContext context;
+  private final Goal goal;
+  private final @Nullable Tier replacedTier;
+  private final TierCounts counts;
+  private final ExpansionPlanner planner;
+  private final Call.Routing routing;
+  private final long startNanos;
+  private final boolean isGrowth;
+  private List<SharedPlan> plansInUse;
+  private @Nullable Call call;
+  private @Nullable Tier result;
+  private @Nullable BordermineException failure;
+  private boolean background;
+  private boolean finished;
+
+  /**
+   * What an expansion must reach.
+   *
+   * @param minCount the threshold that must become exact even if the floor has to rise
+   * @param background whether the expansion goes on although no query waits for it
+   */
+  record Goal(Floor floor, long minCount, EngineSettings limits, boolean background) {}
+
+  private record Step(PlanDelta delta, SharedPlan base, SharedPlan plan) {}
+
+  /**
+   * Creates an expansion that owns {@code counts}, and whose result supersedes {@code
+   * replacedTier}.
+   */
+  Expansion(SessionContext context, Goal goal, TierCounts counts, @Nullable Tier replacedTier) {
+    this.context = context;
+    this.goal = goal;
+    this.replacedTier = replacedTier;
+    this.counts = counts;
+    this.planner = new ExpansionPlanner(counts, goal.floor(), goal.minCount(), goal.limits());
+    this.routing =
+        new Call.Routing(
+            replacedTier == null
+                ? new String[context.sites().size()]
+                : replacedTier.copyPreferredNodes(),
+            RETRY_DELAY,
+            ATTEMPTS_PER_COPY);
+    this.startNanos = context.nanoTime();
+    this.isGrowth = counts.getPlan().getVersion() != Plan.EMPTY.getVersion();
+    this.plansInUse = List.of(counts.getSharedPlan());
+    this.background = goal.background();
+  }
+
+  void start() {
+    planNextStep(CompletableFuture.completedFuture(null));
+  }
+
+  Goal getGoal() {
+    return goal;
+  }
+
+  SitePosition[] getCut() {
+    return counts.getCut();
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  @Nullable Tier getReplacedTier() {
+    return replacedTier;
+  }
+
+  List<SharedPlan> getPlansInUse() {
+    return plansInUse;
+  }
+
+  boolean covers(Threshold threshold) {
+    return goal.floor().covers(threshold, counts.getBasketCount());
+  }
+
+  boolean isWaitingFor(int site) {
+    return call != null && call.isPending(site);
+  }
+
+  /** Gives the remaining steps the priority of a query. */
+  void prioritize() {
+    background = false;
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  @Nullable Tier getResult() {
+    return result;
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Returns the failure if a query for {@code threshold} would meet it again. */
+  Optional<BordermineException> getFailure(Threshold threshold) {
+    return Optional.ofNullable(failure)
+        .filter(_ ->
+            threshold.getMinCount(counts.getBasketCount()) <= goal.minCount()
+                && goal.limits().equals(context.settings()));
+  }
+
+  void cancel() {
+    finished = true;
+    if (call != null) {
+      call.cancel();
+    }
+    context.onProgress().run();
+  }
+
+  private void planNextStep(CompletableFuture<?> previousStep) {
+    context
+        .runtime()
+        .loop()
+        .whenComplete(
+            previousStep.thenApplyAsync(_ -> prepareStep(), context.runtime().backgroundWorkers()),
+            step -> {
+              if (!finished) {
+                step.ifPresentOrElse(this::sendStep, this::complete);
+              }
+            },
+            this::fail);
+  }
+
+  private Optional<Step> prepareStep() {
+    SharedPlan base = counts.getSharedPlan();
+    return planner.planStep().map(delta -> new Step(delta, base, base.extend(delta)));
+  }
+
+  private void sendStep(Step step) {
+    long version = step.plan().getPlan().getVersion();
+    ByteString delta = step.plan().getChain().getDeltasList().getLast();
+    int polledCount = step.plan().getPlan().size() - step.base().getPlan().size();
+    LOGGER.debug(
+        "Floor {} after {} ms: polling {} and expanding {} itemsets ({} bytes); {} candidates reported",
+        goal.floor().support(),
+        getElapsedMillis(),
+        polledCount,
+        step.delta().expandedIndexes().length,
+        delta.size(),
+        counts.getExcesses().estimateSize());
+    context.metrics().expansionSteps().increment();
+    context.metrics().polledItemsets().increment(polledCount);
+    plansInUse = List.of(step.base(), step.plan());
+    Request.Builder request =
+        Request.newBuilder()
+            .setBackground(background)
+            .setSharedTaskId(delta.size() >= MIN_SHARED_TASK_BYTES ? version : 0)
+            .setExpand(
+                ExpandTask.newBuilder()
+                    .setBaseVersion(step.base().getPlan().getVersion())
+                    .setPlanVersion(version)
+                    .setDelta(delta)
+                    .setMaxExcessCount(goal.limits().maxReportedCandidates()));
+    StepHandler handler = new StepHandler(step);
+    call = new Call(context, request, routing, handler);
+    call.addAllSites(counts.getCut());
+    call.start();
+    handler.finishIfComplete();
+  }
+
+  private final class StepHandler implements Call.Handler {
+    private final Step step;
+    private final ReplySum sum = new ReplySum(context.runtime().backgroundWorkers());
+
+    StepHandler(Step step) {
+      this.step = step;
+    }
+
+    @Override
+    public void onReply(Reply reply, int[] sites) {
+      sum.add(reply);
+      finishIfComplete();
+    }
+
+    void finishIfComplete() {
+      if (requireNonNull(call).isComplete()) {
+        planNextStep(
+            sum.computeSum()
+                .thenAccept(changes -> counts.extend(step.plan(), step.delta(), changes)));
+      }
+    }
+
+    @Override
+    public void onRefusal(Refusal refusal) {
+      LOGGER.info("{} refused an expansion step: {}", refusal.getSite(), refusal.getMessage());
+      if (refusal.getReason() == RefusalReason.TOO_MANY_CANDIDATES) {
+        requireNonNull(call).cancel();
+        planner.shrinkChunk();
+        start();
+      } else if (refusal.getReason() == RefusalReason.HISTORY_RECLAIMED) {
+        // The waiting queries start another expansion at a newer cut.
+        cancel();
+      }
+    }
+  }
+
+  private void complete() {
+    int size = counts.getPlan().size();
+    LOGGER.info(
+        "{} a tier with floor {} to {} itemsets in {} ms",
+        isGrowth ? "Grew" : "Built",
+        planner.getFloor().support(),
+        size,
+        getElapsedMillis());
+    result =
+        new Tier(
+            context,
+            planner.getFloor(),
+            counts,
+            routing.preferredNodes(),
+            isGrowth ? replacedTier : null);
+    cancel();
+  }
+
+  private void fail(Throwable cause) {
+    failure = Failures.toPublicError(cause);
+    cancel();
+  }
+
+  private long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - startNanos);
+  }
+}

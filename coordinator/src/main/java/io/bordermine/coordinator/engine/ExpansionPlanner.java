@@ -1,0 +1,133 @@
+package io.bordermine.coordinator.engine;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.SparseVector;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Decides the steps of one expansion. A step polls the candidates whose summed caps reach the floor
+ * count, and expands most of them at once, so that a level costs one round trip instead of two.
+ */
+final class ExpansionPlanner {
+  /** The margin below the threshold may always hold this many itemsets. */
+  private static final int MIN_MARGIN_BUDGET = 150_000;
+
+  private final TierCounts counts;
+  private final long minCount;
+  private final EngineSettings settings;
+  private Floor floor;
+  private int chunkSize = 1_000_000;
+  private int lastExpandedCount;
+
+  /**
+   * Plans the growth of {@code counts} until they are exact at the floor, or at least at {@code
+   * minCount}.
+   */
+  ExpansionPlanner(TierCounts counts, Floor floor, long minCount, EngineSettings settings) {
+    this.counts = counts;
+    this.floor = floor;
+    this.minCount = minCount;
+    this.settings = settings;
+  }
+
+  Floor getFloor() {
+    return floor;
+  }
+
+  /** Returns the next step, or nothing when the expansion is complete. */
+  Optional<PlanDelta> planStep() {
+    if (counts.getPlan().getVersion() == Plan.EMPTY.getVersion()) {
+      return Optional.of(
+          new PlanDelta(settings.alpha() * floor.support(), List.of(), new long[0], new int[0]));
+    }
+    SparseVector excesses = counts.compactExcesses();
+    // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
+    long frequentCount = counts.countFrequent(minCount) + countAtLeast(excesses, minCount);
+    if (isMarginTooLarge(excesses)) {
+      floor = Floor.at(minCount, counts.getBasketCount());
+    }
+    long pollExcess = getTargetCount() - counts.getQuotaSum();
+    if (frequentCount > settings.maxResultItemsets()
+        || chunkSize == 0
+        || counts.getPlan().size() + countAtLeast(excesses, pollExcess)
+            > settings.maxTrackedItemsets()) {
+      throw ResultLimit.createError(counts, minCount, settings);
+    }
+    List<String> items =
+        counts.getItemExcesses().entrySet().stream()
+            .filter(entry -> entry.getValue() >= pollExcess)
+            .sorted(
+                Map.Entry.<String, Long>comparingByValue()
+                    .reversed()
+                    .thenComparing(Map.Entry.comparingByKey()))
+            .map(Map.Entry::getKey)
+            .toList();
+    long[] keys =
+        IntStream.range(0, excesses.size())
+            .filter(offset -> excesses.values()[offset] >= pollExcess)
+            .mapToLong(offset -> excesses.keys()[offset])
+            .toArray();
+    int[] expanded = selectExpansions(items.size(), keys);
+    lastExpandedCount = expanded.length;
+    return items.isEmpty() && keys.length == 0 && expanded.length == 0
+        ? Optional.empty()
+        : Optional.of(new PlanDelta(counts.getPlan().getQuotaSupport(), items, keys, expanded));
+  }
+
+  /** Makes the next step smaller than the last one, which a site has refused. */
+  void shrinkChunk() {
+    chunkSize = lastExpandedCount / 2;
+  }
+
+  private long getTargetCount() {
+    return Math.min(minCount, floor.getCount(counts.getBasketCount()));
+  }
+
+  /** On dense data a small margin can hold far more itemsets than the result itself. */
+  private boolean isMarginTooLarge(SparseVector excesses) {
+    long required = predictSize(excesses, minCount);
+    long withMargin = predictSize(excesses, getTargetCount());
+    return getTargetCount() < minCount
+        && (withMargin - required > Math.max(MIN_MARGIN_BUDGET, required)
+            || withMargin > settings.maxTrackedItemsets() / 4);
+  }
+
+  private long predictSize(SparseVector excesses, long count) {
+    return counts.countFrequent(count) + countAtLeast(excesses, count - counts.getQuotaSum());
+  }
+
+  private static long countAtLeast(SparseVector vector, long minValue) {
+    return Arrays.stream(vector.values()).filter(value -> value >= minValue).count();
+  }
+
+  private int[] selectExpansions(int itemCount, long[] keys) {
+    Plan plan = counts.getPlan();
+    long[] totals = counts.getTotals();
+    long targetCount = getTargetCount();
+    int firstKeyIndex = plan.size() + itemCount;
+    IntPredicate isSelected =
+        index -> {
+          if (index < firstKeyIndex) {
+            return index >= plan.size()
+                || (totals[index] >= targetCount && !plan.isExpanded(index));
+          }
+          // Both sides of the join must be frequent in the whole chain. Otherwise one site's
+          // repeated
+          // bulk order could keep the expansion going through all subsets of that order.
+          int parent = Plan.getKeyParent(keys[index - firstKeyIndex]);
+          int sibling =
+              plan.findChild(plan.getParent(parent), Plan.getKeyItem(keys[index - firstKeyIndex]));
+          return Math.min(totals[parent], totals[sibling]) >= targetCount;
+        };
+    return IntStream.range(1, firstKeyIndex + keys.length)
+        .filter(isSelected)
+        .limit(chunkSize)
+        .toArray();
+  }
+}

@@ -1,0 +1,139 @@
+package io.bordermine.coordinator.engine;
+
+import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Threshold;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.NodeRuntime;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries while this coordinator leads. A follower only keeps its children connected. */
+public final class MiningEngine implements QueryEngine {
+  private final NodeRuntime runtime;
+  private final EngineSettings settings;
+  private final ClusterStateStore store;
+  private final EngineMetrics metrics;
+  private final ChildRegistry children;
+  private @Nullable LeaderSession session;
+
+  public MiningEngine(
+      NodeRuntime runtime,
+      EngineSettings settings,
+      ClusterStateStore store,
+      MeterRegistry registry) {
+    this.runtime = runtime;
+    this.settings = settings;
+    this.store = store;
+    this.metrics = EngineMetrics.register(registry);
+    this.children = new ChildRegistry(runtime);
+  }
+
+  /** Starts accepting children and following the leadership. Any thread may call it. */
+  public void start() {
+    runtime.loop().execute(children::start);
+    store.subscribe(
+        runtime.loop(),
+        new ClusterStateStore.Listener() {
+          @Override
+          public void onLeading(ClusterStateStore.LeaderState state) {
+            List<ClientRequest> openRequests = closeSession();
+            session = new LeaderSession(runtime, settings, metrics, children, store, state);
+            session.start();
+            openRequests.forEach(session::submit);
+          }
+
+          @Override
+          public void onFollowing() {
+            closeSession().forEach(request -> request.fail(Failures.createNotLeadingError()));
+          }
+        });
+  }
+
+  private List<ClientRequest> closeSession() {
+    List<ClientRequest> openRequests = session == null ? List.of() : session.close();
+    session = null;
+    return openRequests;
+  }
+
+  @Override
+  public Cancellable submitQuery(Query query, Listener listener) {
+    return submit(
+        query.timeout(),
+        listener::onError,
+        (leader, request) -> new QueryExecution(leader, request, query, listener::onAnswer));
+  }
+
+  @Override
+  public Cancellable watchThreshold(Threshold threshold, Listener listener) {
+    ThresholdWatch watch = new ThresholdWatch(this, runtime.loop(), threshold, listener);
+    runtime.loop().execute(watch::submitQuery);
+    return watch;
+  }
+
+  @Override
+  public CompletableFuture<ItemsetCounts> countItemsets(
+      List<List<String>> itemsets, Duration timeout) {
+    CompletableFuture<ItemsetCounts> future = new CompletableFuture<>();
+    Cancellable lookup =
+        submit(
+            timeout,
+            future::completeExceptionally,
+            (leader, request) -> new LookupExecution(leader, request, itemsets, future::complete));
+    runtime.loop().whenComplete(future, _ -> {}, _ -> lookup.cancel());
+    return future;
+  }
+
+  @Override
+  public CompletableFuture<EngineStatus> getStatus() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (session == null) {
+            throw Failures.createNotLeadingError();
+          }
+          return StatusReport.create(session);
+        },
+        runtime.loop());
+  }
+
+  /** Returns whether {@code cut} names the members and includes all that they have reported. */
+  boolean isCurrent(Cut cut) {
+    if (session == null) {
+      return false;
+    }
+    SiteDirectory sites = session.getContext().sites();
+    return sites.getMembership().getSites().equals(List.copyOf(cut.positions().keySet()))
+        && sites
+            .getNames(site ->
+                sites.getReportedPosition(site).sequence()
+                    > cut.getPosition(sites.getName(site)).sequence())
+            .isEmpty();
+  }
+
+  private Cancellable submit(
+      Duration timeout,
+      Consumer<BordermineException> onError,
+      BiFunction<LeaderSession, ClientRequest, Execution> executionFactory) {
+    ClientRequest request =
+        new ClientRequest(runtime.loop().nanoTime(), timeout, onError, executionFactory);
+    runtime
+        .loop()
+        .execute(() -> {
+          if (session == null) {
+            request.fail(Failures.createNotLeadingError());
+          } else {
+            session.submit(request);
+          }
+        });
+    return request::finish;
+  }
+}

@@ -1,0 +1,20 @@
+package io.bordermine.coordinator.engine;
+
+import io.bordermine.runtime.NodeRuntime;
+
+/**
+ * What the parts of one {@link LeaderSession} share.
+ *
+ * @param onProgress asks the session to re-evaluate everything that waits
+ */
+record SessionContext(
+    NodeRuntime runtime,
+    EngineSettings settings,
+    EngineMetrics metrics,
+    SiteDirectory sites,
+    RequestDispatcher dispatcher,
+    Runnable onProgress) {
+  long nanoTime() {
+    return runtime.loop().nanoTime();
+  }
+}

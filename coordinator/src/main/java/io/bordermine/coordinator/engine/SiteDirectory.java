@@ -1,0 +1,110 @@
+package io.bordermine.coordinator.engine;
+
+import io.bordermine.coordinator.EngineStatus.NodeStatus;
+import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** The member sites by index, and which of their copies can be asked. */
+final class SiteDirectory {
+  static final Duration UNREACHABLE_SILENCE = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final ChildRegistry children;
+  private final Membership membership;
+  private final Map<String, Integer> indexes = new HashMap<>();
+
+  SiteDirectory(EventLoop loop, ChildRegistry children, Membership membership) {
+    this.loop = loop;
+    this.children = children;
+    this.membership = membership;
+    membership.getSites().forEach(site -> indexes.put(site, indexes.size()));
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  int size() {
+    return indexes.size();
+  }
+
+  String getName(int site) {
+    return membership.members().get(site).site();
+  }
+
+  List<String> getNames(IntPredicate filter) {
+    return IntStream.range(0, size()).filter(filter).mapToObj(this::getName).toList();
+  }
+
+  /** Returns the index of a member, or -1. */
+  int findIndex(String name) {
+    return indexes.getOrDefault(name, -1);
+  }
+
+  boolean isCurrentEpoch(int site, long epoch) {
+    return epoch >= membership.members().get(site).epoch();
+  }
+
+  List<SiteCopy> getServingCopies(int site) {
+    List<SiteCopy> copies = new ArrayList<>(children.getCopies(getName(site)));
+    copies.removeIf(copy -> !isServing(site, copy));
+    return copies;
+  }
+
+  boolean isUnreachable(int site) {
+    return getServingCopies(site).isEmpty();
+  }
+
+  /** Returns the newest position in a heartbeat. It is a hint until a probe has verified it. */
+  SitePosition getReportedPosition(int site) {
+    return getServingCopies(site).stream()
+        .map(copy -> Positions.decode(copy.status().getCommitted()))
+        .reduce(SitePosition.ORIGIN, SitePosition::max);
+  }
+
+  List<NodeStatus> describeCopies(int site) {
+    return children.getCopies(getName(site)).stream()
+        .map(copy ->
+            new NodeStatus(
+                copy.getNode(),
+                copy.status().getEpoch(),
+                isServing(site, copy),
+                copy.status().getCommitted().getSequence(),
+                TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.heardNanos()),
+                copy.isConnected() ? copy.status().getProblem() : "not connected"))
+        .toList();
+  }
+
+  Cut toCut(SitePosition[] positions) {
+    Map<String, SitePosition> bySite = new LinkedHashMap<>();
+    for (int site = 0; site < size(); site++) {
+      bySite.put(getName(site), positions[site]);
+    }
+    return new Cut(bySite);
+  }
+
+  SitePosition[] toPositions(Cut cut) {
+    return membership.getSites().stream().map(cut::getPosition).toArray(SitePosition[]::new);
+  }
+
+  private boolean isServing(int site, SiteCopy copy) {
+    return copy.isConnected()
+        && copy.status().hasCommitted()
+        && isCurrentEpoch(site, copy.status().getEpoch())
+        && loop.nanoTime() - copy.heardNanos() < UNREACHABLE_SILENCE.toNanos();
+  }
+}

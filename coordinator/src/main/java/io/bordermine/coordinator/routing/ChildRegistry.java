@@ -1,0 +1,177 @@
+package io.bordermine.coordinator.routing;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.NodeRuntime;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts children, checks what they may report, and tracks the site copies behind them. */
+public final class ChildRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChildRegistry.class);
+
+  private final NodeRuntime runtime;
+  private final Set<ChildLink> links = new LinkedHashSet<>();
+  private final Map<String, SortedMap<String, SiteCopy>> copiesBySite = new LinkedHashMap<>();
+  private @Nullable Listener listener;
+  private @Nullable Cancellable acceptor;
+
+  /** Receives the children's messages on the event loop. */
+  public interface Listener {
+    /** Called when a copy connects, disconnects or reports another status. */
+    void onCopyChanged(SiteCopy copy);
+
+    /** Handles a reply, in which every range names the node that answered. */
+    void onReply(Reply reply);
+
+    void onRefusal(Refusal refusal);
+
+    void onMissingPlan(ChildLink link, long version);
+  }
+
+  public ChildRegistry(NodeRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  public void start() {
+    acceptor = runtime.network().listen(Uplink.SERVICE, runtime.loop(), LinkHandler::new);
+  }
+
+  public void close() {
+    if (acceptor != null) {
+      acceptor.cancel();
+    }
+    List.copyOf(links).forEach(ChildLink::close);
+  }
+
+  /** Sets the listener. Without one, only heartbeats have an effect. */
+  public void setListener(@Nullable Listener listener) {
+    this.listener = listener;
+  }
+
+  /** Returns the copies of {@code site} that have ever connected, ordered by node id. */
+  public Collection<SiteCopy> getCopies(String site) {
+    return copiesBySite.getOrDefault(site, Collections.emptySortedMap()).values();
+  }
+
+  public Stream<SiteCopy> streamCopies() {
+    return copiesBySite.values().stream().flatMap(copies -> copies.values().stream());
+  }
+
+  public void broadcast(DownstreamMessage message) {
+    byte[] bytes = message.toByteArray();
+    links.forEach(link -> link.send(bytes));
+  }
+
+  private final class LinkHandler implements Connection.Handler {
+    private final ChildLink link;
+
+    /** The last node that reported for each site; on a link from a site copy, the only one. */
+    private final Map<String, String> nodesBySite = new LinkedHashMap<>();
+
+    LinkHandler(Connection connection) {
+      link = new ChildLink(connection);
+      links.add(link);
+    }
+
+    @Override
+    public void onMessage(byte[] bytes) {
+      UpstreamMessage message;
+      try {
+        message = UpstreamMessage.parseFrom(bytes);
+      } catch (InvalidProtocolBufferException e) {
+        LOGGER.warn("Closing a child connection that sent a malformed message: {}", e.toString());
+        link.close();
+        return;
+      }
+      message.getHeartbeat().getCopiesList().forEach(this::recordStatus);
+      if (listener == null) {
+        return;
+      }
+      if (message.hasReply()) {
+        deliverReply(message.getReply(), listener);
+      } else if (message.hasRefusal() && checkPermission(message.getRefusal().getSite())) {
+        // The cause may be a shared task that was lost.
+        link.clearSharedTasks();
+        listener.onRefusal(message.getRefusal());
+      } else if (message.hasMissingPlanVersion()) {
+        listener.onMissingPlan(link, message.getMissingPlanVersion());
+      }
+    }
+
+    private boolean checkPermission(String site) {
+      if (link.isOpen() && !link.mayReportFor(site)) {
+        LOGGER.warn("Closing a child connection whose certificate does not name site {}", site);
+        link.close();
+      }
+      return link.isOpen();
+    }
+
+    private void recordStatus(CopyStatus status) {
+      if (!checkPermission(status.getSite())) {
+        return;
+      }
+      Map<String, SiteCopy> copies =
+          copiesBySite.computeIfAbsent(status.getSite(), _ -> new TreeMap<>());
+      SiteCopy previous = copies.get(status.getNode());
+      boolean sameLink = previous != null && previous.link() == link;
+      if (status.getDisconnected() && !sameLink) {
+        // The copy has already moved to another aggregator.
+        return;
+      }
+      SiteCopy copy = new SiteCopy(status, link, runtime.loop().nanoTime());
+      copies.put(status.getNode(), copy);
+      nodesBySite.put(status.getSite(), status.getNode());
+      if (listener != null
+          && (previous == null || !sameLink || !previous.status().equals(status))) {
+        listener.onCopyChanged(copy);
+      }
+    }
+
+    private void deliverReply(Reply reply, Listener receiver) {
+      Reply.Builder named = reply.toBuilder();
+      for (int index = 0; index < reply.getRangesCount(); index++) {
+        SiteRange range = reply.getRanges(index);
+        if (!checkPermission(range.getSite())) {
+          return;
+        }
+        if (range.getNode().isEmpty()) {
+          named.setRanges(
+              index, range.toBuilder().setNode(nodesBySite.getOrDefault(range.getSite(), "")));
+        }
+      }
+      receiver.onReply(named.build());
+    }
+
+    @Override
+    public void onClose(String reason) {
+      link.close();
+      links.remove(link);
+      if (listener != null) {
+        nodesBySite.keySet().stream()
+            .flatMap(site -> getCopies(site).stream())
+            .filter(copy -> copy.link() == link)
+            .forEach(listener::onCopyChanged);
+      }
+    }
+  }
+}

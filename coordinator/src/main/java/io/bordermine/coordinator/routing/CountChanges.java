@@ -1,0 +1,30 @@
+package io.bordermine.coordinator.routing;
+
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.wire.Reply;
+import java.util.Map;
+
+/** The decoded content of a reply: what to add to a tier's totals and summed excesses. */
+public record CountChanges(
+    SparseVector counts, SparseVector excesses, Map<String, Long> itemExcesses) {
+  public static CountChanges decode(Reply reply) {
+    return new CountChanges(
+        VectorCodec.decode(reply.getCounts()),
+        VectorCodec.decode(reply.getExcesses()),
+        reply.getItemExcessesMap());
+  }
+
+  public Reply.Builder encode() {
+    return Reply.newBuilder()
+        .setCounts(VectorCodec.encode(counts))
+        .setExcesses(VectorCodec.encode(excesses))
+        .putAllItemExcesses(itemExcesses);
+  }
+
+  /** Adds the item excesses to {@code sums}, and removes the sums that become 0. */
+  public void addItemExcessesTo(Map<String, Long> sums) {
+    itemExcesses.forEach((item, excess) ->
+        sums.merge(item, excess, (first, second) -> first + second == 0 ? null : first + second));
+  }
+}

@@ -1,0 +1,14 @@
+package io.bordermine.coordinator.routing;
+
+import io.bordermine.protocol.wire.CopyStatus;
+
+/** The last heartbeat of one copy of a site, and the link that it arrived on. */
+public record SiteCopy(CopyStatus status, ChildLink link, long heardNanos) {
+  public String getNode() {
+    return status.getNode();
+  }
+
+  public boolean isConnected() {
+    return link.isOpen() && !status.getDisconnected();
+  }
+}
