@@ -18,9 +18,17 @@ public final class FimiParser {
   private static final int CHUNK_BYTES = 16 << 20;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
-  private long lineNumber = 1;
+  static final String SEPARATORS = " \t";
 
-  private FimiParser() {}
+  private final int firstSeparator;
+  private final int secondSeparator;
+  private long lineNumber;
+
+  private FimiParser(String separators, long firstLineNumber) {
+    firstSeparator = separators.charAt(0);
+    secondSeparator = separators.charAt(separators.length() - 1);
+    lineNumber = firstLineNumber;
+  }
 
   /**
    * Parses a whole text.
@@ -28,13 +36,24 @@ public final class FimiParser {
    * @throws BordermineException naming the line, if the text is not valid UTF-8
    */
   public static BasketBatch parse(byte[] text) {
-    return new FimiParser().parseChunk(text, text.length);
+    return new FimiParser(SEPARATORS, 1).parseChunk(text, text.length);
   }
 
   /** Parses a stream and passes its baskets to {@code consumer} in order, in several batches. */
   public static void parse(InputStream input, ScanContext context, Consumer<BasketBatch> consumer)
       throws IOException {
-    FimiParser parser = new FimiParser();
+    parse(input, SEPARATORS, 1, context, consumer);
+  }
+
+  /** Parses a stream with one or two ASCII {@code separators}, and returns the next line number. */
+  static long parse(
+      InputStream input,
+      String separators,
+      long firstLineNumber,
+      ScanContext context,
+      Consumer<BasketBatch> consumer)
+      throws IOException {
+    FimiParser parser = new FimiParser(separators, firstLineNumber);
     byte[] chunk = new byte[CHUNK_BYTES];
     int size = input.readNBytes(chunk, 0, CHUNK_BYTES);
     while (size == CHUNK_BYTES) {
@@ -53,6 +72,7 @@ public final class FimiParser {
       size += input.readNBytes(chunk, size, CHUNK_BYTES - size);
     }
     consumer.accept(parser.parseChunk(chunk, size));
+    return parser.lineNumber;
   }
 
   private BasketBatch parseChunk(byte[] text, int end) {
@@ -61,9 +81,9 @@ public final class FimiParser {
         lineNumber == 1 && end >= 3 && Arrays.equals(text, 0, 3, BYTE_ORDER_MARK, 0, 3);
     try {
       for (int start = hasMark ? 3 : 0, index = start; index <= end; index++) {
-        int next = index < end ? text[index] : ' ';
+        int next = index < end ? text[index] : firstSeparator;
         boolean endsLine = next == '\n' || next == '\r';
-        if (endsLine || next == ' ' || next == '\t') {
+        if (endsLine || next == firstSeparator || next == secondSeparator) {
           if (index > start) {
             builder.addItem(text, start, index - start);
           }

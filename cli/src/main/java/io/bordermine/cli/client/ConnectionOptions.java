@@ -1,10 +1,9 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.cli.options.UsageException;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -57,7 +56,7 @@ public final class ConnectionOptions {
   public ClientSettings getSettings() {
     for (URI url : urls) {
       if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
-        throw createUsageError("--url must have the form http(s)://HOST:PORT, but is " + url);
+        throw new UsageException("--url must have the form http(s)://HOST:PORT, but is " + url);
       }
     }
     ClientSettings base =
@@ -74,7 +73,7 @@ public final class ConnectionOptions {
   /** Returns the path of {@code cluster.json}. */
   public Path getClusterPath() {
     if (clusterPath == null) {
-      throw createUsageError("pass --cluster DIR/cluster.json or set BORDERMINE_CLUSTER");
+      throw new UsageException("pass --cluster DIR/cluster.json or set BORDERMINE_CLUSTER");
     }
     return Files.isDirectory(clusterPath) ? clusterPath.resolve("cluster.json") : clusterPath;
   }
@@ -88,19 +87,15 @@ public final class ConnectionOptions {
     try {
       token = tokenFile == null ? System.getenv("BORDERMINE_TOKEN") : Files.readString(tokenFile);
     } catch (IOException e) {
-      throw createUsageError("cannot read --token-file: " + e);
+      throw new UsageException("cannot read --token-file: " + e);
     }
     if (token == null || token.isBlank()) {
       return null;
     }
     // The JDK's error for an invalid header value would print the token.
     if (!token.strip().matches("\\p{Graph}+")) {
-      throw createUsageError("--token-file or BORDERMINE_TOKEN must hold exactly one token");
+      throw new UsageException("--token-file or BORDERMINE_TOKEN must hold exactly one token");
     }
     return token.strip();
-  }
-
-  private static BordermineException createUsageError(String message) {
-    return new BordermineException(ErrorCode.INVALID_ARGUMENT, message);
   }
 }

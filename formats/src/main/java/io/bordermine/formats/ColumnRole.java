@@ -1,0 +1,43 @@
+package io.bordermine.formats;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The meaning of a table column, with the names that usually denote it. */
+public enum ColumnRole {
+  BASKET(
+      "(basket|transaction|trans|txn|receipt|order|invoice|bill|ticket|cart)(id|no|nr|num|number)?|tid"),
+  ITEM(
+      "(item|product|article|sku)(id|no|nr|number|code|name|description)?|stockcode|barcode|ean|upc|gtin|plu"),
+  SITE("(site|store|shop|branch|outlet)(id|no|nr|number|code|name)?"),
+  DATE("(transaction|receipt|order|invoice|sales?|purchase|business)?(date|datetime|timestamp)");
+
+  private final Pattern usualNames;
+
+  ColumnRole(String usualNames) {
+    this.usualNames = Pattern.compile(usualNames);
+  }
+
+  /** Removes the differences between {@code Order ID}, {@code order_id} and {@code orderId}. */
+  static String normalizeName(String name) {
+    StringBuilder normalized = new StringBuilder();
+    for (int index = 0; index < name.length(); index++) {
+      if (" \u00A0_-.".indexOf(name.charAt(index)) < 0) {
+        normalized.append(Character.toLowerCase(name.charAt(index)));
+      }
+    }
+    return normalized.toString();
+  }
+
+  boolean isUsualName(String normalizedName) {
+    return usualNames.matcher(normalizedName).matches();
+  }
+
+  String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  String getOption() {
+    return "--" + getLabel() + "-column";
+  }
+}

@@ -1,0 +1,200 @@
+package io.bordermine.formats;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Determines how to read a text file from its name, its first lines and the user's settings. */
+final class FormatDetector {
+  private final InputSettings settings;
+  private final TextSample sample;
+  private final String extension;
+
+  /** The plausible separators, the most likely first. */
+  private final List<Character> separators;
+
+  FormatDetector(InputFile file, InputSettings settings) {
+    this.settings = settings;
+    sample = new TextSample(file);
+    extension = file.getExtension();
+    Character stated =
+        settings.separator() != null ? settings.separator() : sample.getDeclaredSeparator();
+    separators = stated != null ? List.of(stated) : sample.findSeparators();
+  }
+
+  /**
+   * How to read a file.
+   *
+   * @param skippedLines the number of lines above the data
+   * @param header the column names of {@link InputFormat#RECEIPT_CSV}
+   */
+  record FileLayout(InputFormat format, char separator, long skippedLines, List<String> header) {}
+
+  FileLayout detectLayout() {
+    InputFormat format = settings.format();
+    if (format == null && isJson()) {
+      return new FileLayout(InputFormat.JSONL, ' ', 0, List.of());
+    }
+    FileLayout table = findTableHeader();
+    if (table != null) {
+      return table;
+    }
+    if (format == InputFormat.RECEIPT_CSV || !settings.columns().isEmpty()) {
+      return assumeTableHeader();
+    }
+    return format == InputFormat.BASKET_CSV || isCsv() ? detectBasketCsv() : detectFimi();
+  }
+
+  private boolean isJson() {
+    String firstLine = sample.getFirstLine();
+    return List.of("jsonl", "ndjson", "json").contains(extension)
+        || firstLine.startsWith("[\"")
+        || firstLine.startsWith("{\"")
+        || (!hasCsvExtension() && (firstLine.startsWith("[") || firstLine.startsWith("{")));
+  }
+
+  private boolean hasCsvExtension() {
+    return extension.equals("csv") || extension.equals("tsv");
+  }
+
+  private char getLikelySeparator() {
+    return extension.equals("tsv") && separators.contains('\t')
+        ? '\t'
+        : separators.isEmpty() ? ',' : separators.getFirst();
+  }
+
+  /** Searches the first rows for column names, which also determines the separator. */
+  private @Nullable FileLayout findTableHeader() {
+    Integer headerRows = settings.headerRows();
+    for (char separator : separators) {
+      List<TextRow> rows = sample.splitCsv(separator);
+      for (int index = 0; index < rows.size(); index++) {
+        TextRow row = rows.get(index);
+        if (headerRows == null
+            ? index == TextSample.MAX_HEADER_ROWS
+            : row.lineNumber() > headerRows) {
+          break;
+        }
+        long skippedLines = headerRows == null ? row.lineNumber() : headerRows;
+        int numberedCount = TableLayout.findNumberedColumns(row.cells()).length;
+        // Items can be named item1 and item2 too, but those recur.
+        if (numberedCount > 1 && new HeaderCheck(rows).isIsolated(index)) {
+          boolean onlyItems =
+              numberedCount == row.getValues().size()
+                  && !row.cells().getFirst().isEmpty()
+                  && settings.columns().isEmpty();
+          return new FileLayout(
+              onlyItems ? InputFormat.BASKET_CSV : InputFormat.RECEIPT_CSV,
+              separator,
+              skippedLines,
+              row.cells());
+        }
+        if (settings.format() != InputFormat.BASKET_CSV
+            && TableLayout.isHeader(row.cells(), settings)) {
+          return new FileLayout(InputFormat.RECEIPT_CSV, separator, skippedLines, row.cells());
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Takes the first of the widest rows as the header, so that an error can list its columns. */
+  private FileLayout assumeTableHeader() {
+    char separator = getLikelySeparator();
+    TextRow widest =
+        sample.splitCsv(separator).stream()
+            .limit(TextSample.MAX_HEADER_ROWS)
+            .max(Comparator.comparingInt(row -> row.getValues().size()))
+            .orElse(null);
+    if (widest == null) {
+      return new FileLayout(InputFormat.BASKET_CSV, separator, 0, List.of());
+    }
+    if (Objects.equals(settings.headerRows(), 0)) {
+      List<String> numbers =
+          IntStream.rangeClosed(1, widest.cells().size()).mapToObj(String::valueOf).toList();
+      return new FileLayout(InputFormat.RECEIPT_CSV, separator, 0, numbers);
+    }
+    return new FileLayout(InputFormat.RECEIPT_CSV, separator, widest.lineNumber(), widest.cells());
+  }
+
+  private boolean isCsv() {
+    if (settings.separator() != null || sample.getDeclaredSeparator() != null) {
+      return true;
+    }
+    if (hasCsvExtension()) {
+      if (separators.isEmpty() && hasSpacesInCells(',')) {
+        throw createFormatError("the file is named like CSV, but has spaces and no separator");
+      }
+      return true;
+    }
+    if (separators.isEmpty() || separators.equals(List.of('\t'))) {
+      if (sample.getFirstLine().startsWith("\"")) {
+        throw createFormatError("the file has quoted text");
+      }
+      if (!separators.isEmpty()
+          && hasSpacesInCells('\t')
+          && !sample.splitWords().stream().allMatch(HeaderCheck::isNumeric)) {
+        throw createFormatError("the file has both tabs and spaces between words");
+      }
+      return false;
+    }
+    if (List.of("dat", "fimi").contains(extension)
+        || sample.getLineFraction(getLikelySeparator()) < 0.5) {
+      throw createFormatError(
+          "some lines contain the CSV separator " + describeSeparator(getLikelySeparator()));
+    }
+    return true;
+  }
+
+  private boolean hasSpacesInCells(char separator) {
+    return sample.splitCsv(separator).stream()
+        .flatMap(row -> row.cells().stream())
+        .anyMatch(cell -> cell.contains(" "));
+  }
+
+  private FileLayout detectFimi() {
+    if (settings.headerRows() == null) {
+      new HeaderCheck(sample.splitWords()).checkLabels();
+    }
+    return new FileLayout(
+        InputFormat.FIMI, ' ', Objects.requireNonNullElse(settings.headerRows(), 0), List.of());
+  }
+
+  private FileLayout detectBasketCsv() {
+    char separator = getLikelySeparator();
+    if (separator != '\t'
+        && separators.size() > 1
+        && 2 * sample.getLineFraction(separators.get(1)) > sample.getLineFraction(separator)) {
+      throw new InputException(
+          "the separator may be %s or %s; pass --separator"
+              .formatted(describeSeparator(separator), describeSeparator(separators.get(1))));
+    }
+    Integer headerRows = settings.headerRows();
+    if (headerRows == null) {
+      headerRows = sample.getDeclaredSeparator() == null ? 0 : 1;
+      List<TextRow> rows = sample.splitCsv(separator);
+      HeaderCheck check = new HeaderCheck(rows.subList(headerRows, rows.size()));
+      check.checkLabels();
+      if (settings.format() == null && check.isTable()) {
+        throw new InputException(
+            "the rows have equal lengths, like a table; pass --basket-column and --item-column for"
+                + " one item a row (column numbers with --header-rows 0), or --input-format"
+                + " basket-csv for one basket a row");
+      }
+      check.checkIsolatedRows(settings.format() != null);
+    }
+    return new FileLayout(InputFormat.BASKET_CSV, separator, headerRows, List.of());
+  }
+
+  private static String describeSeparator(char separator) {
+    return separator == '\t' ? "tab" : "'" + separator + "'";
+  }
+
+  static InputException createFormatError(String evidence) {
+    return new InputException(
+        evidence
+            + "; pass --input-format fimi if spaces separate the items, or else --input-format basket-csv");
+  }
+}

@@ -1,0 +1,20 @@
+package io.bordermine.formats;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+
+/** Malformed or ambiguous input. */
+final class InputException extends BordermineException {
+  InputException(String message) {
+    super(ErrorCode.INVALID_ARGUMENT, message);
+  }
+
+  InputException(long lineNumber, String message) {
+    this("line " + lineNumber + ": " + message);
+  }
+
+  /** Returns this error with a prefix such as {@code line 7}. */
+  InputException addLocation(String location) {
+    return new InputException(location + ": " + getMessage());
+  }
+}

@@ -1,0 +1,179 @@
+package io.bordermine.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BasketBatchBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.json.JsonFactory;
+
+/** Parses JSON lines. Errors name the line and never quote it, because it holds a basket. */
+public final class JsonLinesParser {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private final JsonParser parser;
+  private final boolean integersAllowed;
+
+  private JsonLinesParser(JsonParser parser, boolean integersAllowed) {
+    this.parser = parser;
+    this.integersAllowed = integersAllowed;
+  }
+
+  /**
+   * Parses a request body with one array of strings a line.
+   *
+   * @throws BordermineException naming the first malformed line
+   */
+  public static BasketBatch parse(byte[] text) {
+    BasketBatchBuilder builder = new BasketBatchBuilder();
+    readLines(
+        new ByteArrayInputStream(text),
+        false,
+        line -> {
+          line.readArray(builder::addItem);
+          builder.endBasket();
+        });
+    return builder.build();
+  }
+
+  /** Parses a file with one array of strings or integers a line. */
+  static void parseArrays(InputStream input, ChunkBuilder output) {
+    readLines(
+        input,
+        true,
+        line -> {
+          line.readArray(output::addItem);
+          output.endBasket();
+        });
+  }
+
+  /** Returns the field names of the first object in {@code head}, which may be truncated. */
+  static List<String> readFieldNames(byte[] head) {
+    List<String> names = new ArrayList<>();
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), head)) {
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          names.add(name);
+          parser.nextToken();
+          parser.skipChildren();
+        }
+      }
+    } catch (JacksonException e) {
+      // Parsing the whole file reports the error, unless it is only the truncation.
+    }
+    return names;
+  }
+
+  /** Parses a file with one object a line, as the rows of a table. */
+  static void parseObjects(InputStream input, List<String> header, TableReader table) {
+    Map<String, Integer> columns = new HashMap<>();
+    for (int column : table.getUsedColumns()) {
+      columns.put(header.get(column), column);
+    }
+    readLines(input, true, line -> table.addRow(line.readObject(columns, header.size())));
+  }
+
+  private static void readLines(
+      InputStream input, boolean integersAllowed, Consumer<JsonLinesParser> lineReader) {
+    long lineNumber = 0;
+    boolean insideValue = false;
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), input)) {
+      JsonLinesParser line = new JsonLinesParser(parser, integersAllowed);
+      while (parser.nextToken() != null) {
+        long previousLineNumber = lineNumber;
+        lineNumber = parser.currentTokenLocation().getLineNr();
+        if (lineNumber == previousLineNumber) {
+          throw new InputException("expected one JSON value a line, but found a second");
+        }
+        insideValue = true;
+        lineReader.accept(line);
+        insideValue = false;
+      }
+    } catch (JacksonIOException e) {
+      throw new InputException(
+          Math.max(1, lineNumber), "cannot read the text: " + e.getOriginalMessage());
+    } catch (JacksonException e) {
+      throw new InputException(
+          insideValue || e.getLocation() == null ? lineNumber : e.getLocation().getLineNr(),
+          "the line is not valid JSON in UTF-8");
+    } catch (InputException e) {
+      throw e.addLocation("line " + lineNumber);
+    }
+  }
+
+  private List<Object> readObject(Map<String, Integer> columns, int columnCount) {
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      throw new InputException("expected a JSON object, as in the first line");
+    }
+    List<Object> cells = new ArrayList<>(Collections.nCopies(columnCount, ""));
+    int fieldCount = 0;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      Integer column = columns.get(name);
+      JsonToken token = parser.nextToken();
+      fieldCount += column == null ? 0 : 1;
+      if (column == null || token == JsonToken.VALUE_NULL) {
+        parser.skipChildren();
+      } else if (token == JsonToken.START_ARRAY) {
+        List<String> items = new ArrayList<>();
+        readArray(items::add);
+        cells.set(column, items);
+      } else {
+        cells.set(column, readText());
+      }
+    }
+    if (fieldCount != columns.size()) {
+      throw new InputException(
+          "expected each of the fields " + new TreeSet<>(columns.keySet()) + " once");
+    }
+    return cells;
+  }
+
+  private void readArray(Consumer<String> itemConsumer) {
+    if (!parser.hasToken(JsonToken.START_ARRAY)) {
+      throw new InputException("expected a JSON array of items");
+    }
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      String item = readText();
+      if (item.isEmpty()) {
+        throw new InputException("an item must not be an empty string");
+      }
+      itemConsumer.accept(item);
+    }
+  }
+
+  private String readText() {
+    if (parser.currentToken().isStructStart()) {
+      throw new InputException(
+          "expected one flat JSON array or object a line, but found a nested value");
+    }
+    if (!parser.hasToken(JsonToken.VALUE_STRING)
+        && !(integersAllowed && parser.hasToken(JsonToken.VALUE_NUMBER_INT))) {
+      throw new InputException(
+          "expected a JSON string" + (integersAllowed ? " or integer" : " for each item"));
+    }
+    String text = parser.getString();
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        if (!UTF_8.newEncoder().canEncode(text)) {
+          throw new InputException(
+              "a string has an unpaired surrogate, which is not valid Unicode");
+        }
+        break;
+      }
+    }
+    return text;
+  }
+}

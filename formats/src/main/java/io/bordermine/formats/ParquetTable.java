@@ -1,0 +1,124 @@
+package io.bordermine.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqList;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.SchemaNode;
+import io.bordermine.core.BordermineException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.temporal.Temporal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a Parquet file. */
+final class ParquetTable implements Closeable {
+  private static final byte[] SIGNATURE = "PAR1".getBytes(UTF_8);
+
+  private final ParquetFileReader reader;
+
+  ParquetTable(InputFile file) throws IOException {
+    if (file.isSeekable()) {
+      reader = openReader(file.getPath());
+      return;
+    }
+    // The schema is at the end of the file, so a stream is copied first.
+    Path copy = Files.createTempFile("bordermine", ".parquet");
+    try {
+      try (OutputStream output = Files.newOutputStream(copy)) {
+        file.getStream().transferTo(output);
+      }
+      reader = openReader(copy);
+    } finally {
+      Files.delete(copy);
+    }
+  }
+
+  /** The signature is followed by a Thrift field header, which is a control character. */
+  static boolean hasSignature(byte[] head) {
+    return head.length > SIGNATURE.length
+        && Arrays.mismatch(head, SIGNATURE) == SIGNATURE.length
+        && head[SIGNATURE.length] < ' '
+        && !Character.isWhitespace(head[SIGNATURE.length]);
+  }
+
+  List<String> getHeader() {
+    return reader.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
+  }
+
+  void readRows(TableReader table) throws IOException {
+    List<String> header = getHeader();
+    int[] columns = table.getUsedColumns();
+    String[] names = IntStream.of(columns).mapToObj(header::get).toArray(String[]::new);
+    List<Object> cells = new ArrayList<>(Collections.nCopies(header.size(), ""));
+    long rowNumber = 1;
+    try (RowReader rows =
+        reader.buildRowReader().projection(ColumnProjection.columns(names)).build()) {
+      for (; rows.hasNext(); rowNumber++) {
+        rows.next();
+        for (int column : columns) {
+          String name = header.get(column);
+          Object value = rows.getValue(name);
+          cells.set(
+              column,
+              value instanceof PqList list
+                  ? list.values().stream().map(item -> formatValue(item, name)).toList()
+                  : formatValue(value, name));
+        }
+        table.addRow(cells);
+      }
+    } catch (InputException e) {
+      throw e.addLocation("row " + rowNumber);
+    } catch (BordermineException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw createFormatError(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
+  }
+
+  private static ParquetFileReader openReader(Path path) {
+    try {
+      return ParquetFileReader.open(dev.hardwood.InputFile.of(path));
+    } catch (IOException | RuntimeException e) {
+      throw createFormatError(e);
+    }
+  }
+
+  /** The library reports corrupt data with many types of unchecked exception. */
+  private static InputException createFormatError(Exception cause) {
+    return new InputException("cannot read the file as Parquet: " + cause.getMessage());
+  }
+
+  private static String formatValue(@Nullable Object value, String column) {
+    return switch (value) {
+      case null -> "";
+      case String _, Integer _, Long _, Short _, Byte _, Temporal _, UUID _ -> value.toString();
+      case BigDecimal number -> number.toPlainString();
+      // pandas stores an integer column with missing values as doubles.
+      case Double number when number.isNaN() -> "";
+      case Double number when number == Math.rint(number) && Math.abs(number) < 0x1p53 ->
+          Long.toString(number.longValue());
+      case byte[] bytes when Arrays.equals(new String(bytes, UTF_8).getBytes(UTF_8), bytes) ->
+          new String(bytes, UTF_8);
+      default ->
+          throw new InputException("column '" + column + "' must hold text, integers or dates");
+    };
+  }
+}

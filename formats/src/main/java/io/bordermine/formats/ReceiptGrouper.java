@@ -1,0 +1,192 @@
+package io.bordermine.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups receipt lines into baskets with an external merge sort. The output is ordered by date,
+ * site and basket id, so it does not depend on the order of the lines.
+ */
+final class ReceiptGrouper implements Closeable {
+  static final long DEFAULT_BUFFER_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 6);
+
+  /** The approximate heap size of a basket with its id and its map entry. */
+  private static final int BASKET_BYTES = 200;
+
+  private final DateParser dateParser;
+  private final long maxBufferBytes;
+  private final Object2IntOpenHashMap<String> itemCodes = new Object2IntOpenHashMap<>();
+  private final List<String> itemNames = new ArrayList<>();
+  private final List<SpillFile> spillFiles = new ArrayList<>();
+  private final PriorityQueue<SortedRun> runs =
+      new PriorityQueue<>((first, second) -> compareBaskets(first.current, second.current));
+
+  /** In input order, which the sort exploits when it is nearly the output order. */
+  private final Map<Key, Basket> buffer = new LinkedHashMap<>();
+
+  private long bufferBytes;
+  private @Nullable Basket current;
+
+  ReceiptGrouper(DateParser dateParser, long maxBufferBytes) {
+    this.dateParser = dateParser;
+    this.maxBufferBytes = maxBufferBytes;
+  }
+
+  /** Selects the basket of the following items; {@code site} is empty if there is none. */
+  void selectBasket(int dateCode, String site, String basketId) {
+    Key key = new Key(dateCode, site, basketId);
+    if (bufferBytes >= maxBufferBytes) {
+      spillBuffer();
+    } else if (current != null && current.key.equals(key)) {
+      return;
+    }
+    current = buffer.computeIfAbsent(key, _ -> new Basket(key, new int[4], 0));
+    bufferBytes += current.itemCount == 0 ? BASKET_BYTES + basketId.length() : 0;
+  }
+
+  void addItem(String name) {
+    int code = itemCodes.getOrDefault(name, itemNames.size());
+    if (code == itemNames.size()) {
+      itemCodes.put(name, code);
+      itemNames.add(name);
+    }
+    Basket basket = Objects.requireNonNull(current);
+    basket.items = IntArrays.grow(basket.items, basket.itemCount + 1);
+    basket.items[basket.itemCount++] = code;
+    bufferBytes += 2 * Integer.BYTES;
+  }
+
+  void emitBaskets(ChunkBuilder output) throws IOException {
+    Iterator<Basket> buffered = sortBuffer().iterator();
+    addRun(buffer.size(), buffered::next);
+    while (!runs.isEmpty()) {
+      SortedRun run = runs.remove();
+      Basket basket = run.current;
+      output.selectPartition(
+          basket.key.site.isEmpty() ? null : basket.key.site,
+          dateParser.resolveDate(basket.key.dateCode));
+      for (int index = 0; index < basket.itemCount; index++) {
+        output.addItem(itemNames.get(basket.items[index]));
+      }
+      addRun(run.remainingCount, run.source);
+      if (runs.isEmpty() || compareBaskets(basket, runs.element().current) != 0) {
+        output.endBasket();
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (SpillFile file : spillFiles) {
+      file.close();
+    }
+  }
+
+  private void addRun(int basketCount, BasketSource source) throws IOException {
+    if (basketCount > 0) {
+      runs.add(new SortedRun(source.readBasket(), basketCount - 1, source));
+    }
+  }
+
+  private List<Basket> sortBuffer() {
+    List<Basket> baskets = new ArrayList<>(buffer.values());
+    baskets.forEach(basket -> basket.dateSortKey = dateParser.getSortKey(basket.key.dateCode));
+    baskets.sort(ReceiptGrouper::compareBaskets);
+    return baskets;
+  }
+
+  private void spillBuffer() {
+    try {
+      SpillFile file = new SpillFile();
+      spillFiles.add(file);
+      for (Basket basket : sortBuffer()) {
+        writeBasket(basket, file.getOutput());
+      }
+      DataInputStream input = file.openInput();
+      addRun(buffer.size(), () -> readBasket(input));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    buffer.clear();
+    bufferBytes = 0;
+  }
+
+  private static void writeBasket(Basket basket, DataOutputStream output) throws IOException {
+    byte[] site = basket.key.site.getBytes(UTF_8);
+    byte[] id = basket.key.id.getBytes(UTF_8);
+    ByteBuffer record =
+        ByteBuffer.allocate(
+            Long.BYTES + Integer.BYTES * (4 + basket.itemCount) + site.length + id.length);
+    record
+        .putInt(record.capacity() - Integer.BYTES)
+        .putLong(basket.dateSortKey)
+        .putInt(basket.key.dateCode);
+    record.putInt(site.length).put(site).putInt(id.length).put(id);
+    record.asIntBuffer().put(basket.items, 0, basket.itemCount);
+    output.write(record.array());
+  }
+
+  private static Basket readBasket(DataInputStream input) throws IOException {
+    ByteBuffer record = ByteBuffer.allocate(input.readInt());
+    input.readFully(record.array());
+    long dateSortKey = record.getLong();
+    Key key = new Key(record.getInt(), readString(record), readString(record));
+    int[] items = new int[record.remaining() / Integer.BYTES];
+    record.asIntBuffer().get(items);
+    Basket basket = new Basket(key, items, items.length);
+    basket.dateSortKey = dateSortKey;
+    return basket;
+  }
+
+  private static String readString(ByteBuffer record) {
+    byte[] bytes = new byte[record.getInt()];
+    record.get(bytes);
+    return new String(bytes, UTF_8);
+  }
+
+  /** Shorter ids come first, which is numeric order: appended receipts follow the earlier ones. */
+  private static int compareBaskets(Basket first, Basket second) {
+    int order = Long.compare(first.dateSortKey, second.dateSortKey);
+    order = order != 0 ? order : first.key.site.compareTo(second.key.site);
+    order = order != 0 ? order : Integer.compare(first.key.id.length(), second.key.id.length());
+    return order != 0 ? order : first.key.id.compareTo(second.key.id);
+  }
+
+  private record Key(int dateCode, String site, String id) {}
+
+  private record SortedRun(Basket current, int remainingCount, BasketSource source) {}
+
+  private interface BasketSource {
+    Basket readBasket() throws IOException;
+  }
+
+  /** The lines of one basket that one run holds. */
+  private static final class Basket {
+    final Key key;
+    int[] items;
+    int itemCount;
+    long dateSortKey;
+
+    Basket(Key key, int[] items, int itemCount) {
+      this.key = key;
+      this.items = items;
+      this.itemCount = itemCount;
+    }
+  }
+}

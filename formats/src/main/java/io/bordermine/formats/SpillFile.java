@@ -1,0 +1,48 @@
+package io.bordermine.formats;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+
+/** A private temporary file that is written once and then read. On POSIX it has no name. */
+public final class SpillFile implements Closeable {
+  private static final int BUFFER_BYTES = 1 << 15;
+
+  private final FileChannel channel;
+  private final DataOutputStream output;
+
+  public SpillFile() throws IOException {
+    channel =
+        FileChannel.open(
+            Files.createTempFile("bordermine", ".spill"),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    output =
+        new DataOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+  }
+
+  public DataOutputStream getOutput() {
+    return output;
+  }
+
+  /** Ends the writing and returns the content from its start. */
+  public DataInputStream openInput() throws IOException {
+    output.flush();
+    return new DataInputStream(
+        new BufferedInputStream(Channels.newInputStream(channel.position(0)), BUFFER_BYTES));
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}
