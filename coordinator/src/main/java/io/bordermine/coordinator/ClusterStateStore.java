@@ -2,6 +2,7 @@ package io.bordermine.coordinator;
 
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
+import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -27,6 +28,9 @@ public interface ClusterStateStore {
 
   /** Returns this coordinator's checkpoint, which may be old; empty if it is absent or corrupt. */
   CompletableFuture<Optional<byte[]>> loadCheckpoint();
+
+  /** Returns which nodes hold the copies of {@code site}; empty if it is not a member. */
+  Optional<SiteAssignment> findAssignment(String site);
 
   /** Receives changes of leadership and membership. */
   interface Listener {

@@ -1,0 +1,151 @@
+package io.bordermine.coordinator.state;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.SiteRecord;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The immutable result of applying a prefix of the state log. */
+final class ClusterState {
+  static final ClusterState EMPTY =
+      new ClusterState(
+          new Members(new Membership(0, List.of()), List.of(), Map.of(), List.of()),
+          new SitePosition[0],
+          new byte[0]);
+
+  private final Members members;
+  private final SitePosition[] positions;
+  private final byte[] catalog;
+
+  /** The part that a publish does not change. {@code indexes} refers to {@code sites}. */
+  private record Members(
+      Membership membership,
+      List<SiteRecord> sites,
+      Map<String, Integer> indexes,
+      List<MembershipEvent> events) {}
+
+  private ClusterState(Members members, SitePosition[] positions, byte[] catalog) {
+    this.members = members;
+    this.positions = positions;
+    this.catalog = catalog;
+  }
+
+  boolean isInitialized() {
+    return !members.events.isEmpty();
+  }
+
+  Membership getMembership() {
+    return members.membership;
+  }
+
+  /** Returns the members, ordered by site id. */
+  List<SiteRecord> getSites() {
+    return members.sites;
+  }
+
+  Optional<SiteRecord> findSite(String site) {
+    return Optional.ofNullable(members.indexes.get(site)).map(members.sites::get);
+  }
+
+  List<MembershipEvent> getEvents() {
+    return members.events;
+  }
+
+  byte[] getCatalog() {
+    return catalog;
+  }
+
+  Cut getPublishedCut() {
+    Map<String, SitePosition> bySite = new HashMap<>();
+    members.indexes.forEach((site, index) -> bySite.put(site, positions[index]));
+    return new Cut(bySite);
+  }
+
+  /** Returns the change that merges {@code cuts} into the published cut: advanced sites only. */
+  StateChange.Builder createPublication(List<Cut> cuts) {
+    SitePosition[] merged = positions.clone();
+    for (Cut cut : cuts) {
+      cut.positions()
+          .forEach((site, position) -> {
+            Integer index = members.indexes.get(site);
+            if (index != null) {
+              merged[index] = SitePosition.max(merged[index], position);
+            }
+          });
+    }
+    StateChange.Builder change = StateChange.newBuilder();
+    for (int index = 0; index < merged.length; index++) {
+      if (merged[index].sequence() > positions[index].sequence()) {
+        change.addSiteIndexes(index).addPositions(Positions.encode(merged[index]));
+      }
+    }
+    return change;
+  }
+
+  StateChange toSnapshot() {
+    StateChange.Builder snapshot =
+        StateChange.newBuilder()
+            .addAllEvents(members.events)
+            .addAllSites(members.sites)
+            .setCatalog(UnsafeByteOperations.unsafeWrap(catalog));
+    for (int index = 0; index < positions.length; index++) {
+      snapshot.addSiteIndexes(index).addPositions(Positions.encode(positions[index]));
+    }
+    return snapshot.build();
+  }
+
+  ClusterState applyChange(StateChange change) {
+    boolean membershipChanged = change.getEventsCount() > 0;
+    Members nextMembers = membershipChanged ? changeMembers(change) : members;
+    SitePosition[] nextPositions =
+        membershipChanged
+            ? nextMembers.sites.stream().map(this::getRetainedPosition).toArray(SitePosition[]::new)
+            : positions.clone();
+    for (int i = 0; i < change.getPositionsCount(); i++) {
+      nextPositions[change.getSiteIndexes(i)] = Positions.decode(change.getPositions(i));
+    }
+    return new ClusterState(
+        nextMembers,
+        nextPositions,
+        change.hasCatalog() ? change.getCatalog().toByteArray() : catalog);
+  }
+
+  private SitePosition getRetainedPosition(SiteRecord site) {
+    Integer index = members.indexes.get(site.getAssignment().getSite());
+    return index != null && members.sites.get(index).getJoinedVersion() == site.getJoinedVersion()
+        ? positions[index]
+        : SitePosition.ORIGIN;
+  }
+
+  private Members changeMembers(StateChange change) {
+    Map<String, SiteRecord> sites = new TreeMap<>();
+    Stream.concat(members.sites.stream(), change.getSitesList().stream())
+        .forEach(site -> sites.put(site.getAssignment().getSite(), site));
+    change.getRetiredSitesList().forEach(sites::remove);
+    Map<String, Integer> indexes = new HashMap<>();
+    List<Membership.Member> memberList = new ArrayList<>();
+    sites.forEach((id, site) -> {
+      indexes.put(id, memberList.size());
+      memberList.add(
+          new Membership.Member(id, site.getJoinedVersion(), site.getAssignment().getEpoch()));
+    });
+    List<MembershipEvent> events =
+        Stream.concat(members.events.stream(), change.getEventsList().stream()).toList();
+    return new Members(
+        new Membership(events.getLast().getVersion(), memberList),
+        List.copyOf(sites.values()),
+        indexes,
+        events);
+  }
+}

@@ -1,0 +1,101 @@
+package io.bordermine.coordinator.state;
+
+import io.bordermine.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * The framing of every file in this package: a CRC-32C of all that follows, the format version and
+ * the payload length, each as 4 big-endian bytes, and then the payload.
+ */
+final class Frames {
+  static final int HEADER_BYTES = 12;
+
+  /** Bounds the native buffer that the JDK allocates for one operation on a heap buffer. */
+  static final int CHUNK_BYTES = 4 << 20;
+
+  private static final int FORMAT_VERSION = 1;
+
+  private Frames() {}
+
+  /** An intact frame from a newer release, which must not be treated as corrupt and replaced. */
+  static final class UnsupportedFormatException extends IOException {
+    UnsupportedFormatException(int version) {
+      super(
+          "coordinator state has format version %d, but this release reads only version %d"
+              .formatted(version, FORMAT_VERSION));
+    }
+  }
+
+  static byte[] encodeFrame(byte[] payload) {
+    return ByteBuffer.allocate(HEADER_BYTES + payload.length)
+        .put(createHeader(FORMAT_VERSION, payload))
+        .put(payload)
+        .array();
+  }
+
+  /** Returns the payload of the frame at {@code offset}; empty if it is incomplete or corrupt. */
+  static Optional<byte[]> readFrame(Disk.File file, long offset) throws IOException {
+    long available = file.size() - offset - HEADER_BYTES;
+    if (available < 0) {
+      return Optional.empty();
+    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    file.read(offset, header);
+    int length = header.getInt(8);
+    if (length < 0 || length > available) {
+      return Optional.empty();
+    }
+    byte[] payload = new byte[length];
+    for (int start = 0; start < length; start += CHUNK_BYTES) {
+      file.read(offset + HEADER_BYTES + start, wrapChunk(payload, start));
+    }
+    return verifyPayload(header.flip(), payload);
+  }
+
+  private static Optional<byte[]> verifyPayload(ByteBuffer header, byte[] payload)
+      throws UnsupportedFormatException {
+    int version = header.getInt(4);
+    if (!header.equals(createHeader(version, payload))) {
+      return Optional.empty();
+    }
+    if (version != FORMAT_VERSION) {
+      throw new UnsupportedFormatException(version);
+    }
+    return Optional.of(payload);
+  }
+
+  /** Atomically and durably replaces the file {@code name} with one frame. */
+  static void replaceFile(Disk disk, String name, byte[] payload) throws IOException {
+    String temporaryName = name + ".tmp";
+    try (Disk.File file = disk.open(temporaryName)) {
+      file.truncate(0);
+      file.write(0, createHeader(FORMAT_VERSION, payload));
+      // One sync of a whole checkpoint would stall the state log's syncs on the same device.
+      for (int start = 0; start <= payload.length; start += CHUNK_BYTES) {
+        file.write((long) HEADER_BYTES + start, wrapChunk(payload, start));
+        file.sync();
+      }
+    } catch (IOException e) {
+      disk.delete(temporaryName);
+      throw e;
+    }
+    disk.rename(temporaryName, name);
+    disk.syncDirectory();
+  }
+
+  private static ByteBuffer wrapChunk(byte[] payload, int start) {
+    return ByteBuffer.wrap(payload, start, Math.min(CHUNK_BYTES, payload.length - start));
+  }
+
+  private static ByteBuffer createHeader(int version, byte[] payload) {
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_BYTES).putInt(4, version).putInt(8, payload.length);
+    CRC32C checksum = new CRC32C();
+    checksum.update(header.array(), 4, HEADER_BYTES - 4);
+    checksum.update(payload);
+    return header.putInt(0, (int) checksum.getValue());
+  }
+}

@@ -1,0 +1,154 @@
+package io.bordermine.coordinator.state;
+
+import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One uninterrupted period of leadership. It keeps one log entry in flight, so each change is
+ * computed from the state that it will apply to, and publications that arrive meanwhile share the
+ * next entry. Confined to the event loop.
+ */
+final class LeaderTerm {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
+
+  private final EventLoop loop;
+  private final StateLog log;
+  private final long term;
+  private final Runnable onMembershipChange;
+  private final Queue<Command> commands = new ArrayDeque<>();
+  private final List<Publication> publications = new ArrayList<>();
+  private List<CompletableFuture<Void>> inFlight = List.of();
+  private boolean possiblyStale;
+  private boolean ended;
+
+  private record Command(
+      Function<ClusterState, StateChange.Builder> createChange, CompletableFuture<Void> result) {}
+
+  private record Publication(long membershipVersion, Cut cut, CompletableFuture<Void> result) {}
+
+  LeaderTerm(
+      EventLoop loop, StateLog log, long term, boolean possiblyStale, Runnable onMembershipChange) {
+    this.loop = loop;
+    this.log = log;
+    this.term = term;
+    this.possiblyStale = possiblyStale;
+    this.onMembershipChange = onMembershipChange;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  ClusterStateStore.LeaderState getLeaderState() {
+    ClusterState state = log.getState();
+    return new ClusterStateStore.LeaderState(
+        term, state.getMembership(), state.getPublishedCut(), possiblyStale);
+  }
+
+  void publishCut(long membershipVersion, Cut cut, CompletableFuture<Void> result) {
+    publications.add(new Publication(membershipVersion, cut, result));
+    appendNextChange();
+  }
+
+  void submitCommand(
+      Function<ClusterState, StateChange.Builder> createChange, CompletableFuture<Void> result) {
+    commands.add(new Command(createChange, result));
+    appendNextChange();
+  }
+
+  void end() {
+    ended = true;
+    String message = "this coordinator's leadership in term " + term + " has ended";
+    inFlight.forEach(result -> failRequest(result, message));
+    commands.forEach(command -> failRequest(command.result, message));
+    publications.forEach(publication -> failRequest(publication.result, message));
+  }
+
+  static void failRequest(CompletableFuture<Void> result, String message) {
+    result.completeExceptionally(new BordermineException(ErrorCode.UNAVAILABLE, message));
+  }
+
+  private void appendNextChange() {
+    while (inFlight.isEmpty() && !commands.isEmpty()) {
+      Command command = commands.remove();
+      try {
+        appendChange(
+            command.createChange.apply(log.getState()).setVerified(!possiblyStale),
+            List.of(command.result));
+      } catch (BordermineException e) {
+        command.result.completeExceptionally(e);
+      }
+    }
+    if (inFlight.isEmpty()) {
+      appendPublications();
+    }
+  }
+
+  private void appendPublications() {
+    ClusterState state = log.getState();
+    long version = state.getMembership().version();
+    List<Cut> cuts = new ArrayList<>();
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (Publication publication : publications) {
+      if (publication.membershipVersion == version) {
+        cuts.add(publication.cut);
+        results.add(publication.result);
+      } else {
+        failRequest(
+            publication.result,
+            "the cut has membership version %d, but the current version is %d"
+                .formatted(publication.membershipVersion, version));
+      }
+    }
+    publications.clear();
+    if (!cuts.isEmpty()) {
+      // A possibly stale leader publishes only after every site has reported its position.
+      appendChange(state.createPublication(cuts).setVerified(true), results);
+    }
+  }
+
+  private void appendChange(StateChange.Builder builder, List<CompletableFuture<Void>> results) {
+    inFlight = results;
+    StateChange change = builder.setTerm(term).build();
+    Tasks.addCallbacks(
+        log.appendChange(change),
+        loop,
+        _ -> finishAppend(() -> confirmChange(change, results)),
+        error ->
+            finishAppend(() -> {
+              String message = "the coordinator state cannot be written: " + error.getMessage();
+              LOGGER.warn("Term {}: {}", term, message);
+              results.forEach(result -> failRequest(result, message));
+            }));
+  }
+
+  private void finishAppend(Runnable completeRequests) {
+    if (!ended) {
+      completeRequests.run();
+      inFlight = List.of();
+      appendNextChange();
+    }
+  }
+
+  private void confirmChange(StateChange change, List<CompletableFuture<Void>> results) {
+    possiblyStale = !change.getVerified();
+    for (MembershipEvent event : change.getEventsList()) {
+      LOGGER.info("Membership version {}: {}", event.getVersion(), event.getDescription());
+      onMembershipChange.run();
+    }
+    results.forEach(result -> result.complete(null));
+  }
+}

@@ -1,0 +1,170 @@
+package io.bordermine.coordinator.state;
+
+import static io.bordermine.coordinator.state.StoreFixtures.createCut;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.ClusterStateStore.LeaderState;
+import io.bordermine.core.Cut;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SingleCoordinatorTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private static final class Fixture {
+    final Simulation simulation;
+    final SimulatedNode node;
+    final List<SiteNodes> sites;
+    CoordinatorStore store;
+    LeaderState state;
+
+    Fixture(long seed, int siteCount) throws IOException {
+      simulation = new Simulation(seed);
+      node = simulation.addNode("coordinator");
+      sites = StoreFixtures.createSites(siteCount);
+      restartStore();
+    }
+
+    private void restartStore() throws IOException {
+      node.crash();
+      store = CoordinatorStore.openSingle(node.start(), "coordinator", sites);
+      StoreFixtures.RoleRecorder recorder = new StoreFixtures.RoleRecorder(store);
+      simulation.waitUntil(() -> recorder.findState().isPresent(), TIMEOUT);
+      state = recorder.findState().orElseThrow();
+    }
+
+    CompletableFuture<Void> startPublish(Cut cut) {
+      return store.publish(state.term(), state.membership().version(), cut);
+    }
+
+    void publishCut(Cut cut) {
+      simulation.waitFor(startPublish(cut), TIMEOUT);
+    }
+  }
+
+  @Test
+  void confirmedCutSurvivesCrashOrPowerLossAtEveryDiskOperation() throws IOException {
+    for (long seed = 0; seed < 300; seed++) {
+      Fixture fixture = new Fixture(seed, 3);
+      RandomGenerator random = fixture.simulation.getRandom();
+      SimulatedNode node = fixture.node;
+      long confirmed = 0;
+      for (int round = 0; round < 10; round++) {
+        node.getDisk()
+            .scheduleFault(
+                random.nextInt(25), random.nextBoolean() ? node::losePower : node::crash);
+        while (node.isRunning()) {
+          node.getDisk().setFull(random.nextInt(8) == 0);
+          CompletableFuture<Void> result = fixture.startPublish(createCut(3, confirmed + 1));
+          fixture.simulation.waitUntil(() -> result.isDone() || !node.isRunning(), TIMEOUT);
+          if (result.isDone() && !result.isCompletedExceptionally()) {
+            confirmed++;
+          }
+        }
+        fixture.restartStore();
+        assertTrue(fixture.state.published().includes(createCut(3, confirmed)), "seed " + seed);
+        assertTrue(createCut(3, confirmed + 1).includes(fixture.state.published()), "seed " + seed);
+        assertTrue(fixture.state.possiblyStale());
+      }
+    }
+  }
+
+  @Test
+  void publishWritesOnlyChangedSitesAndSharesSyncs() throws IOException {
+    Fixture fixture = new Fixture(1, 6000);
+    SimulatedDisk disk = fixture.node.getDisk();
+    Cut base = createCut(6000, 1);
+    fixture.publishCut(base);
+    long syncCount = disk.getSyncCount();
+    long writtenBytes = disk.getWrittenBytes();
+    fixture.publishCut(base);
+    assertEquals(syncCount, disk.getSyncCount());
+
+    CompletableFuture<?>[] results =
+        IntStream.range(2, 42)
+            .mapToObj(sequence -> fixture.startPublish(base.merge(createCut(1, sequence))))
+            .toArray(CompletableFuture<?>[]::new);
+    fixture.simulation.waitFor(CompletableFuture.allOf(results), TIMEOUT);
+    assertEquals(syncCount + 2, disk.getSyncCount());
+    assertTrue(disk.getWrittenBytes() - writtenBytes < 100);
+    fixture.restartStore();
+    assertEquals(base.merge(createCut(1, 41)), fixture.state.published());
+  }
+
+  @Test
+  void compactionBoundsTheLog() throws IOException {
+    Fixture fixture = new Fixture(1, 600);
+    for (int sequence = 1; sequence <= 700; sequence++) {
+      fixture.publishCut(createCut(600, sequence));
+    }
+    SimulatedDisk disk = fixture.node.getDisk();
+    assertTrue(disk.getWrittenBytes() > 8 << 20);
+    assertTrue(
+        disk.takeSnapshot().files().values().stream().mapToInt(file -> file.length).sum()
+            < 5 << 20);
+    fixture.restartStore();
+    assertEquals(createCut(600, 700), fixture.state.published());
+  }
+
+  @Test
+  void publishFailsForAnotherTermOrMembershipVersion() throws IOException {
+    Fixture fixture = new Fixture(1, 1);
+    for (CompletableFuture<Void> result :
+        List.of(
+            fixture.store.publish(2, 1, createCut(1, 1)),
+            fixture.store.publish(1, 2, createCut(1, 1)))) {
+      assertThrows(CompletionException.class, () -> fixture.simulation.waitFor(result, TIMEOUT));
+    }
+    assertEquals(createCut(1, 0), fixture.store.getState().getPublishedCut());
+  }
+
+  @Test
+  void corruptBitNeverLosesTheCatalogOrAltersData() throws IOException {
+    byte[] content = {1, 2, 3};
+    for (long seed = 0; seed < 300; seed++) {
+      Fixture fixture = new Fixture(seed, 1);
+      fixture.simulation.waitFor(fixture.store.saveCatalog(content), TIMEOUT);
+      fixture.simulation.waitFor(fixture.store.saveCheckpoint(content), TIMEOUT);
+      fixture.publishCut(createCut(1, 1));
+      fixture.node.getDisk().corruptRandomFile();
+      fixture.restartStore();
+      assertArrayEquals(content, fixture.store.getCatalog());
+      assertTrue(Set.of(createCut(1, 0), createCut(1, 1)).contains(fixture.state.published()));
+      assertArrayEquals(
+          content,
+          fixture.simulation.waitFor(fixture.store.loadCheckpoint(), TIMEOUT).orElse(content));
+    }
+  }
+
+  @Test
+  void lastSavedCheckpointSurvivesPowerLoss() throws IOException {
+    Fixture fixture = new Fixture(1, 1);
+    assertEquals(
+        Optional.empty(), fixture.simulation.waitFor(fixture.store.loadCheckpoint(), TIMEOUT));
+    byte[] checkpoint = new byte[2 * Frames.CHUNK_BYTES];
+    fixture.simulation.getRandom().nextBytes(checkpoint);
+    fixture.simulation.waitFor(
+        CompletableFuture.allOf(
+            fixture.store.saveCheckpoint(new byte[1]), fixture.store.saveCheckpoint(checkpoint)),
+        TIMEOUT);
+    fixture.node.losePower();
+    fixture.restartStore();
+    assertArrayEquals(
+        checkpoint,
+        fixture.simulation.waitFor(fixture.store.loadCheckpoint(), TIMEOUT).orElseThrow());
+  }
+}

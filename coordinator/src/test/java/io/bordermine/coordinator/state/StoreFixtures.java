@@ -1,0 +1,73 @@
+package io.bordermine.coordinator.state;
+
+import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.core.Cut;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Sites, cuts and a listener for the tests of this package. */
+final class StoreFixtures {
+  private StoreFixtures() {}
+
+  static NodeEndpoint createEndpoint(String id) {
+    return NodeEndpoint.newBuilder()
+        .setId(id)
+        .setHost(id)
+        .setNodePort(1)
+        .setUrl("http://" + id)
+        .build();
+  }
+
+  static String getSiteId(int index) {
+    return "site-" + index;
+  }
+
+  static SiteNodes createSite(String site) {
+    return new SiteNodes(
+        site,
+        createEndpoint(site + "-primary"),
+        createEndpoint(site + "-replica"),
+        List.of(createEndpoint(site + "-spare")));
+  }
+
+  static List<SiteNodes> createSites(int count) {
+    return IntStream.range(0, count).mapToObj(index -> createSite(getSiteId(index))).toList();
+  }
+
+  /** Returns a cut with the first {@code siteCount} sites at {@code sequence}. */
+  static Cut createCut(int siteCount, long sequence) {
+    SitePosition position =
+        new SitePosition(sequence, sequence * 0x9E3779B97F4A7C15L, 500 * sequence, sequence);
+    return new Cut(
+        IntStream.range(0, siteCount)
+            .boxed()
+            .collect(Collectors.toMap(StoreFixtures::getSiteId, _ -> position)));
+  }
+
+  /** Keeps the state of the last {@code onLeading} event until leadership ends. */
+  static final class RoleRecorder implements ClusterStateStore.Listener {
+    private volatile Optional<ClusterStateStore.LeaderState> state = Optional.empty();
+
+    RoleRecorder(CoordinatorStore store) {
+      store.subscribe(Runnable::run, this);
+    }
+
+    Optional<ClusterStateStore.LeaderState> findState() {
+      return state;
+    }
+
+    @Override
+    public void onLeading(ClusterStateStore.LeaderState state) {
+      this.state = Optional.of(state);
+    }
+
+    @Override
+    public void onFollowing() {
+      state = Optional.empty();
+    }
+  }
+}
