@@ -36,6 +36,11 @@ public interface CommittedLog {
   void observeCoordinatorTime(long timeMillis);
 
   /**
+   * Adopts the coordinators' assignment if its epoch is higher. Call it on the site's event loop.
+   */
+  void assign(Assignment assignment);
+
+  /**
    * The state of a copy.
    *
    * @param committed includes every acknowledged operation; null while the copy must not serve

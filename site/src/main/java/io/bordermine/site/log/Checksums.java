@@ -1,0 +1,21 @@
+package io.bordermine.site.log;
+
+import io.bordermine.core.Digests;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** The checksum and the hash of the stored formats. */
+final class Checksums {
+  private Checksums() {}
+
+  static int computeCrc(byte[] bytes, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+
+  /** Returns the first 64 bits of SHA-256. */
+  static long computeHash(byte[] bytes) {
+    return ByteBuffer.wrap(Digests.createSha256().digest(bytes)).getLong();
+  }
+}

@@ -1,0 +1,117 @@
+package io.bordermine.site.log;
+
+import io.bordermine.runtime.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The log on one disk. Methods block. The caller serializes recovery, appends, deletion and
+ * closing; reads and compaction may run concurrently with them.
+ */
+public final class LogStore implements Closeable {
+  private final Disk disk;
+  private final LogIndex index = new LogIndex();
+  private final SegmentFiles files;
+  private final SegmentWriter writer;
+  private final Compactor compactor;
+
+  public LogStore(Disk disk, String site, LogSettings settings) {
+    this.disk = disk;
+    files = new SegmentFiles(disk, site, index);
+    writer = new SegmentWriter(disk, files, settings.segmentBytes());
+    compactor = new Compactor(files, index, settings);
+  }
+
+  /** Syncs and verifies every segment, and builds the index. It needs no free disk space. */
+  public void recoverIndex() throws IOException {
+    disk.syncDirectory();
+    Map<Long, IndexEntry> entries = new HashMap<>();
+    List<IndexEntry> corruptEntries = new ArrayList<>();
+    RecordId committed = RecordId.ORIGIN;
+    for (long segment : files.listSegments()) {
+      for (SegmentFormat.Frame frame : files.scanSegment(segment)) {
+        IndexEntry entry = IndexEntry.of(segment, frame);
+        entries.merge(entry.getSequence(), entry, LogStore::selectEntry);
+        if (frame.payload() == SegmentFormat.Payload.CORRUPT) {
+          corruptEntries.add(entry);
+        }
+        if (frame.committed().sequence() > committed.sequence()) {
+          committed = frame.committed();
+        }
+      }
+    }
+    // A committed record awaits repair. Any other may be torn, and must not count as durable.
+    for (IndexEntry entry : corruptEntries) {
+      if (entry.getSequence() > committed.sequence()) {
+        entries.remove(entry.getSequence(), entry);
+      }
+    }
+    index.resetEntries(entries, committed);
+  }
+
+  private static IndexEntry selectEntry(IndexEntry earlier, IndexEntry later) {
+    return earlier.header().equals(later.header()) && !later.hasPayload() ? earlier : later;
+  }
+
+  public LogIndex getIndex() {
+    return index;
+  }
+
+  /**
+   * Makes {@code records} durable and then indexes them. Each must follow a record of the log or
+   * its predecessor in the list. One that the log already holds repairs it; one with another hash
+   * replaces the log from its sequence on.
+   */
+  public void appendRecords(List<LogRecord> records) throws IOException {
+    if (!records.isEmpty()) {
+      index.addEntries(writer.writeRecords(records, index.getCommitted()));
+    }
+  }
+
+  /** Reads a record. A payload that fails its checksum is omitted and is indexed as missing. */
+  public LogRecord readRecord(long sequence) throws IOException {
+    return new LogRecord(index.getHeader(sequence), files.readPayload(sequence));
+  }
+
+  /** Rewrites at most one segment to reclaim space, and returns whether it did. */
+  public boolean compactOnce() throws IOException {
+    synchronized (compactor) {
+      return index.isComplete() && compactor.compactOnce();
+    }
+  }
+
+  /** Verifies one sealed segment, so that corruption is found while the other copy is intact. */
+  public void scrubNextSegment() throws IOException {
+    synchronized (compactor) {
+      if (index.isComplete()) {
+        compactor.scrubNextSegment();
+      }
+    }
+  }
+
+  /** Durably empties the log. */
+  public void deleteRecords() throws IOException {
+    synchronized (compactor) {
+      writer.sealSegment();
+      index.resetEntries(Map.of(), RecordId.ORIGIN);
+      files.deleteSegments(files.listSegments().reversed());
+      disk.syncDirectory();
+    }
+  }
+
+  public long getDiskBytes() {
+    return writer.getActiveSize()
+        + files.getSealedSizes().values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  @Override
+  public void close() throws IOException {
+    synchronized (compactor) {
+      writer.sealSegment();
+    }
+  }
+}

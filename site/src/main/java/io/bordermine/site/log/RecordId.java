@@ -1,0 +1,12 @@
+package io.bordermine.site.log;
+
+import io.bordermine.core.SitePosition;
+
+/** Identifies a record and, through its chain hash, every record before it. */
+public record RecordId(long sequence, long chainHash) {
+  public static final RecordId ORIGIN = of(SitePosition.ORIGIN);
+
+  public static RecordId of(SitePosition position) {
+    return new RecordId(position.sequence(), position.chainHash());
+  }
+}

@@ -1,0 +1,140 @@
+package io.bordermine.site.log;
+
+import io.bordermine.runtime.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The segment files of one log, numbered in order of creation. Thread-safe. */
+final class SegmentFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+  private static final Pattern NAME = Pattern.compile("[0-9]{12}\\.log");
+  private static final String TEMPORARY_NAME = "compaction.tmp";
+
+  private final Disk disk;
+  private final String site;
+  private final SegmentFormat format;
+  private final LogIndex index;
+  private final NavigableMap<Long, Integer> sealedSizes = new ConcurrentSkipListMap<>();
+
+  /** Makes "locate a frame and open its file" atomic with "replace the file and relocate". */
+  private final Object locationLock = new Object();
+
+  SegmentFiles(Disk disk, String site, LogIndex index) {
+    this.disk = disk;
+    this.site = site;
+    this.index = index;
+    format = new SegmentFormat(site);
+  }
+
+  static String formatName(long segment) {
+    return String.format(Locale.ROOT, "%012d.log", segment);
+  }
+
+  static boolean isSegmentName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  List<Long> listSegments() throws IOException {
+    return disk.listFiles().stream()
+        .filter(SegmentFiles::isSegmentName)
+        .map(name -> Long.parseLong(name, 0, name.indexOf('.'), 10))
+        .toList();
+  }
+
+  SegmentFormat getFormat() {
+    return format;
+  }
+
+  /** Returns the live map from each segment that takes no more appends to its size. */
+  NavigableMap<Long, Integer> getSealedSizes() {
+    return sealedSizes;
+  }
+
+  /** Syncs, seals and reads a segment: after a crash it may exist only in the page cache. */
+  List<SegmentFormat.Frame> scanSegment(long segment) throws IOException {
+    try (Disk.File file = disk.open(formatName(segment))) {
+      file.sync();
+      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      file.read(0, ByteBuffer.wrap(bytes));
+      sealedSizes.put(segment, bytes.length);
+      return format.scanFile(formatName(segment), bytes);
+    }
+  }
+
+  /** Returns the verified payload, or null after recording in the index that there is none. */
+  byte @Nullable [] readPayload(long sequence) throws IOException {
+    IndexEntry entry;
+    Disk.File file;
+    synchronized (locationLock) {
+      synchronized (index) {
+        if (!index.hasPayload(sequence)) {
+          return null;
+        }
+        entry = index.getEntry(sequence);
+      }
+      file = disk.open(formatName(entry.segment()));
+    }
+    byte[] bytes = new byte[entry.size()];
+    SegmentFormat.Frame frame;
+    try (file) {
+      file.read(entry.offset(), ByteBuffer.wrap(bytes));
+      frame = SegmentFormat.parseFrame(bytes, 0);
+    } catch (EOFException e) {
+      frame = null;
+    }
+    if (frame == null
+        || frame.payload() != SegmentFormat.Payload.INTACT
+        || !frame.header().equals(entry.header())) {
+      LOG.warn("{}: record {} in {} is corrupt", site, sequence, formatName(entry.segment()));
+      index.replaceEntry(entry, entry.withoutPayload());
+      return null;
+    }
+    int payloadSize = entry.header().summary().payloadSize();
+    return Arrays.copyOfRange(bytes, bytes.length - payloadSize, bytes.length);
+  }
+
+  /**
+   * Replaces consecutive sealed {@code segments}, which hold {@code entries}, by one that holds
+   * {@code records}. It takes the last number, so it supersedes any that a crash leaves behind.
+   */
+  void replaceSegments(List<Long> segments, List<IndexEntry> entries, List<LogRecord> records)
+      throws IOException {
+    long target = segments.getLast();
+    SegmentFormat.Block block = format.encodeBlock(0, records, index.getCommitted());
+    int size = block.bytes().remaining();
+    try (Disk.File file = disk.open(TEMPORARY_NAME)) {
+      file.truncate(0);
+      file.write(0, block.bytes());
+      file.sync();
+    } catch (IOException e) {
+      disk.delete(TEMPORARY_NAME);
+      throw e;
+    }
+    synchronized (locationLock) {
+      disk.rename(TEMPORARY_NAME, formatName(target));
+      for (int i = 0; i < entries.size(); i++) {
+        index.replaceEntry(entries.get(i), IndexEntry.of(target, block.frames().get(i)));
+      }
+    }
+    sealedSizes.put(target, size);
+    disk.syncDirectory();
+    deleteSegments(segments.subList(0, segments.size() - 1));
+  }
+
+  void deleteSegments(List<Long> segments) throws IOException {
+    for (long segment : segments) {
+      disk.delete(formatName(segment));
+      sealedSizes.remove(segment);
+    }
+  }
+}

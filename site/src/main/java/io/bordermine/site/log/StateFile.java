@@ -1,0 +1,54 @@
+package io.bordermine.site.log;
+
+import io.bordermine.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A small file that is replaced atomically: CRC32C of the rest, format version, content. */
+public record StateFile(Disk disk, String name) {
+  private static final int VERSION = 1;
+  private static final int PREFIX_SIZE = 2 * Integer.BYTES;
+
+  public boolean exists() throws IOException {
+    return disk.listFiles().contains(name);
+  }
+
+  /** Returns the content, or null if the file is absent or corrupt. */
+  public byte @Nullable [] readContent() throws IOException {
+    if (!exists()) {
+      return null;
+    }
+    try (Disk.File file = disk.open(name)) {
+      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      file.read(0, buffer);
+      if (bytes.length < PREFIX_SIZE || buffer.getInt(0) != computeCrc(bytes)) {
+        return null;
+      }
+      int version = buffer.getInt(Integer.BYTES);
+      if (version != VERSION) {
+        throw new IOException(name + " has format version " + version + ", expected " + VERSION);
+      }
+      return Arrays.copyOfRange(bytes, PREFIX_SIZE, bytes.length);
+    }
+  }
+
+  public void writeContent(byte[] content) throws IOException {
+    byte[] bytes = new byte[PREFIX_SIZE + content.length];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(0).putInt(VERSION).put(content);
+    buffer.putInt(0, computeCrc(bytes)).flip();
+    try (Disk.File file = disk.open(name + ".tmp")) {
+      file.truncate(0);
+      file.write(0, buffer);
+      file.sync();
+    }
+    disk.rename(name + ".tmp", name);
+    disk.syncDirectory();
+  }
+
+  private static int computeCrc(byte[] bytes) {
+    return Checksums.computeCrc(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+  }
+}

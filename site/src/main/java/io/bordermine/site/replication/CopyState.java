@@ -1,0 +1,101 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.site.CommittedLog.State;
+import io.bordermine.site.log.LogIndex;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Whether a copy serves, and why not. It changes on the event loop; any thread may read it. */
+final class CopyState {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyState.class);
+
+  /** The sources of problems, most severe first. */
+  enum Source {
+    /** The log lacks a published position. The copy neither serves nor replicates. */
+    PUBLISHED_POSITION,
+    REPLICATION,
+    DISK,
+    CORRUPTION,
+    WINDOW
+  }
+
+  private final String site;
+  private final LogIndex index;
+  private final Map<Source, String> problems = new EnumMap<>(Source.class);
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private boolean reconciled;
+  private long epoch;
+  private volatile State published = new State(null, 0, 0, "recovering the log");
+
+  CopyState(String site, LogIndex index) {
+    this.site = site;
+    this.index = index;
+    problems.put(Source.REPLICATION, published.problem());
+  }
+
+  State getPublished() {
+    return published;
+  }
+
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Records a problem, or clears it if {@code problem} is empty. */
+  void setProblem(Source source, String problem) {
+    if (problem.isEmpty()) {
+      problems.remove(source);
+    } else {
+      problems.put(source, problem);
+    }
+    publishState();
+  }
+
+  String getProblem(Source source) {
+    return problems.getOrDefault(source, "");
+  }
+
+  /** Records whether this process has verified that its log holds every committed record. */
+  void setReconciled(boolean reconciled) {
+    this.reconciled = reconciled;
+    publishState();
+  }
+
+  void startEpoch(long newEpoch) {
+    epoch = newEpoch;
+    setProblem(Source.PUBLISHED_POSITION, "");
+  }
+
+  /** Takes a snapshot of the index and the problems, and calls the listeners if it has changed. */
+  void publishState() {
+    updateCorruption();
+    boolean serving = reconciled && !problems.containsKey(Source.PUBLISHED_POSITION);
+    SitePosition committed = serving ? index.getPosition(index.getCommitted().sequence()) : null;
+    String problem = String.join("; ", problems.values().stream().distinct().toList());
+    State state = new State(committed, index.getTail().sequence(), epoch, problem);
+    if (!problem.equals(published.problem())) {
+      LOG.info("{}: {}", site, problem.isEmpty() ? "healthy" : problem);
+    }
+    if (!state.equals(published)) {
+      published = state;
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  private void updateCorruption() {
+    List<Long> missing = reconciled ? index.getMissingPayloads() : List.of();
+    if (missing.isEmpty()) {
+      problems.remove(Source.CORRUPTION);
+    } else {
+      problems.put(
+          Source.CORRUPTION,
+          "%d corrupt batches await repair from the other copy, the first at sequence %d"
+              .formatted(missing.size(), missing.getFirst()));
+    }
+  }
+}

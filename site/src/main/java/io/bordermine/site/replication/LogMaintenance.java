@@ -1,0 +1,70 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.site.log.DiskQueue;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compacts and scrubs the log of a serving copy, outside the queue that writes wait in. */
+final class LogMaintenance implements Cancellable {
+  static final Duration SCRUB_INTERVAL = Duration.ofMinutes(10);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
+
+  private final Copy copy;
+  private final DiskQueue queue;
+  private Cancellable timer = () -> {};
+  private boolean cancelled;
+  private long compactedSequence;
+  private long lastScrubNanos;
+
+  LogMaintenance(Copy copy) {
+    this.copy = copy;
+    queue = new DiskQueue(copy.runtime());
+    lastScrubNanos = copy.runtime().loop().nanoTime();
+  }
+
+  void scheduleCheck() {
+    if (!cancelled) {
+      timer = copy.runtime().loop().schedule(CHECK_INTERVAL, this::runDueTask);
+    }
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    timer.cancel();
+  }
+
+  private void runDueTask() {
+    SitePosition committed = copy.state().getPublished().committed();
+    long now = copy.runtime().loop().nanoTime();
+    if (cancelled || committed == null) {
+      scheduleCheck();
+    } else if (now - lastScrubNanos >= SCRUB_INTERVAL.toNanos()) {
+      lastScrubNanos = now;
+      queue.submitAction(copy.store()::scrubNextSegment, this::runDueTask, this::reportFailure);
+    } else if (committed.sequence() != compactedSequence) {
+      compactedSequence = committed.sequence();
+      queue.submitTask(copy.store()::compactOnce, this::continueCompaction, this::reportFailure);
+    } else {
+      scheduleCheck();
+    }
+  }
+
+  private void continueCompaction(boolean rewroteSegment) {
+    if (rewroteSegment) {
+      compactedSequence = 0;
+      runDueTask();
+    } else {
+      scheduleCheck();
+    }
+  }
+
+  private void reportFailure(String error) {
+    LOG.warn("{}: log maintenance failed: {}", copy.settings().site(), error);
+    scheduleCheck();
+  }
+}

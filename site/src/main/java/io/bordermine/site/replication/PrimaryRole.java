@@ -1,0 +1,228 @@
+package io.bordermine.site.replication;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.site.SiteSettings;
+import io.bordermine.site.log.RecordId;
+import io.bordermine.site.replication.CopyState.Source;
+import io.bordermine.site.replication.wire.Exchange;
+import io.bordermine.site.replication.wire.ReplicationReply;
+import io.bordermine.site.replication.wire.ReplicationRequest;
+import io.bordermine.site.replication.wire.Transfer;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The primary's side of replication during one epoch: one connection to the replica at a time. */
+final class PrimaryRole implements Cancellable {
+  /** Messages above this size are flow-controlled. */
+  private static final int BULK_BYTES = 256 << 10;
+
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MIN_BYTES_PER_MILLISECOND = 1000;
+  private static final long MIN_RETRY_MILLIS = 25;
+  private static final long MAX_RETRY_MILLIS = 400;
+
+  private final Copy copy;
+  private final EventLoop loop;
+  private final WriteQueue writes;
+  private final long epoch;
+  private final SiteSettings.Node replica;
+  private @Nullable Session session;
+  private Cancellable timer = () -> {};
+  private long retryMillis = MIN_RETRY_MILLIS;
+
+  PrimaryRole(Copy copy, WriteQueue writes, long epoch, SiteSettings.Node replica) {
+    this.copy = copy;
+    this.writes = writes;
+    this.epoch = epoch;
+    this.replica = replica;
+    loop = copy.runtime().loop();
+    copy.state().setProblem(Source.REPLICATION, "connecting to replica " + replica.id());
+    openSession();
+  }
+
+  @Override
+  public void cancel() {
+    closeSession("replication stopped");
+  }
+
+  private void openSession() {
+    Session opened = new Session();
+    session = opened;
+    opened.sendRequest(ReplicationRequest.newBuilder());
+  }
+
+  private void closeSession(String problem) {
+    timer.cancel();
+    if (session != null) {
+      session.connection.close();
+      session = null;
+    }
+    copy.state().setProblem(Source.REPLICATION, problem);
+    writes.suspendWrites();
+  }
+
+  private void setTimer(Duration delay, Runnable task) {
+    timer.cancel();
+    timer = loop.schedule(delay, task);
+  }
+
+  private final class Session implements Connection.Handler {
+    private final Reconciler reconciler = new Reconciler(copy);
+    private final Exchange.Builder exchange =
+        Exchange.newBuilder().setPrimaryIncarnation(copy.runtime().random().nextLong());
+    private final Connection connection;
+    private boolean awaitingReply;
+    private boolean reconciled;
+
+    /** The last reply, while there is nothing to send before the next heartbeat. */
+    private @Nullable ReplicationReply idleReply;
+
+    Session() {
+      Address address = new Address(replica.host(), replica.port(), copy.getServiceName());
+      connection = copy.runtime().network().connect(address, loop, this);
+    }
+
+    @Override
+    public void onMessage(byte[] message) {
+      if (session != this) {
+        return;
+      }
+      if (!connection.getPeer().hostsSite(copy.settings().site())) {
+        failSession("its certificate does not cover site " + copy.settings().site());
+        return;
+      }
+      try {
+        handleReply(ReplicationReply.parseFrom(message));
+      } catch (InvalidProtocolBufferException e) {
+        failSession("malformed reply");
+      }
+    }
+
+    @Override
+    public void onClose(String reason) {
+      failSession(reason);
+    }
+
+    private void handleReply(ReplicationReply reply) {
+      if (awaitingReply && exchange.getNumber() == 1) {
+        exchange.setReplicaIncarnation(reply.getExchange().getReplicaIncarnation());
+      }
+      if (!awaitingReply || !reply.getExchange().equals(exchange.build())) {
+        return;
+      }
+      awaitingReply = false;
+      timer.cancel();
+      if (!reply.getError().isEmpty()) {
+        failSession(reply.getError());
+        return;
+      }
+      RecordId replicaTail = Reconciler.getTail(reply);
+      if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
+        copy.getIndex().advanceCommitted(replicaTail);
+        copy.state().publishState();
+        writes.acknowledgeWrites(replicaTail.sequence());
+      }
+      submitReply(reply, false);
+    }
+
+    private void submitReply(ReplicationReply reply, boolean heartbeatDue) {
+      copy.queue()
+          .submitTask(
+              () -> planStep(reply, heartbeatDue),
+              step -> {
+                if (session == this) {
+                  step.run();
+                }
+              },
+              this::failSession);
+    }
+
+    /** Runs in the disk queue, and returns what the event loop does next. */
+    private Runnable planStep(ReplicationReply reply, boolean heartbeatDue) throws IOException {
+      try {
+        ReplicationRequest.Builder request = reconciler.planRequest(reply);
+        return () -> continueExchange(reply, request, heartbeatDue);
+      } catch (RecordTransfer.UncommittedCorruptionException e) {
+        return () -> discardTail(e);
+      }
+    }
+
+    private void continueExchange(
+        ReplicationReply reply, ReplicationRequest.Builder request, boolean heartbeatDue) {
+      Transfer transfer = request.getTransfer();
+      int recordCount =
+          transfer.getRecordsCount()
+              + transfer.getRepairsCount()
+              + reply.getTransfer().getRepairsCount();
+      if (reconciled && recordCount == 0 && !heartbeatDue) {
+        idleReply = reply;
+        setTimer(HEARTBEAT_INTERVAL, this::resumeExchange);
+      } else {
+        sendRequest(request);
+      }
+      if (!reconciled && request.getReconciled()) {
+        reconciled = true;
+        retryMillis = MIN_RETRY_MILLIS;
+        writes.resumeWrites(reply.getTailSequence(), this::resumeExchange);
+        copy.state().setReconciled(true);
+      }
+      String problem = reconciled ? "" : "reconciling with replica " + replica.id();
+      copy.state().setProblem(Source.REPLICATION, problem);
+    }
+
+    private void resumeExchange() {
+      ReplicationReply reply = idleReply;
+      if (reply != null) {
+        idleReply = null;
+        timer.cancel();
+        submitReply(reply, true);
+      }
+    }
+
+    /** Drops the corrupt record as a recovery would. The replica may have served it already. */
+    private void discardTail(RecordTransfer.UncommittedCorruptionException corruption) {
+      copy.state().setReconciled(false);
+      failSession(String.valueOf(corruption.getMessage()));
+      copy.queue()
+          .submitAction(
+              () -> copy.getIndex().truncateChain(corruption.sequence - 1), () -> {}, _ -> {});
+    }
+
+    private void sendRequest(ReplicationRequest.Builder request) {
+      exchange.setNumber(exchange.getNumber() + 1);
+      request.setExchange(exchange).setEpoch(epoch).setPrimaryNode(copy.settings().node());
+      byte[] message = request.build().toByteArray();
+      sendMessage(connection, message);
+      awaitingReply = true;
+      boolean expectsRecords =
+          request.getFetchSequence() != 0 || request.getTransfer().getMissingPayloadsCount() > 0;
+      Duration timeout =
+          (expectsRecords ? FETCH_TIMEOUT : REPLY_TIMEOUT)
+              .plusMillis(message.length / MIN_BYTES_PER_MILLISECOND);
+      setTimer(timeout, () -> failSession("no reply within " + timeout.toSeconds() + " s"));
+    }
+
+    private void failSession(String reason) {
+      if (session == this) {
+        closeSession("cannot replicate to " + replica.id() + ": " + reason);
+        setTimer(Duration.ofMillis(retryMillis), PrimaryRole.this::openSession);
+        retryMillis = Math.min(MAX_RETRY_MILLIS, 2 * retryMillis);
+      }
+    }
+  }
+
+  static void sendMessage(Connection connection, byte[] message) {
+    if (message.length > BULK_BYTES) {
+      connection.sendBulk(message);
+    } else {
+      connection.send(message);
+    }
+  }
+}

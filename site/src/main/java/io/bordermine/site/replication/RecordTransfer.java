@@ -1,0 +1,127 @@
+package io.bordermine.site.replication;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.LogRecord;
+import io.bordermine.site.log.LogStore;
+import io.bordermine.site.log.RecordId;
+import io.bordermine.site.replication.wire.EncodedRecord;
+import io.bordermine.site.replication.wire.Transfer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Moves records between the log and messages, in either role. Runs in the disk queue. */
+final class RecordTransfer {
+  private final LogStore store;
+  private final LogIndex index;
+  private final int groupBytes;
+
+  /** A record that may never have reached the other copy is corrupt. */
+  static final class UncommittedCorruptionException extends IOException {
+    final long sequence;
+
+    UncommittedCorruptionException(long sequence) {
+      super("uncommitted record " + sequence + " is corrupt");
+      this.sequence = sequence;
+    }
+  }
+
+  RecordTransfer(Copy copy) {
+    store = copy.store();
+    index = store.getIndex();
+    groupBytes = copy.settings().log().groupBytes();
+  }
+
+  /** Reads the repairs that {@code received} asks for and, unless it is 0, from a sequence on. */
+  Transfer readTransfer(Transfer received, long firstSequence) throws IOException {
+    Transfer.Builder transfer = Transfer.newBuilder();
+    long lastSequence = firstSequence > 0 ? index.getTail().sequence() : Long.MIN_VALUE;
+    int size = 0;
+    for (long sequence = firstSequence; sequence <= lastSequence && size < groupBytes; sequence++) {
+      LogRecord record = store.readRecord(sequence);
+      if (record.header().isInsert()
+          && record.payload() == null
+          && index.findExpiry(sequence) == null
+          && sequence > index.getCommitted().sequence()) {
+        throw new UncommittedCorruptionException(sequence);
+      }
+      EncodedRecord encoded = encodeRecord(record);
+      transfer.addRecords(encoded);
+      size += encoded.getSerializedSize();
+    }
+    for (long sequence : received.getMissingPayloadsList()) {
+      if (size < groupBytes && index.hasPayload(sequence)) {
+        EncodedRecord encoded = encodeRecord(store.readRecord(sequence));
+        transfer.addRepairs(encoded);
+        size += encoded.getSerializedSize();
+      }
+    }
+    return transfer.addAllMissingPayloads(index.getMissingPayloads()).build();
+  }
+
+  /**
+   * Makes the other copy's durable records durable here too, which commits them. Returns false, and
+   * writes nothing, if the log lacks the predecessor of the first.
+   */
+  boolean applyTransfer(Transfer transfer) throws IOException {
+    List<LogRecord> additions = new ArrayList<>();
+    RecordId last = null;
+    for (EncodedRecord encoded : transfer.getRecordsList()) {
+      LogRecord record = decodeRecord(encoded);
+      RecordId previous = record.header().getPreviousId();
+      if (last == null && !index.containsRecord(previous)) {
+        return false;
+      }
+      if (last != null && !last.equals(previous)) {
+        throw new IOException("received records break the chain at sequence " + last.sequence());
+      }
+      last = record.header().getId();
+      if (!index.containsRecord(last)) {
+        checkReplaceable(last);
+        additions.add(record);
+      }
+    }
+    for (EncodedRecord encoded : transfer.getRepairsList()) {
+      LogRecord record = decodeRecord(encoded);
+      RecordId id = record.header().getId();
+      if (record.payload() != null
+          && index.containsRecord(id)
+          && !index.hasPayload(id.sequence())) {
+        additions.addFirst(record);
+      }
+    }
+    store.appendRecords(additions);
+    if (last != null) {
+      index.advanceCommitted(last);
+    }
+    return true;
+  }
+
+  /** Throws if adopting {@code id}, which the log lacks, would erase a committed record. */
+  void checkReplaceable(RecordId id) throws IOException {
+    RecordId committed = index.getCommitted();
+    if ((id.sequence() <= committed.sequence() && index.isComplete())
+        || (id.sequence() == committed.sequence() && !id.equals(committed))) {
+      throw new IOException(
+          ("the two copies hold different committed histories at sequence %d; move the data"
+                  + " directory of the wrong one away")
+              .formatted(id.sequence()));
+    }
+  }
+
+  private static EncodedRecord encodeRecord(LogRecord record) {
+    EncodedRecord.Builder encoded =
+        EncodedRecord.newBuilder()
+            .setHeader(UnsafeByteOperations.unsafeWrap(record.header().toBytes()));
+    if (record.payload() != null) {
+      encoded.setPayload(UnsafeByteOperations.unsafeWrap(record.payload()));
+    }
+    return encoded.build();
+  }
+
+  private static LogRecord decodeRecord(EncodedRecord encoded) throws IOException {
+    return LogRecord.parseFrom(
+        encoded.getHeader().toByteArray(), encoded.getPayload().toByteArray());
+  }
+}

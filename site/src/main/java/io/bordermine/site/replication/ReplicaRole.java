@@ -1,0 +1,152 @@
+package io.bordermine.site.replication;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.site.Assignment;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.RecordId;
+import io.bordermine.site.replication.CopyState.Source;
+import io.bordermine.site.replication.wire.Exchange;
+import io.bordermine.site.replication.wire.ReplicationReply;
+import io.bordermine.site.replication.wire.ReplicationRequest;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The replica's side of replication during one epoch. A new connection fences all earlier ones. */
+final class ReplicaRole implements Cancellable {
+  private final Copy copy;
+  private final Assignment assignment;
+  private final RecordTransfer transfers;
+  private final Cancellable listener;
+  private @Nullable Session session;
+  private boolean cancelled;
+
+  ReplicaRole(Copy copy, Assignment assignment) {
+    this.copy = copy;
+    this.assignment = assignment;
+    transfers = new RecordTransfer(copy);
+    listener =
+        copy.runtime().network().listen(copy.getServiceName(), copy.runtime().loop(), Session::new);
+    closeSession();
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    listener.cancel();
+    closeSession();
+  }
+
+  private void closeSession() {
+    if (session != null) {
+      session.connection.close();
+      session = null;
+    }
+    copy.state().setProblem(Source.REPLICATION, "waiting for primary " + assignment.primaryNode());
+  }
+
+  /** Runs in the disk queue. */
+  private ReplicationReply.Builder executeRequest(ReplicationRequest request) throws IOException {
+    LogIndex index = copy.getIndex();
+    index.advanceCommitted(RecordId.of(index.getTail()));
+    if (!transfers.applyTransfer(request.getTransfer())) {
+      throw new IOException("the records do not follow sequence " + index.getTail().sequence());
+    }
+    // Filling a gap attaches the records beyond it.
+    RecordId tail = RecordId.of(index.getTail());
+    index.advanceCommitted(tail);
+    return ReplicationReply.newBuilder()
+        .setTransfer(transfers.readTransfer(request.getTransfer(), request.getFetchSequence()))
+        .setTailSequence(tail.sequence())
+        .setTailHash(tail.chainHash())
+        .setCommittedSequence(index.getCommitted().sequence())
+        .setCommittedHash(index.getCommitted().chainHash());
+  }
+
+  private final class Session implements Connection.Handler {
+    private final Connection connection;
+    private final Exchange.Builder expected = Exchange.newBuilder().setNumber(1);
+
+    Session(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(byte[] message) {
+      if (cancelled || !connection.getPeer().hostsSite(copy.settings().site())) {
+        connection.close();
+        return;
+      }
+      try {
+        ReplicationRequest request = ReplicationRequest.parseFrom(message);
+        if (expected.getNumber() == 1 && request.getExchange().getNumber() == 1) {
+          handleFirstRequest(request);
+        } else if (session == this && request.getExchange().equals(expected.build())) {
+          handleRequest(request);
+        }
+      } catch (InvalidProtocolBufferException e) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onClose(String reason) {
+      if (session == this) {
+        closeSession();
+      }
+    }
+
+    private void handleFirstRequest(ReplicationRequest request) {
+      if (request.getEpoch() != assignment.epoch()
+          || !request.getPrimaryNode().equals(assignment.primaryNode())) {
+        sendError(
+            request.getExchange(),
+            "it expects primary %s at epoch %d, not %s at epoch %d"
+                .formatted(
+                    assignment.primaryNode(),
+                    assignment.epoch(),
+                    request.getPrimaryNode(),
+                    request.getEpoch()));
+        return;
+      }
+      closeSession();
+      session = this;
+      expected.setPrimaryIncarnation(request.getExchange().getPrimaryIncarnation());
+      expected.setReplicaIncarnation(copy.runtime().random().nextLong());
+      // It may be a delayed message from a dead process, so its content is ignored.
+      handleRequest(ReplicationRequest.getDefaultInstance());
+    }
+
+    private void handleRequest(ReplicationRequest request) {
+      Exchange exchange = expected.build();
+      expected.setNumber(exchange.getNumber() + 1);
+      String stopReason = copy.state().getProblem(Source.PUBLISHED_POSITION);
+      if (!stopReason.isEmpty()) {
+        sendError(exchange, stopReason);
+        return;
+      }
+      copy.queue()
+          .submitTask(
+              () -> executeRequest(request),
+              reply -> {
+                if (session == this && request.getReconciled()) {
+                  copy.state().setReconciled(true);
+                  copy.state().setProblem(Source.REPLICATION, "");
+                } else {
+                  copy.state().publishState();
+                }
+                sendReply(exchange, reply);
+              },
+              error -> sendError(exchange, error));
+    }
+
+    private void sendError(Exchange exchange, String error) {
+      sendReply(exchange, ReplicationReply.newBuilder().setError(error));
+    }
+
+    private void sendReply(Exchange exchange, ReplicationReply.Builder reply) {
+      PrimaryRole.sendMessage(connection, reply.setExchange(exchange).build().toByteArray());
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.site.log.EncodedBatch;
+import java.util.function.IntSupplier;
+
+/** An operation that has no sequence yet. */
+public sealed interface WriteRequest {
+  String batchId();
+
+  /**
+   * The insert of a batch.
+   *
+   * @param epochDay returns the batch's date or throws to refuse the batch; it is called on the
+   *     event loop, after the duplicate check
+   */
+  record Insert(String batchId, EncodedBatch batch, IntSupplier epochDay) implements WriteRequest {}
+
+  /** The expiry of a batch. */
+  record Expiry(String batchId) implements WriteRequest {}
+}

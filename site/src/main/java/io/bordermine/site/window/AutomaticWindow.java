@@ -1,0 +1,185 @@
+package io.bordermine.site.window;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.SiteSettings;
+import io.bordermine.site.replication.ReplicatedLog;
+import io.bordermine.site.replication.WriteRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the batches dated {@code windowDays} days before today (UTC) or later. Confined to the
+ * site's event loop.
+ */
+public final class AutomaticWindow {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final int EXPIRIES_PER_GROUP = 256;
+
+  private final EventLoop loop;
+  private final SiteSettings settings;
+  private final ReplicatedLog log;
+  private final ClockMonitor clock;
+  private Cancellable timer = () -> {};
+  private CompletableFuture<Void> pendingExpiries = CompletableFuture.allOf();
+  private boolean clockRequested;
+  private boolean clockLoaded;
+  private volatile boolean suspended;
+
+  /** The coordinator's wall clock minus this process's monotonic clock. */
+  private OptionalLong coordinatorOffsetMillis = OptionalLong.empty();
+
+  public AutomaticWindow(NodeRuntime runtime, SiteSettings settings, ReplicatedLog log) {
+    this.settings = settings;
+    this.log = log;
+    loop = runtime.loop();
+    clock = new ClockMonitor(runtime);
+  }
+
+  public void start() {
+    log.setCoordinatorTimeListener(
+        millis -> coordinatorOffsetMillis = OptionalLong.of(millis - getMonotonicMillis()));
+    if (settings.windowDays() > 0) {
+      log.addListener(this::loadClock);
+      runPeriodicCheck();
+    }
+  }
+
+  public void close() {
+    timer.cancel();
+  }
+
+  /** Returns whether a clock problem has stopped expiry. Any thread may call it. */
+  public boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Accepts the site's wall clock after a jump, and returns its reading. */
+  public Instant confirmClock() {
+    if (settings.windowDays() == 0) {
+      throw new BordermineException(
+          ErrorCode.INVALID_ARGUMENT, "site " + settings.site() + " has no automatic window");
+    }
+    requireLoadedClock();
+    long nowMillis = loop.currentTimeMillis();
+    clock.trustReading(nowMillis);
+    expireDueBatches();
+    return Instant.ofEpochMilli(nowMillis);
+  }
+
+  /**
+   * Returns the epoch day of a new batch. Where the clocks disagree, an undated batch gets the
+   * latest of their days, and a date is refused only if it is outside the window by all of them.
+   */
+  public int resolveDate(@Nullable LocalDate date) {
+    LongSummaryStatistics days = summarizeDays();
+    if (date == null) {
+      return Math.toIntExact(days.getMax());
+    }
+    long firstDay = days.getMin() - settings.windowDays();
+    // A time zone east of Greenwich is up to one day ahead.
+    long lastDay = days.getMax() + 1;
+    if (settings.windowDays() > 0
+        && (date.toEpochDay() < firstDay || date.toEpochDay() > lastDay)) {
+      requireLoadedClock();
+      throw new BordermineException(
+          ErrorCode.OUTSIDE_WINDOW,
+          "date %s is outside the %d-day window of site %s, which accepts %s to %s"
+              .formatted(
+                  date,
+                  settings.windowDays(),
+                  settings.site(),
+                  LocalDate.ofEpochDay(firstDay),
+                  LocalDate.ofEpochDay(lastDay)));
+    }
+    return Math.toIntExact(date.toEpochDay());
+  }
+
+  private void requireLoadedClock() {
+    if (!clockLoaded) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "site " + settings.site() + " is starting");
+    }
+  }
+
+  private void loadClock() {
+    SitePosition committed = log.getState().committed();
+    if (committed != null && !clockRequested) {
+      clockRequested = true;
+      long lastWriteMillis =
+          committed.sequence() == 0
+              ? loop.currentTimeMillis()
+              : log.getIndex().getHeader(committed.sequence()).stamp().timeMillis();
+      clock.loadReading(lastWriteMillis, () -> clockLoaded = true);
+    }
+  }
+
+  private void runPeriodicCheck() {
+    timer = loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
+    if (clockLoaded) {
+      expireDueBatches();
+    }
+  }
+
+  private void expireDueBatches() {
+    // The replica follows its clock too, because it may become the primary.
+    String problem = findClockProblem();
+    boolean isPrimary = log.getAssignment().primaryNode().equals(settings.node());
+    suspended = isPrimary && !problem.isEmpty();
+    log.setWindowProblem(suspended ? "automatic expiry is suspended: " + problem : "");
+    if (!isPrimary || suspended || coordinatorOffsetMillis.isEmpty() || !pendingExpiries.isDone()) {
+      return;
+    }
+    long firstDay = summarizeDays().getMin() - settings.windowDays();
+    List<String> batchIds = log.getIndex().findBatchIdsBefore(firstDay, EXPIRIES_PER_GROUP);
+    if (!batchIds.isEmpty()) {
+      CompletableFuture<?>[] expiries =
+          batchIds.stream()
+              .map(batchId -> log.submitWrite(new WriteRequest.Expiry(batchId)))
+              .toArray(CompletableFuture<?>[]::new);
+      pendingExpiries =
+          CompletableFuture.allOf(expiries).thenRun(() -> loop.execute(this::expireDueBatches));
+    }
+  }
+
+  private String findClockProblem() {
+    long nowMillis = loop.currentTimeMillis();
+    String jump = clock.checkReading(nowMillis);
+    long skewMillis = Math.abs(getCoordinatorMillis().orElse(nowMillis) - nowMillis);
+    return jump.isEmpty() && skewMillis > ClockMonitor.MAX_JUMP.toMillis()
+        ? "the site's clock and the coordinator's differ by %d days"
+            .formatted(Math.round((double) skewMillis / DAY_MILLIS))
+        : jump;
+  }
+
+  /** Returns today by the site's clock, its last trusted reading and the coordinator's clock. */
+  private LongSummaryStatistics summarizeDays() {
+    long nowMillis = loop.currentTimeMillis();
+    return LongStream.of(
+            nowMillis,
+            clockRequested ? clock.getTrustedMillis() : nowMillis,
+            getCoordinatorMillis().orElse(nowMillis))
+        .map(millis -> Math.floorDiv(millis, DAY_MILLIS))
+        .summaryStatistics();
+  }
+
+  private OptionalLong getCoordinatorMillis() {
+    return coordinatorOffsetMillis.stream().map(offset -> offset + getMonotonicMillis()).findAny();
+  }
+
+  private long getMonotonicMillis() {
+    return loop.nanoTime() / 1_000_000;
+  }
+}
