@@ -2,6 +2,7 @@ package io.bordermine.site;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.protocol.wire.SiteAssignment;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ public interface CommittedLog {
   /**
    * Adopts the coordinators' assignment if its epoch is higher. Call it on the site's event loop.
    */
-  void assign(Assignment assignment);
+  void assign(SiteAssignment assignment);
 
   /**
    * The state of a copy.

@@ -14,6 +14,6 @@ record Copy(
   }
 
   String getServiceName() {
-    return "replication/" + settings.site();
+    return "replication/" + settings.getSite();
   }
 }

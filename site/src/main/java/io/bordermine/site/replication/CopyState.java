@@ -30,6 +30,7 @@ final class CopyState {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private boolean reconciled;
   private long epoch;
+  private volatile boolean replicating;
   private volatile State published = new State(null, 0, 0, "recovering the log");
 
   CopyState(String site, LogIndex index) {
@@ -40,6 +41,10 @@ final class CopyState {
 
   State getPublished() {
     return published;
+  }
+
+  boolean isReplicating() {
+    return replicating;
   }
 
   void addListener(Runnable listener) {
@@ -74,6 +79,7 @@ final class CopyState {
   /** Takes a snapshot of the index and the problems, and calls the listeners if it has changed. */
   void publishState() {
     updateCorruption();
+    replicating = !problems.containsKey(Source.REPLICATION);
     boolean serving = reconciled && !problems.containsKey(Source.PUBLISHED_POSITION);
     SitePosition committed = serving ? index.getPosition(index.getCommitted().sequence()) : null;
     String problem = String.join("; ", problems.values().stream().distinct().toList());

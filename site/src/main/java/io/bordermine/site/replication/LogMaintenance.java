@@ -64,7 +64,7 @@ final class LogMaintenance implements Cancellable {
   }
 
   private void reportFailure(String error) {
-    LOG.warn("{}: log maintenance failed: {}", copy.settings().site(), error);
+    LOG.warn("{}: log maintenance failed: {}", copy.settings().getSite(), error);
     scheduleCheck();
   }
 }

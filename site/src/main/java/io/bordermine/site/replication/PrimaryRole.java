@@ -1,11 +1,11 @@
 package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
-import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.CopyState.Source;
 import io.bordermine.site.replication.wire.Exchange;
@@ -32,18 +32,18 @@ final class PrimaryRole implements Cancellable {
   private final EventLoop loop;
   private final WriteQueue writes;
   private final long epoch;
-  private final SiteSettings.Node replica;
+  private final NodeEndpoint replica;
   private @Nullable Session session;
   private Cancellable timer = () -> {};
   private long retryMillis = MIN_RETRY_MILLIS;
 
-  PrimaryRole(Copy copy, WriteQueue writes, long epoch, SiteSettings.Node replica) {
+  PrimaryRole(Copy copy, WriteQueue writes, long epoch, NodeEndpoint replica) {
     this.copy = copy;
     this.writes = writes;
     this.epoch = epoch;
     this.replica = replica;
     loop = copy.runtime().loop();
-    copy.state().setProblem(Source.REPLICATION, "connecting to replica " + replica.id());
+    copy.state().setProblem(Source.REPLICATION, "connecting to replica " + replica.getId());
     openSession();
   }
 
@@ -85,7 +85,8 @@ final class PrimaryRole implements Cancellable {
     private @Nullable ReplicationReply idleReply;
 
     Session() {
-      Address address = new Address(replica.host(), replica.port(), copy.getServiceName());
+      Address address =
+          new Address(replica.getHost(), replica.getNodePort(), copy.getServiceName());
       connection = copy.runtime().network().connect(address, loop, this);
     }
 
@@ -94,8 +95,8 @@ final class PrimaryRole implements Cancellable {
       if (session != this) {
         return;
       }
-      if (!connection.getPeer().hostsSite(copy.settings().site())) {
-        failSession("its certificate does not cover site " + copy.settings().site());
+      if (!connection.getPeer().hostsSite(copy.settings().getSite())) {
+        failSession("its certificate does not cover site " + copy.settings().getSite());
         return;
       }
       try {
@@ -173,7 +174,7 @@ final class PrimaryRole implements Cancellable {
         writes.resumeWrites(reply.getTailSequence(), this::resumeExchange);
         copy.state().setReconciled(true);
       }
-      String problem = reconciled ? "" : "reconciling with replica " + replica.id();
+      String problem = reconciled ? "" : "reconciling with replica " + replica.getId();
       copy.state().setProblem(Source.REPLICATION, problem);
     }
 
@@ -211,7 +212,7 @@ final class PrimaryRole implements Cancellable {
 
     private void failSession(String reason) {
       if (session == this) {
-        closeSession("cannot replicate to " + replica.id() + ": " + reason);
+        closeSession("cannot replicate to " + replica.getId() + ": " + reason);
         setTimer(Duration.ofMillis(retryMillis), PrimaryRole.this::openSession);
         retryMillis = Math.min(MAX_RETRY_MILLIS, 2 * retryMillis);
       }

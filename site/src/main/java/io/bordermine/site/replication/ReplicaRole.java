@@ -1,9 +1,9 @@
 package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
-import io.bordermine.site.Assignment;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.CopyState.Source;
@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** The replica's side of replication during one epoch. A new connection fences all earlier ones. */
 final class ReplicaRole implements Cancellable {
   private final Copy copy;
-  private final Assignment assignment;
+  private final SiteAssignment assignment;
   private final RecordTransfer transfers;
   private final Cancellable listener;
   private @Nullable Session session;
   private boolean cancelled;
 
-  ReplicaRole(Copy copy, Assignment assignment) {
+  ReplicaRole(Copy copy, SiteAssignment assignment) {
     this.copy = copy;
     this.assignment = assignment;
     transfers = new RecordTransfer(copy);
@@ -43,7 +43,8 @@ final class ReplicaRole implements Cancellable {
       session.connection.close();
       session = null;
     }
-    copy.state().setProblem(Source.REPLICATION, "waiting for primary " + assignment.primaryNode());
+    copy.state()
+        .setProblem(Source.REPLICATION, "waiting for primary " + assignment.getPrimary().getId());
   }
 
   /** Runs in the disk queue. */
@@ -74,7 +75,7 @@ final class ReplicaRole implements Cancellable {
 
     @Override
     public void onMessage(byte[] message) {
-      if (cancelled || !connection.getPeer().hostsSite(copy.settings().site())) {
+      if (cancelled || !connection.getPeer().hostsSite(copy.settings().getSite())) {
         connection.close();
         return;
       }
@@ -98,14 +99,14 @@ final class ReplicaRole implements Cancellable {
     }
 
     private void handleFirstRequest(ReplicationRequest request) {
-      if (request.getEpoch() != assignment.epoch()
-          || !request.getPrimaryNode().equals(assignment.primaryNode())) {
+      if (request.getEpoch() != assignment.getEpoch()
+          || !request.getPrimaryNode().equals(assignment.getPrimary().getId())) {
         sendError(
             request.getExchange(),
             "it expects primary %s at epoch %d, not %s at epoch %d"
                 .formatted(
-                    assignment.primaryNode(),
-                    assignment.epoch(),
+                    assignment.getPrimary().getId(),
+                    assignment.getEpoch(),
                     request.getPrimaryNode(),
                     request.getEpoch()));
         return;
@@ -121,11 +122,7 @@ final class ReplicaRole implements Cancellable {
     private void handleRequest(ReplicationRequest request) {
       Exchange exchange = expected.build();
       expected.setNumber(exchange.getNumber() + 1);
-      String stopReason = copy.state().getProblem(Source.PUBLISHED_POSITION);
-      if (!stopReason.isEmpty()) {
-        sendError(exchange, stopReason);
-        return;
-      }
+
       copy.queue()
           .submitTask(
               () -> executeRequest(request),

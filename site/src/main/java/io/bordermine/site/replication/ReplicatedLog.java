@@ -2,8 +2,8 @@ package io.bordermine.site.replication;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.NodeRuntime;
-import io.bordermine.site.Assignment;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.BatchCodec;
@@ -28,9 +28,9 @@ public final class ReplicatedLog implements CommittedLog {
   private LongConsumer coordinatorTimeListener = _ -> {};
 
   public ReplicatedLog(NodeRuntime runtime, SiteSettings settings) {
-    LogStore store = new LogStore(runtime.disk(), settings.site(), settings.log());
+    LogStore store = new LogStore(runtime.disk(), settings.getSite(), settings.log());
     index = store.getIndex();
-    CopyState state = new CopyState(settings.site(), index);
+    CopyState state = new CopyState(settings.getSite(), index);
     copy = new Copy(runtime, settings, store, new DiskQueue(runtime), state);
     writes = new WriteQueue(copy);
     roles = new RoleController(copy, writes);
@@ -70,8 +70,22 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   /** Returns the current assignment, which names no node until the log has been recovered. */
-  public Assignment getAssignment() {
+  public SiteAssignment getAssignment() {
     return roles.getAssignment();
+  }
+
+  /** Returns whether the current assignment gives this node no copy. */
+  public boolean isSpare() {
+    SiteAssignment assignment = getAssignment();
+    String node = copy.settings().node();
+    return assignment.hasPrimary()
+        && !assignment.getPrimary().getId().equals(node)
+        && !assignment.getReplica().getId().equals(node);
+  }
+
+  /** Returns whether this copy has a reconciled connection to the other, which writes need. */
+  public boolean isReplicating() {
+    return copy.state().isReplicating();
   }
 
   /** Reports why the automatic window does not advance; an empty string clears the report. */
@@ -138,7 +152,7 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
-  public void assign(Assignment assignment) {
+  public void assign(SiteAssignment assignment) {
     roles.announceAssignment(assignment);
   }
 }

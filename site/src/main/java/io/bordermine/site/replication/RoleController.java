@@ -1,9 +1,10 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
-import io.bordermine.site.Assignment;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.StateFile;
 import io.bordermine.site.replication.CopyState.Source;
 import java.time.Duration;
 
@@ -13,14 +14,17 @@ import java.time.Duration;
 final class RoleController {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+  /** Assigns no role, and precedes every real assignment. */
+  private static final SiteAssignment UNKNOWN = SiteAssignment.newBuilder().setEpoch(-1).build();
+
   private final Copy copy;
   private final SiteSettings settings;
   private final WriteQueue writes;
-  private final AssignmentFile file;
-  private volatile Assignment stored = AssignmentFile.UNKNOWN;
+  private final StateFile file;
+  private volatile SiteAssignment stored = UNKNOWN;
 
   /** The assignment with the highest epoch that a coordinator has sent to this process. */
-  private Assignment announced = AssignmentFile.UNKNOWN;
+  private SiteAssignment announced = UNKNOWN;
 
   private Cancellable role = () -> {};
   private Phase phase = Phase.UPDATING_DISK;
@@ -36,7 +40,7 @@ final class RoleController {
     this.copy = copy;
     this.writes = writes;
     settings = copy.settings();
-    file = new AssignmentFile(copy.runtime().disk());
+    file = new StateFile(copy.runtime().disk(), "assignment");
   }
 
   void startRecovery() {
@@ -44,19 +48,23 @@ final class RoleController {
         "recover the log",
         () -> {
           copy.store().recoverIndex();
-          return file.readAssignment(settings.getInitialAssignment());
+          byte[] content = file.readContent();
+          if (content == null) {
+            return file.exists() ? UNKNOWN : settings.initialAssignment();
+          }
+          return SiteAssignment.parseFrom(content);
         });
   }
 
-  Assignment getAssignment() {
+  SiteAssignment getAssignment() {
     return stored;
   }
 
-  void announceAssignment(Assignment assignment) {
-    if (assignment.epoch() > announced.epoch()) {
+  void announceAssignment(SiteAssignment assignment) {
+    if (assignment.getEpoch() > announced.getEpoch()) {
       announced = assignment;
       if (phase == Phase.AWAITING_COORDINATOR
-          || (phase == Phase.RUNNING && assignment.epoch() > stored.epoch())) {
+          || (phase == Phase.RUNNING && assignment.getEpoch() > stored.getEpoch())) {
         selectRole();
       }
     }
@@ -76,9 +84,9 @@ final class RoleController {
 
   private void selectRole() {
     stopRole();
-    if (announced.epoch() > stored.epoch()) {
+    if (announced.getEpoch() > stored.getEpoch()) {
       persistAssignment(announced);
-    } else if (announced.epoch() < 0 && (settings.hasSpare() || stored.epoch() < 0)) {
+    } else if (announced.getEpoch() < 0 && (settings.hasSpare() || stored.getEpoch() < 0)) {
       // An old disk could otherwise pair with a node that has since been replaced.
       phase = Phase.AWAITING_COORDINATOR;
       copy.state().setProblem(Source.REPLICATION, "waiting for a coordinator to confirm the epoch");
@@ -89,42 +97,37 @@ final class RoleController {
   }
 
   private void startRole() {
-    SiteSettings.Node replica = settings.findNode(stored.replicaNode());
-    if (stored.replicaNode().equals(settings.node())) {
+
+    if (stored.getReplica().getId().equals(settings.node())) {
       role = new ReplicaRole(copy, stored);
-    } else if (!stored.primaryNode().equals(settings.node())) {
+    } else if (!stored.getPrimary().getId().equals(settings.node())) {
       copy.state().setProblem(Source.REPLICATION, "spare");
-    } else if (replica == null) {
-      copy.state()
-          .setProblem(
-              Source.REPLICATION,
-              "replica " + stored.replicaNode() + " is not in the configuration");
     } else {
-      role = new PrimaryRole(copy, writes, stored.epoch(), replica);
+      role = new PrimaryRole(copy, writes, stored.getEpoch(), stored.getReplica());
     }
   }
 
-  private void persistAssignment(Assignment next) {
+  private void persistAssignment(SiteAssignment next) {
     String node = settings.node();
-    boolean isReplica = next.replicaNode().equals(node);
+    boolean isReplica = next.getReplica().getId().equals(node);
     // A former primary may hold records that never committed, and a replica's log would win.
-    boolean joinsAsReplica = isReplica && settings.hasSpare() && !stored.replicaNode().equals(node);
-    boolean keepsCopy = next.primaryNode().equals(node) || (isReplica && !joinsAsReplica);
-    if (!keepsCopy || next.epoch() != stored.epoch() + 1) {
+    boolean joinsAsReplica = isReplica && !stored.getReplica().getId().equals(node);
+    boolean keepsCopy = next.getPrimary().getId().equals(node) || (isReplica && !joinsAsReplica);
+    if (!keepsCopy || next.getEpoch() != stored.getEpoch() + 1) {
       copy.state().setReconciled(false);
     }
     updateDisk(
-        "persist epoch " + next.epoch(),
+        "persist epoch " + next.getEpoch(),
         () -> {
           if (joinsAsReplica) {
             copy.store().deleteRecords();
           }
-          file.writeAssignment(next);
+          file.writeContent(next.toByteArray());
           return next;
         });
   }
 
-  private void updateDisk(String description, DiskQueue.Task<Assignment> task) {
+  private void updateDisk(String description, DiskQueue.Task<SiteAssignment> task) {
     if (phase == Phase.CLOSED) {
       return;
     }
@@ -135,7 +138,7 @@ final class RoleController {
             assignment -> {
               if (phase != Phase.CLOSED) {
                 stored = assignment;
-                copy.state().startEpoch(Math.max(0, assignment.epoch()));
+                copy.state().startEpoch(Math.max(0, assignment.getEpoch()));
                 selectRole();
               }
             },

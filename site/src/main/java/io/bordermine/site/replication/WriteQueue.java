@@ -66,7 +66,7 @@ final class WriteQueue {
       String message =
           "site %s has %d pending writes of %d bytes; the limits are %d writes and %d bytes"
               .formatted(
-                  copy.settings().site(),
+                  copy.settings().getSite(),
                   pending.size(),
                   pendingBytes,
                   MAX_PENDING_WRITES,
@@ -194,7 +194,7 @@ final class WriteQueue {
     if (insert == null) {
       throw new BordermineException(
           ErrorCode.NOT_FOUND,
-          "site " + copy.settings().site() + " has no batch " + request.batchId());
+          "site " + copy.settings().getSite() + " has no batch " + request.batchId());
     }
     return new LogRecord(insert.createExpiry(tail, stamp), null);
   }
@@ -206,7 +206,7 @@ final class WriteQueue {
   }
 
   private BordermineException createUnavailableError(ErrorCode code) {
-    String site = copy.settings().site();
+    String site = copy.settings().getSite();
     return new BordermineException(
         code, "site " + site + " cannot accept writes: " + copy.state().getPublished().problem());
   }

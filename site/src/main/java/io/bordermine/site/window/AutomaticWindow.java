@@ -70,7 +70,7 @@ public final class AutomaticWindow {
   public Instant confirmClock() {
     if (settings.windowDays() == 0) {
       throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT, "site " + settings.site() + " has no automatic window");
+          ErrorCode.INVALID_ARGUMENT, "site " + settings.getSite() + " has no automatic window");
     }
     requireLoadedClock();
     long nowMillis = loop.currentTimeMillis();
@@ -100,7 +100,7 @@ public final class AutomaticWindow {
               .formatted(
                   date,
                   settings.windowDays(),
-                  settings.site(),
+                  settings.getSite(),
                   LocalDate.ofEpochDay(firstDay),
                   LocalDate.ofEpochDay(lastDay)));
     }
@@ -110,7 +110,7 @@ public final class AutomaticWindow {
   private void requireLoadedClock() {
     if (!clockLoaded) {
       throw new BordermineException(
-          ErrorCode.UNAVAILABLE, "site " + settings.site() + " is starting");
+          ErrorCode.UNAVAILABLE, "site " + settings.getSite() + " is starting");
     }
   }
 
@@ -136,7 +136,7 @@ public final class AutomaticWindow {
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
     String problem = findClockProblem();
-    boolean isPrimary = log.getAssignment().primaryNode().equals(settings.node());
+    boolean isPrimary = log.getAssignment().getPrimary().getId().equals(settings.node());
     suspended = isPrimary && !problem.isEmpty();
     log.setWindowProblem(suspended ? "automatic expiry is suspended: " + problem : "");
     if (!isPrimary || suspended || coordinatorOffsetMillis.isEmpty() || !pendingExpiries.isDone()) {

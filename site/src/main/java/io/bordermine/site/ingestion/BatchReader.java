@@ -1,0 +1,141 @@
+package io.bordermine.site.ingestion;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BatchLimits;
+import io.bordermine.formats.FimiParser;
+import io.bordermine.formats.JsonLinesParser;
+import io.bordermine.site.log.EncodedBatch;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/** Reads, parses and encodes request bodies within the memory budget of one process. */
+final class BatchReader {
+  static final int MAX_BODY_BYTES = 64 << 20;
+  private static final int MIN_BUFFER_BYTES = 64 << 10;
+  private static final int PARSE_TIMEOUT_SECONDS = 10;
+
+  /** Parsing takes up to 16 times the body's size, and may use half the heap. */
+  private static final int HEAP_PER_PARSED_BYTE = 32;
+
+  private final int maxBodyBytes;
+  private final Semaphore bufferedBytes;
+  private final Semaphore parsedBytes;
+
+  /**
+   * A request body. Absent headers are empty strings.
+   *
+   * @param contentLength negative if unknown
+   */
+  record Body(InputStream stream, long contentLength, String contentType, String encoding) {}
+
+  BatchReader(long heapBytes) {
+    int budget = (int) Math.min(heapBytes / HEAP_PER_PARSED_BYTE, 4L * MAX_BODY_BYTES);
+    maxBodyBytes = Math.min(budget, MAX_BODY_BYTES);
+    bufferedBytes = new Semaphore(4 * budget);
+    parsedBytes = new Semaphore(budget);
+  }
+
+  EncodedBatch readBatch(Body body) throws InterruptedException {
+    checkSize(body.contentLength);
+    try (Buffer buffer = new Buffer()) {
+      byte[] content = readContent(body, buffer);
+      if (!parsedBytes.tryAcquire(content.length, PARSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw createOverloadedError();
+      }
+      try {
+        return EncodedBatch.of(parseContent(content, body.contentType));
+      } finally {
+        parsedBytes.release(content.length);
+      }
+    }
+  }
+
+  private byte[] readContent(Body body, Buffer buffer) {
+    try {
+      return switch (body.encoding.toLowerCase(Locale.ROOT)) {
+        case "", "identity" -> buffer.readAll(body.stream, body.contentLength);
+        case "gzip", "x-gzip" -> {
+          try (InputStream decompressed = new GZIPInputStream(body.stream, MIN_BUFFER_BYTES)) {
+            yield buffer.readAll(decompressed, -1);
+          }
+        }
+        default ->
+            throw new BordermineException(
+                ErrorCode.INVALID_ARGUMENT,
+                "Content-Encoding is " + body.encoding + ", expected gzip or none");
+      };
+    } catch (IOException e) {
+      // Jetty reports a lost connection with a subclass of EOFException.
+      throw e instanceof ZipException || e.getClass() == EOFException.class
+          ? new BordermineException(
+              ErrorCode.INVALID_ARGUMENT, "the body is not complete, valid gzip")
+          : new BordermineException(
+              ErrorCode.UNAVAILABLE, "cannot read the body: " + e.getMessage());
+    }
+  }
+
+  private static BasketBatch parseContent(byte[] content, String contentType) {
+    String mediaType = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
+    if (mediaType.equals("text/plain") || content.length == 0) {
+      return FimiParser.parse(content, BatchLimits.INGESTION);
+    }
+    if (mediaType.equals("application/x-ndjson")) {
+      return JsonLinesParser.parse(content, BatchLimits.INGESTION);
+    }
+    throw new BordermineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Content-Type is \"" + contentType + "\", expected text/plain or application/x-ndjson");
+  }
+
+  private void checkSize(long size) {
+    if (size > maxBodyBytes) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the batch exceeds the limit of "
+              + maxBodyBytes
+              + " bytes after decompression; split it");
+    }
+  }
+
+  private static BordermineException createOverloadedError() {
+    return new BordermineException(
+        ErrorCode.OVERLOADED, "other batches use the memory budget for request bodies");
+  }
+
+  /** Reserves memory as bytes arrive, so that a stalled upload holds little. */
+  private final class Buffer implements AutoCloseable {
+    private int reservedBytes;
+
+    byte[] readAll(InputStream stream, long contentLength) throws IOException {
+      // One spare byte tells the end of the stream from an excess.
+      long maxCapacity = (contentLength < 0 ? maxBodyBytes : contentLength) + 1;
+      byte[] bytes = new byte[0];
+      int size = 0;
+      while (size == bytes.length && size < maxCapacity) {
+        int capacity = (int) Math.min(maxCapacity, Math.max(MIN_BUFFER_BYTES, 4L * size));
+        if (!bufferedBytes.tryAcquire(capacity - reservedBytes)) {
+          throw createOverloadedError();
+        }
+        reservedBytes = capacity;
+        bytes = Arrays.copyOf(bytes, capacity);
+        size += stream.readNBytes(bytes, size, capacity - size);
+      }
+      checkSize(size);
+      return Arrays.copyOf(bytes, size);
+    }
+
+    @Override
+    public void close() {
+      bufferedBytes.release(reservedBytes);
+    }
+  }
+}

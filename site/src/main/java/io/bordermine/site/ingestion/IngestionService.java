@@ -1,0 +1,88 @@
+package io.bordermine.site.ingestion;
+
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.SiteSettings;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.replication.ReplicatedLog;
+import io.bordermine.site.replication.WriteRequest;
+import io.bordermine.site.replication.WriteResult;
+import io.bordermine.site.window.AutomaticWindow;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write side of one site copy: its replicated log and its window. Methods are thread-safe and
+ * do not block. Futures complete on the site's event loop.
+ */
+public final class IngestionService {
+  private final EventLoop loop;
+  private final SiteSettings settings;
+  private final ReplicatedLog log;
+  private final AutomaticWindow window;
+  private final IngestionMetrics metrics;
+
+  public IngestionService(NodeRuntime runtime, SiteSettings settings, MeterRegistry registry) {
+    this.settings = settings;
+    loop = runtime.loop();
+    log = new ReplicatedLog(runtime, settings);
+    window = new AutomaticWindow(runtime, settings, log);
+    metrics = new IngestionMetrics(registry, settings.getSite(), log, window);
+  }
+
+  public void start() {
+    loop.execute(() -> {
+      window.start();
+      log.start();
+    });
+  }
+
+  /** Stops the copy. The future completes when its files are closed. */
+  public CompletableFuture<Void> close() {
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    loop.execute(() -> {
+      window.close();
+      log.close(() -> closed.complete(null));
+    });
+    return closed;
+  }
+
+  public String getSite() {
+    return settings.getSite();
+  }
+
+  public ReplicatedLog getLog() {
+    return log;
+  }
+
+  /** Returns the base URL of the site's primary, or "" if that is this node or is not yet known. */
+  public String getRedirectUrl() {
+    NodeEndpoint primary = log.getAssignment().getPrimary();
+    return primary.getId().equals(settings.node()) ? "" : primary.getUrl();
+  }
+
+  /** Inserts a batch. A null {@code date} means today. */
+  public CompletableFuture<WriteResult> insertBatch(
+      String batchId, @Nullable LocalDate date, EncodedBatch batch) {
+    return submitWrite(new WriteRequest.Insert(batchId, batch, () -> window.resolveDate(date)));
+  }
+
+  public CompletableFuture<WriteResult> expireBatch(String batchId) {
+    return submitWrite(new WriteRequest.Expiry(batchId));
+  }
+
+  /** Resumes automatic expiry after a clock jump, and returns the confirmed time. */
+  public CompletableFuture<Instant> confirmClock() {
+    return CompletableFuture.supplyAsync(window::confirmClock, loop);
+  }
+
+  private CompletableFuture<WriteResult> submitWrite(WriteRequest request) {
+    long startNanos = loop.nanoTime();
+    return log.submitWrite(request)
+        .whenComplete((_, failure) -> metrics.recordWrite(loop.nanoTime() - startNanos, failure));
+  }
+}
