@@ -3,9 +3,7 @@ package io.bordermine.site.ingestion;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
-import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
-import io.bordermine.formats.JsonLinesParser;
 import io.bordermine.site.log.EncodedBatch;
 import java.io.EOFException;
 import java.io.IOException;
@@ -86,11 +84,9 @@ final class BatchReader {
   private static BasketBatch parseContent(byte[] content, String contentType) {
     String mediaType = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
     if (mediaType.equals("text/plain") || content.length == 0) {
-      return FimiParser.parse(content, BatchLimits.INGESTION);
+      return FimiParser.parse(content);
     }
-    if (mediaType.equals("application/x-ndjson")) {
-      return JsonLinesParser.parse(content, BatchLimits.INGESTION);
-    }
+
     throw new BordermineException(
         ErrorCode.INVALID_ARGUMENT,
         "Content-Type is \"" + contentType + "\", expected text/plain or application/x-ndjson");

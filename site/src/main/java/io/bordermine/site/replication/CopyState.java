@@ -61,10 +61,6 @@ final class CopyState {
     publishState();
   }
 
-  String getProblem(Source source) {
-    return problems.getOrDefault(source, "");
-  }
-
   /** Records whether this process has verified that its log holds every committed record. */
   void setReconciled(boolean reconciled) {
     this.reconciled = reconciled;

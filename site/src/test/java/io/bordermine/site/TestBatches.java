@@ -1,0 +1,33 @@
+package io.bordermine.site;
+
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BasketBatchBuilder;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Small batches whose content is a function of their id. */
+public final class TestBatches {
+  private TestBatches() {}
+
+  public static BasketBatch createBatch(String batchId) {
+    SplittableRandom random = new SplittableRandom(batchId.hashCode());
+    BasketBatchBuilder builder = new BasketBatchBuilder();
+    for (int basket = random.nextInt(1, 20); basket > 0; basket--) {
+      random.ints(random.nextInt(1, 8), 0, 100).forEach(item -> builder.addItem("item" + item));
+      builder.endBasket();
+    }
+    return builder.build();
+  }
+
+  public static List<Set<String>> toBaskets(BasketBatch batch) {
+    return IntStream.range(0, batch.getBasketCount())
+        .mapToObj(basket ->
+            IntStream.range(batch.offsets()[basket], batch.offsets()[basket + 1])
+                .mapToObj(index -> batch.itemNames()[batch.items()[index]])
+                .collect(Collectors.toSet()))
+        .toList();
+  }
+}

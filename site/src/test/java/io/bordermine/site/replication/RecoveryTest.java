@@ -1,0 +1,289 @@
+package io.bordermine.site.replication;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.site.SimulatedSite;
+import io.bordermine.site.SimulatedSite.Node;
+import io.bordermine.site.log.RecordHeader;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Old, empty and corrupt disks. */
+class RecoveryTest {
+  private static final String FIRST_SEGMENT = "000000000001.log";
+  private static final int FIRST_HEADER_OFFSET = 60;
+  private static final int FIRST_PAYLOAD_OFFSET = 150;
+
+  private final SimulatedSite site = SimulatedSite.startPair(0);
+  private final Node primary = site.primary;
+  private final Node replica = site.replica;
+
+  /** Refutes "on recovery the primary wins". */
+  @Test
+  void emptyPrimaryErasesNothing() throws IOException {
+    List<String> batchIds = insertBatches(40);
+    primary.restartWith(SimulatedDisk::wipe);
+    assertBothLogs(batchIds);
+    assertTrue(site.insertBatch(batchIds.getFirst()).duplicate());
+  }
+
+  /** Refutes "the longer log wins, and the primary on a tie". */
+  @Test
+  void oldPrimaryDiskWithLongerLogErasesNothing() throws IOException {
+    replica.machine.losePower();
+    var writes = List.of(primary.insertBatch("a1"), primary.insertBatch("a2"));
+    writes.forEach(write -> site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, write));
+    assertEquals(2, primary.getLog().getState().loggedSequence());
+    SimulatedDisk.Snapshot old = primary.disk.takeSnapshot();
+
+    primary.restartWith(SimulatedDisk::wipe);
+    site.runSeconds(1);
+    replica.start();
+    site.waitUntilWritable();
+    site.insertBatch("b");
+    replica.restartWith(_ -> {});
+    primary.restartWith(disk -> disk.restoreSnapshot(old));
+    assertBothLogs(List.of("b"));
+
+    primary.restartWith(_ -> {});
+    replica.restartWith(SimulatedDisk::wipe);
+    assertBothLogs(List.of("b"));
+  }
+
+  /** Refutes "truncate to the last acknowledgement". */
+  @Test
+  void unacknowledgedRecordThatReplicaServedKeepsItsSequence() throws IOException {
+    site.runSeconds(1);
+    site.simulation.getNetwork().cutLink("replica", "primary");
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("a"));
+    assertEquals(1, replica.getCommitted().sequence());
+    assertEquals(0, primary.getCommitted().sequence());
+
+    replica.restartWith(SimulatedDisk::wipe);
+    primary.restartWith(_ -> {});
+    site.simulation.getNetwork().clearFaults();
+    site.waitUntilWritable();
+    site.insertBatch("b");
+    assertBothLogs(List.of("a", "b"));
+  }
+
+  /** Refutes "no sync on recovery". */
+  @Test
+  void recordInPageCacheIsSyncedBeforeItsAcknowledgement() throws IOException {
+    // A power loss keeps an unsynced write at random, so one round could pass by chance.
+    for (int round = 1; round <= 8; round++) {
+      site.insertBatch("synced-" + round);
+      replica.disk.scheduleFault(1, replica.machine::crash);
+      site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("cached-" + round));
+      long writtenBytes = replica.disk.getWrittenBytes();
+      replica.start();
+      site.waitUntilWritable();
+      assertTrue(site.insertBatch("cached-" + round).duplicate());
+      assertEquals(writtenBytes, replica.disk.getWrittenBytes());
+
+      replica.restartWith(SimulatedDisk::losePower);
+      primary.restartWith(SimulatedDisk::wipe);
+      site.waitUntilWritable();
+      assertEquals(2L * round, primary.getCommitted().sequence());
+    }
+    primary.assertBatchesIntact();
+  }
+
+  @Test
+  void restartedCopyServesOnlyAfterReconciliation() {
+    site.insertBatch("a");
+    for (Node survivor : List.of(primary, replica)) {
+      Node other = survivor == primary ? replica : primary;
+      other.machine.crash();
+      site.runSeconds(30);
+      assertEquals(1, survivor.getCommitted().sequence());
+      site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, survivor.insertBatch("b"));
+      survivor.restartWith(_ -> {});
+      site.runSeconds(30);
+      assertFalse(survivor.isServing());
+      other.start();
+      site.waitUntilWritable();
+    }
+  }
+
+  @Test
+  void anyCorruptByteIsRepairedAtRecovery() throws IOException {
+    List<String> batchIds = insertBatches(3);
+    for (Node node : List.of(primary, replica)) {
+      SimulatedDisk.Snapshot intact = node.disk.takeSnapshot();
+      for (int offset = 0;
+          offset < requireNonNull(intact.files().get(FIRST_SEGMENT)).length;
+          offset++) {
+        node.machine.crash();
+        node.disk.restoreSnapshot(intact);
+        node.disk.corruptFile(FIRST_SEGMENT, offset);
+        node.start();
+        assertBothLogs(batchIds);
+      }
+    }
+  }
+
+  @Test
+  void copiesWithDifferentCorruptRecordsRepairEachOther() throws IOException {
+    List<String> batchIds = insertBatches(60);
+    primary.restartWith(disk -> {
+      disk.corruptFile(FIRST_SEGMENT, FIRST_HEADER_OFFSET);
+      disk.corruptFile("000000000003.log", FIRST_PAYLOAD_OFFSET);
+    });
+    replica.restartWith(disk -> {
+      disk.corruptFile("000000000002.log", FIRST_HEADER_OFFSET);
+      disk.corruptFile("000000000004.log", FIRST_PAYLOAD_OFFSET);
+    });
+    assertBothLogs(batchIds);
+  }
+
+  @Test
+  void recordThatBothCopiesLostStopsTheSite() {
+    insertBatches(10);
+    primary.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_HEADER_OFFSET));
+    replica.restartWith(SimulatedDisk::wipe);
+    site.runSeconds(30);
+    assertFalse(primary.isServing() || replica.isServing());
+    site.waitUntil(() -> primary.getProblem().contains("neither copy is intact beyond sequence 0"));
+  }
+
+  @Test
+  void corruptionFoundByReadIsRepaired() throws IOException {
+    List<String> batchIds = insertBatches(3);
+    for (Node node : List.of(primary, replica)) {
+      node.disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET);
+      assertThrows(IOException.class, () -> node.getLog().readBatch(1));
+      site.waitUntil(() -> node.getProblem().contains("corrupt"));
+      assertBothLogs(batchIds);
+    }
+  }
+
+  @Test
+  void scrubRepairsCorruptionBeforeTheOtherDiskFails() throws IOException {
+    List<String> batchIds = insertBatches(30);
+    replica.disk.corruptFile(FIRST_SEGMENT, FIRST_HEADER_OFFSET);
+    site.simulation.runFor(LogMaintenance.SCRUB_INTERVAL.plusSeconds(10));
+    primary.restartWith(SimulatedDisk::wipe);
+    replica.restartWith(_ -> {});
+    assertBothLogs(batchIds);
+  }
+
+  @Test
+  void batchThatIsCorruptOnBothCopiesFailsReadsUntilItExpires() throws IOException {
+    List<String> batchIds = insertBatches(3);
+    for (Node node : List.of(primary, replica)) {
+      node.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET));
+    }
+    site.runSeconds(10);
+    assertThrows(IOException.class, () -> primary.getLog().readBatch(1));
+    site.expireBatch(batchIds.getFirst());
+    site.waitUntilWritable();
+    replica.assertBatchesIntact();
+  }
+
+  @Test
+  void corruptUncommittedRecordIsNeverAcknowledged() throws IOException {
+    replica.machine.losePower();
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("a"));
+    primary.disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET);
+    replica.start();
+    site.waitUntilWritable();
+    assertFalse(site.insertBatch("a").duplicate());
+    assertBothLogs(List.of("a"));
+  }
+
+  @Test
+  void divergentCommittedHistoriesOverwriteNothing() {
+    insertBatches(5);
+    SimulatedDisk.Snapshot earlierHistory = replica.disk.takeSnapshot();
+    primary.restartWith(SimulatedDisk::wipe);
+    replica.restartWith(SimulatedDisk::wipe);
+    site.waitUntilWritable();
+    site.insertBatch("new");
+    replica.restartWith(disk -> disk.restoreSnapshot(earlierHistory));
+    site.waitUntil(() -> primary.getProblem().contains("different committed histories"));
+    assertFalse(replica.isServing());
+    assertEquals("new", primary.getCommittedHeaders().getLast().batchId());
+  }
+
+  @Test
+  void siteThatLacksItsPublishedPositionStopsUntilTheNextEpoch() {
+    site.insertBatch("a");
+    SitePosition published = primary.getCommitted();
+    primary.restartWith(SimulatedDisk::wipe);
+    replica.restartWith(SimulatedDisk::wipe);
+    site.waitUntilWritable();
+    assertFalse(replica.getLog().confirmPosition(published, false));
+    assertTrue(replica.isServing());
+
+    assertFalse(replica.getLog().confirmPosition(published, true));
+    site.runSeconds(10);
+    assertFalse(replica.isServing());
+    assertTrue(replica.getProblem().contains("lacks published sequence 1"));
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("b"));
+
+    for (Node node : List.of(primary, replica)) {
+      node.runOnLoop(log -> log.assign(SimulatedSite.createAssignment(1, primary, replica)));
+    }
+    site.waitUntilWritable();
+    assertEquals(1, site.insertBatch("b").sequence());
+  }
+
+  @Test
+  void diskUsageStaysLevelAndEmptyCopiesCatchUpAfterReclamation() throws IOException {
+    int windowSize = 50;
+    int batchCount = 1000;
+    long insertedBytes = 0;
+    for (int batch = 0; batch < batchCount; batch++) {
+      long sequence = site.insertBatch("batch-" + batch).sequence();
+      insertedBytes += primary.getLog().getIndex().getHeader(sequence).summary().payloadSize();
+      if (batch >= windowSize) {
+        site.expireBatch("batch-" + (batch - windowSize));
+      }
+    }
+    site.runSeconds(10);
+    List<RecordHeader> headers = primary.getCommittedHeaders();
+    for (Node node : List.of(primary, replica)) {
+      long fileBytes =
+          node.disk.takeSnapshot().files().values().stream().mapToLong(file -> file.length).sum();
+      assertEquals(fileBytes, node.getLog().getDiskBytes());
+      long frameHeaderBytes = 116L * headers.size();
+      assertTrue(fileBytes - frameHeaderBytes < insertedBytes / 8, "disk usage is " + fileBytes);
+
+      node.restartWith(SimulatedDisk::wipe);
+      assertBothLogs(headers.stream().map(RecordHeader::batchId).toList());
+      assertNull(node.getLog().readBatch(1));
+      assertNotNull(node.getLog().readBatch(headers.getLast().insertSequence()));
+    }
+    assertEquals(
+        new WriteResult(1, headers.getFirst().summary().basketCount(), true),
+        site.insertBatch("batch-0"));
+  }
+
+  private List<String> insertBatches(int count) {
+    List<String> batchIds = IntStream.range(0, count).mapToObj(i -> "batch-" + i).toList();
+    batchIds.forEach(site::insertBatch);
+    return batchIds;
+  }
+
+  private void assertBothLogs(List<String> expectedBatchIds) throws IOException {
+    site.waitUntilWritable();
+    assertEquals(
+        expectedBatchIds,
+        primary.getCommittedHeaders().stream().map(RecordHeader::batchId).toList());
+    assertEquals(primary.getCommitted(), replica.getCommitted());
+    primary.assertBatchesIntact();
+    replica.assertBatchesIntact();
+  }
+}

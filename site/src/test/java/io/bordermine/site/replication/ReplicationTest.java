@@ -1,0 +1,196 @@
+package io.bordermine.site.replication;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.site.SimulatedSite;
+import io.bordermine.site.SimulatedSite.Node;
+import io.bordermine.site.TestBatches;
+import io.bordermine.site.log.EncodedBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReplicationTest {
+  private static final Connection.Peer OTHER_SITE =
+      new Connection.Peer() {
+        @Override
+        public boolean hasRole(String role) {
+          return role.equals("site");
+        }
+
+        @Override
+        public boolean hostsSite(String site) {
+          return site.equals("site-001");
+        }
+      };
+
+  private final SimulatedSite site = SimulatedSite.startPair(0);
+  private final Node primary = site.primary;
+  private final Node replica = site.replica;
+
+  @Test
+  void concurrentRepeatsReturnTheFirstSequence() {
+    int basketCount = TestBatches.createBatch("a").getBasketCount();
+    var writes =
+        List.of(
+            primary.insertBatch("first"),
+            primary.insertBatch("a"),
+            primary.insertBatch("a"),
+            primary.getService().expireBatch("a"),
+            primary.getService().expireBatch("a"),
+            primary.insertBatch("a"));
+    assertEquals(
+        List.of(
+            new WriteResult(2, basketCount, false),
+            new WriteResult(2, basketCount, true),
+            new WriteResult(3, basketCount, false),
+            new WriteResult(3, basketCount, true),
+            new WriteResult(2, basketCount, true)),
+        writes.stream().skip(1).map(site::waitFor).toList());
+    EncodedBatch otherContent = EncodedBatch.of(TestBatches.createBatch("b"));
+    site.assertRefused(
+        ErrorCode.BATCH_CONFLICT, primary.getService().insertBatch("a", null, otherContent));
+    site.assertRefused(ErrorCode.NOT_FOUND, primary.getService().expireBatch("b"));
+    assertEquals(3, replica.getCommitted().sequence());
+  }
+
+  @Test
+  void writesShareSyncsAndExcessWritesAreRefused() {
+    long syncCount = primary.disk.getSyncCount();
+    List<CompletableFuture<WriteResult>> writes =
+        IntStream.range(0, WriteQueue.MAX_PENDING_WRITES)
+            .mapToObj(i -> primary.insertBatch("batch-" + i))
+            .toList();
+    site.assertRefused(ErrorCode.OVERLOADED, primary.insertBatch("excess"));
+    assertEquals(writes.size(), site.waitFor(writes.getLast()).sequence());
+    assertTrue(primary.disk.getSyncCount() - syncCount < writes.size() / 2);
+    assertFalse(site.insertBatch("excess").duplicate());
+  }
+
+  @Test
+  void fullDiskRefusesWritesAndStillServes() throws IOException {
+    for (Node node : List.of(primary, replica)) {
+      String batchId = node.machine.getHost();
+      node.restartWith(disk -> disk.setFull(true));
+      site.waitUntilWritable();
+      ErrorCode code = node == primary ? ErrorCode.UNAVAILABLE : ErrorCode.REPLICA_UNAVAILABLE;
+      site.assertRefused(code, primary.insertBatch(batchId));
+      assertTrue(primary.getProblem().contains("No space left"), primary.getProblem());
+      assertTrue(primary.isServing() && replica.isServing());
+      node.disk.setFull(false);
+      site.runSeconds(2);
+      site.insertBatch(batchId);
+    }
+    assertEquals(2, replica.getCommitted().sequence());
+    replica.assertBatchesIntact();
+  }
+
+  /** Refutes "the incarnation is a stored counter", which would repeat after a wipe. */
+  @Test
+  void delayedAppendFromEarlierIncarnationIsIgnored() {
+    List<byte[]> requests = recordMessagesFrom("primary");
+    primary.restartWith(SimulatedDisk::wipe);
+    replica.restartWith(SimulatedDisk::wipe);
+    site.waitUntilWritable();
+    site.insertBatch("a");
+    primary.machine.crash();
+    replica.restartWith(SimulatedDisk::wipe);
+    site.runSeconds(1);
+
+    List<byte[]> replies = new ArrayList<>();
+    NodeRuntime runtime = site.spare.machine.start();
+    Connection.Handler handler =
+        new Connection.Handler() {
+          @Override
+          public void onMessage(byte[] message) {
+            replies.add(message);
+          }
+
+          @Override
+          public void onClose(String reason) {}
+        };
+    Address address = new Address("replica", 0, "replication/" + SimulatedSite.SITE);
+    Connection connection = runtime.network().connect(address, runtime.loop(), handler);
+    for (byte[] request : requests) {
+      connection.send(request);
+      site.runSeconds(1);
+    }
+    assertEquals(1, replies.size());
+    assertEquals(0, replica.getLog().getState().loggedSequence());
+    assertFalse(replica.isServing());
+  }
+
+  @Test
+  void replicaDoesNotAnswerTheCertificateOfAnotherSite() {
+    site.insertBatch("a");
+    site.simulation.getNetwork().setIdentity("primary", OTHER_SITE);
+    List<byte[]> replies = recordMessagesFrom("replica");
+    primary.restartWith(SimulatedDisk::wipe);
+    site.runSeconds(10);
+    assertEquals(0, replies.size());
+  }
+
+  @Test
+  void primarySendsNoRecordToTheCertificateOfAnotherSite() {
+    site.insertBatch("a");
+    site.simulation.getNetwork().setIdentity("replica", OTHER_SITE);
+    replica.restartWith(SimulatedDisk::wipe);
+    site.runSeconds(10);
+    assertEquals(0, replica.getLog().getState().loggedSequence());
+    assertTrue(primary.getProblem().contains("certificate"), primary.getProblem());
+  }
+
+  @Test
+  void spareReplacesDeadPrimaryWhichLaterRejoinsWithDivergentLog() throws IOException {
+    SimulatedSite triple = new SimulatedSite(1, true, 0);
+    List.of(triple.primary, triple.replica, triple.spare).forEach(Node::start);
+    triple.runSeconds(10);
+    assertFalse(triple.primary.isServing());
+    assignCopies(triple, 0, triple.primary, triple.replica);
+    triple.insertBatch("a");
+    triple.simulation.getNetwork().isolateHost("primary");
+    triple.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, triple.primary.insertBatch("divergent"));
+    triple.primary.machine.losePower();
+    triple.simulation.getNetwork().clearFaults();
+
+    assignCopies(triple, 1, triple.replica, triple.spare);
+    assertEquals(2, triple.waitFor(triple.replica.insertBatch("b")).sequence());
+    triple.primary.start();
+    triple.replica.machine.crash();
+    assignCopies(triple, 2, triple.spare, triple.primary);
+    assertEquals("b", triple.primary.getCommittedHeaders().getLast().batchId());
+    triple.primary.assertBatchesIntact();
+  }
+
+  private static void assignCopies(SimulatedSite site, long epoch, Node primary, Node replica) {
+    List<Node> nodes = List.of(primary, replica);
+    for (Node node : nodes) {
+      node.runOnLoop(log -> log.assign(SimulatedSite.createAssignment(epoch, primary, replica)));
+    }
+    site.waitUntil(() ->
+        nodes.stream()
+            .allMatch(node -> node.isHealthy() && node.getLog().getState().epoch() == epoch));
+  }
+
+  private List<byte[]> recordMessagesFrom(String host) {
+    List<byte[]> messages = new ArrayList<>();
+    site.simulation
+        .getNetwork()
+        .addTap(message -> {
+          if (message.source().equals(host)) {
+            messages.add(message.payload());
+          }
+        });
+    return messages;
+  }
+}

@@ -1,0 +1,261 @@
+package io.bordermine.site.replication;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNetwork;
+import io.bordermine.site.CommittedLog;
+import io.bordermine.site.SimulatedSite;
+import io.bordermine.site.SimulatedSite.Node;
+import io.bordermine.site.log.RecordHeader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seeded run of a site under writes and faults. Any number of process and network faults
+ * overlap, but only one copy at a time has lost data: two copies cannot survive more.
+ */
+final class SiteFaultScenario {
+  private static final int STEP_COUNT = 400;
+
+  private final SimulatedSite site;
+  private final RandomGenerator random;
+  private final SimulatedNetwork network;
+  private final List<Node> nodes;
+  private final Map<Node, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+  private final List<SiteAssignment> assignments = new ArrayList<>();
+  private final List<Call> calls = new ArrayList<>();
+  private final List<Operation> submitted = new ArrayList<>();
+  private final List<String> insertedIds = new ArrayList<>();
+  private final Map<Operation, Long> acknowledged = new HashMap<>();
+
+  /** Every record that any copy has served. */
+  private final List<RecordHeader> served = new ArrayList<>();
+
+  private long acknowledgedSequence;
+  private Node primary;
+  private Node replica;
+
+  /** The copy that has lost data and has not yet been healthy again. */
+  private @Nullable Node damaged;
+
+  private record Operation(String batchId, boolean isInsert) {}
+
+  private record Call(Node node, CommittedLog log, Operation operation, CompletableFuture<WriteResult> future) {}
+
+  SiteFaultScenario(long seed) {
+    boolean hasSpare = seed % 3 == 0;
+    site = new SimulatedSite(seed, hasSpare, 0);
+    random = site.simulation.getRandom();
+    network = site.simulation.getNetwork();
+    primary = site.primary;
+    replica = site.replica;
+    nodes = hasSpare ? List.of(primary, replica, site.spare) : List.of(primary, replica);
+    assignments.add(SimulatedSite.createAssignment(0, primary, replica));
+  }
+
+  /** Runs the scenario and returns the number of acknowledged operations. */
+  int run() throws IOException {
+    nodes.forEach(Node::start);
+    double faultRate = random.nextDouble(0.02, 0.4);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      Node node = chooseElement(nodes);
+      if (random.nextDouble() < faultRate) {
+        injectFault(node);
+      } else if (random.nextInt(4) == 0) {
+        healNode(node);
+      } else {
+        submitWrite();
+      }
+      runChecked(Duration.ofMillis(random.nextInt(random.nextInt(12) == 0 ? 4000 : 30)));
+    }
+    checkLiveness();
+    return acknowledged.size();
+  }
+
+  private void submitWrite() {
+    if (!primary.machine.isRunning()) {
+      return;
+    }
+    Operation operation = new Operation("batch-" + submitted.size(), true);
+    int choice = random.nextInt(10);
+    if (choice < 2 && !submitted.isEmpty()) {
+      operation = random.nextBoolean() ? submitted.getLast() : chooseElement(submitted);
+    } else if (choice < 5 && !insertedIds.isEmpty()) {
+      operation = new Operation(insertedIds.remove(random.nextInt(insertedIds.size())), false);
+    }
+    submitted.add(operation);
+    Node other = chooseElement(nodes);
+    startCall(random.nextInt(10) == 0 && other.machine.isRunning() ? other : primary, operation);
+  }
+
+  private void startCall(Node node, Operation operation) {
+    String batchId = operation.batchId;
+    calls.add(
+        new Call(node, node.getLog(), operation,
+            operation.isInsert
+                ? node.insertBatch(batchId)
+                : node.getService().expireBatch(batchId)));
+  }
+
+  private void injectFault(Node node) {
+    switch (random.nextInt(14)) {
+      case 0 -> node.machine.crash();
+      case 1 -> node.machine.losePower();
+      case 2 -> node.disk.scheduleFault(random.nextInt(8), node.machine::losePower);
+      case 3 -> node.disk.scheduleFault(random.nextInt(8), node.machine::crash);
+      case 4 -> node.machine.pause();
+      case 5 -> node.disk.setFull(true);
+      case 6 -> network.cutLink(node.machine.getHost(), chooseElement(nodes).machine.getHost());
+      case 7 -> network.setFaultRates(random.nextDouble(0.05), 0.3, 0.3);
+      case 8, 9 -> snapshots.put(node, node.disk.takeSnapshot());
+      case 10 -> replaceCopy(node);
+      default -> damageDisk(node);
+    }
+  }
+
+  private void damageDisk(Node node) {
+    boolean holdsCopy = node == primary || node == replica;
+    if (holdsCopy && damaged != null && damaged != node) {
+      return;
+    }
+    damaged = holdsCopy ? node : damaged;
+    node.machine.crash();
+    SimulatedDisk.Snapshot old = snapshots.put(node, node.disk.takeSnapshot());
+    int choice = random.nextInt(3);
+    if (choice == 0 && old != null) {
+      node.disk.restoreSnapshot(old);
+    } else if (choice == 1) {
+      node.disk.wipe();
+    } else {
+      for (int count = random.nextInt(1, 6); count > 0; count--) {
+        node.disk.corruptRandomFile();
+      }
+    }
+    node.start();
+  }
+
+  /** Acts as the coordinators do, which may wrongly take the other copy for dead. */
+  private void replaceCopy(Node survivor) {
+    Node spare =
+        nodes.stream().filter(n -> n != primary && n != replica).findAny().orElse(survivor);
+    if (spare != survivor && survivor != damaged && isCurrent(survivor)) {
+      primary = survivor;
+      replica = spare;
+      damaged = spare;
+      assignments.add(SimulatedSite.createAssignment(assignments.size(), primary, replica));
+    }
+  }
+
+  private boolean isCurrent(Node node) {
+    return node.isServing() && node.getLog().getState().epoch() == assignments.size() - 1;
+  }
+
+  private void healNode(Node node) {
+    node.disk.setFull(false);
+    node.machine.resume();
+    if (!node.machine.isRunning()) {
+      node.start();
+    }
+    if (random.nextBoolean()) {
+      network.clearFaults();
+    }
+    SiteAssignment assignment = assignments.getLast();
+    node.runOnLoop(log -> log.assign(assignment));
+    if (isCurrent(node) && !served.isEmpty()) {
+      SitePosition published = served.getLast().position();
+      assertTrue(
+          node.getLog().confirmPosition(published, true), () -> node + " lacks " + published);
+      assertTrue(node.getCommitted().sequence() >= published.sequence());
+    }
+  }
+
+  private void runChecked(Duration duration) {
+    site.simulation.runUntil(
+        () -> {
+          checkSafety();
+          return false;
+        },
+        duration);
+  }
+
+  private void checkSafety() {
+    calls.removeIf(this::checkCall);
+    for (Node node : nodes) {
+      if (!node.isServing()) {
+        continue;
+      }
+      CommittedLog log = node.getLog();
+      SitePosition committed = requireNonNull(log.getState().committed());
+      int common = (int) Math.min(served.size(), committed.sequence());
+      if (common > 0) {
+        assertEquals(
+            served.get(common - 1).position(),
+            log.getOperation(common).position(),
+            "a served sequence was assigned again");
+      }
+      while (served.size() < committed.sequence()) {
+        served.add(node.getLog().getIndex().getHeader(served.size() + 1L));
+      }
+      assertFalse(
+          isCurrent(node) && committed.sequence() < acknowledgedSequence,
+          () -> node + " lacks acknowledged sequence " + acknowledgedSequence);
+    }
+    if (damaged != null && isCurrent(damaged) && damaged.isHealthy()) {
+      damaged = null;
+    }
+  }
+
+  private boolean checkCall(Call call) {
+    if (call.future.isCompletedExceptionally()) {
+      var refusal = assertInstanceOf(BordermineException.class, call.future.exceptionNow());
+      assertEquals(503, refusal.getCode().getHttpStatus(), refusal.getMessage());
+    } else if (call.future.isDone()) {
+      long sequence = call.future.resultNow().sequence();
+      if (call.operation.isInsert && !acknowledged.containsKey(call.operation)) { insertedIds.add(call.operation.batchId); }
+assertEquals(acknowledged.computeIfAbsent(call.operation, _ -> sequence), sequence);
+      acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
+    }
+    boolean processEnded = !call.node.machine.isRunning() || call.node.getLog() != call.log;
+return call.future.isDone() || processEnded;
+  }
+
+  private void checkLiveness() throws IOException {
+    network.clearFaults();
+    nodes.forEach(node -> node.disk.cancelFault());
+    nodes.forEach(this::healNode);
+    runChecked(Duration.ofSeconds(25));
+    Operation last = new Operation("last", true);
+    startCall(primary, last);
+    runChecked(Duration.ofSeconds(1));
+    assertTrue(calls.isEmpty() && acknowledged.containsKey(last), () -> "no progress: " + nodes);
+
+    Map<Operation, Long> logged = new HashMap<>();
+    served.forEach(header ->
+        logged.put(new Operation(header.batchId(), header.isInsert()), header.getSequence()));
+    assertEquals(served.size(), logged.size(), "an operation was logged twice");
+    acknowledged.forEach((operation, sequence) -> assertEquals(sequence, logged.get(operation)));
+    for (Node node : List.of(primary, replica)) {
+      assertEquals(served, node.getCommittedHeaders());
+      node.assertBatchesIntact();
+    }
+  }
+
+  private <T> T chooseElement(List<T> list) {
+    return list.get(random.nextInt(list.size()));
+  }
+}
