@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.formats.FimiParser;
+import io.bordermine.formats.JsonLinesParser;
 import io.bordermine.site.log.EncodedBatch;
 import java.io.EOFException;
 import java.io.IOException;
@@ -86,7 +87,9 @@ final class BatchReader {
     if (mediaType.equals("text/plain") || content.length == 0) {
       return FimiParser.parse(content);
     }
-
+    if (mediaType.equals("application/x-ndjson")) {
+      return JsonLinesParser.parse(content);
+    }
     throw new BordermineException(
         ErrorCode.INVALID_ARGUMENT,
         "Content-Type is \"" + contentType + "\", expected text/plain or application/x-ndjson");

@@ -55,7 +55,8 @@ final class SiteFaultScenario {
 
   private record Operation(String batchId, boolean isInsert) {}
 
-  private record Call(Node node, CommittedLog log, Operation operation, CompletableFuture<WriteResult> future) {}
+  private record Call(
+      Node node, CommittedLog log, Operation operation, CompletableFuture<WriteResult> future) {}
 
   SiteFaultScenario(long seed) {
     boolean hasSpare = seed % 3 == 0;
@@ -106,7 +107,10 @@ final class SiteFaultScenario {
   private void startCall(Node node, Operation operation) {
     String batchId = operation.batchId;
     calls.add(
-        new Call(node, node.getLog(), operation,
+        new Call(
+            node,
+            node.getLog(),
+            operation,
             operation.isInsert
                 ? node.insertBatch(batchId)
                 : node.getService().expireBatch(batchId)));
@@ -226,12 +230,14 @@ final class SiteFaultScenario {
       assertEquals(503, refusal.getCode().getHttpStatus(), refusal.getMessage());
     } else if (call.future.isDone()) {
       long sequence = call.future.resultNow().sequence();
-      if (call.operation.isInsert && !acknowledged.containsKey(call.operation)) { insertedIds.add(call.operation.batchId); }
-assertEquals(acknowledged.computeIfAbsent(call.operation, _ -> sequence), sequence);
+      if (call.operation.isInsert && !acknowledged.containsKey(call.operation)) {
+        insertedIds.add(call.operation.batchId);
+      }
+      assertEquals(acknowledged.computeIfAbsent(call.operation, _ -> sequence), sequence);
       acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
     }
     boolean processEnded = !call.node.machine.isRunning() || call.node.getLog() != call.log;
-return call.future.isDone() || processEnded;
+    return call.future.isDone() || processEnded;
   }
 
   private void checkLiveness() throws IOException {
