@@ -6,12 +6,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** A plain depth-first miner over projected databases. */
 public final class ReferenceMiner {
   private static final int SEPARATOR = -1;
 
+  /** An unsound bound can ask for a threshold at which the number of itemsets is exponential. */
+  private static final int MAX_ITEMSETS = 20_000_000;
+
+  private final AtomicInteger itemsetCount = new AtomicInteger();
   private final ItemRanking ranking;
 
   /** For each basket, a separator and then the ascending ranks of its frequent items. */
@@ -70,6 +75,10 @@ public final class ReferenceMiner {
   private void mineSubtree(
       Itemset prefix, Projection projection, int[] counts, List<Itemset> output) {
     Itemset itemset = prefix.addItem(ranking.getCode(projection.rank()));
+    if (itemsetCount.incrementAndGet() > MAX_ITEMSETS) {
+      throw new IllegalArgumentException(
+          "minCount=%d yields more than %d itemsets".formatted(minCount, MAX_ITEMSETS));
+    }
     output.add(itemset);
     for (Projection extension : projectExtensions(projection.offsets(), counts)) {
       mineSubtree(itemset, extension, counts, output);

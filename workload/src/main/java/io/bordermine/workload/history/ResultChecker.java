@@ -1,0 +1,137 @@
+package io.bordermine.workload.history;
+
+import io.bordermine.client.QueryAnswer;
+import io.bordermine.workload.oracle.Itemset;
+import io.bordermine.workload.oracle.ItemsetCounter;
+import io.bordermine.workload.oracle.Oracle;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Compares the itemsets of every answer with the oracle. Answers at nearby cuts share one mined
+ * superset, whose counts move from cut to cut by the batches in between.
+ */
+final class ResultChecker {
+  /** In smaller windows, one answer's low count can be too low for another answer's baskets. */
+  private static final int MIN_SHARED_BASKETS = 50_000;
+
+  private static final double MAX_SHARED_TURNOVER = 0.25;
+  private static final int MAX_CONCURRENT_ANSWERS =
+      Math.min(64, 8 * Runtime.getRuntime().availableProcessors());
+
+  private final Oracle oracle;
+  private final CheckReport report;
+
+  /** An answer, and the count from which the oracle must know every itemset to check it. */
+  private record Task(ReceivedAnswer answer, long requiredCount) {
+    Map<String, Long> getCut() {
+      return answer.line().cut();
+    }
+  }
+
+  ResultChecker(Oracle oracle, CheckReport report) {
+    this.oracle = oracle;
+    this.report = report;
+  }
+
+  void checkQueries(List<Query> queries) {
+    List<Task> tasks =
+        queries.stream()
+            .flatMap(query ->
+                query.answers().stream()
+                    .map(answer -> new Task(answer, computeRequiredCount(query, answer))))
+            .sorted(
+                Comparator.comparingLong(
+                    task -> task.getCut().values().stream().mapToLong(Long::longValue).sum()))
+            .toList();
+    for (int start = 0, end = 0; start < tasks.size(); start = end) {
+      while (end < tasks.size() && canShareSuperset(tasks.get(start), tasks.get(end))) {
+        end++;
+      }
+      checkGroup(tasks.subList(start, end));
+    }
+  }
+
+  private static long computeRequiredCount(Query query, ReceivedAnswer answer) {
+    QueryAnswer line = answer.line();
+    if (!answer.isComplete()) {
+      return Long.MAX_VALUE;
+    }
+    if (line.isExact()) {
+      return line.minCount();
+    }
+    long aboveBound = Math.clamp(line.unlistedUpperBound(), 0, Long.MAX_VALUE - 1) + 1;
+    // Accuracy needs the frequent itemsets, which may be too many if the query was refused.
+    boolean measurable =
+        line.basketCount() >= MIN_SHARED_BASKETS && query.answers().getLast().line().isExact();
+    return measurable ? Math.min(aboveBound, line.minCount()) : aboveBound;
+  }
+
+  private boolean canShareSuperset(Task first, Task other) {
+    long basketCount = first.answer().line().basketCount();
+    return first.getCut().equals(other.getCut())
+        || (basketCount >= MIN_SHARED_BASKETS
+            && oracle.countChangedBaskets(first.getCut(), other.getCut())
+                <= MAX_SHARED_TURNOVER * basketCount);
+  }
+
+  private void checkGroup(List<Task> tasks) {
+    Map<String, Long> lowCut = new HashMap<>();
+    Map<String, Long> highCut = new HashMap<>();
+    for (Task task : tasks) {
+      for (String site : oracle.logs().keySet()) {
+        lowCut.merge(site, task.getCut().getOrDefault(site, 0L), Math::min);
+        highCut.merge(site, task.getCut().getOrDefault(site, 0L), Math::max);
+      }
+    }
+    long minCount = Math.max(1, tasks.stream().mapToLong(Task::requiredCount).min().orElseThrow());
+    ItemsetCounter superset = new ItemsetCounter(oracle.mineSuperset(lowCut, highCut, minCount));
+    Set<Itemset> uncounted = new HashSet<>();
+    List<Task> unfinished = new ArrayList<>();
+    Iterator<List<Itemset>> remainders = compareAnswers(tasks, superset, minCount).iterator();
+    for (Task task : tasks) {
+      List<Itemset> remainder = remainders.next();
+      if (!remainder.isEmpty()) {
+        uncounted.addAll(remainder);
+        unfinished.add(task);
+      }
+    }
+    // Approximate answers may list itemsets below the superset's threshold.
+    compareAnswers(unfinished, new ItemsetCounter(List.copyOf(uncounted)), Long.MAX_VALUE)
+        .forEach(_ -> {});
+    tasks.forEach(task -> report.addCheckedAnswer(task.answer()));
+  }
+
+  /**
+   * Returns, for each task, the listed itemsets that {@code counter} lacks.
+   *
+   * @param completeFrom {@code counter} has every itemset with at least this count
+   */
+  private Stream<List<Itemset>> compareAnswers(
+      List<Task> tasks, ItemsetCounter counter, long completeFrom) {
+    long[] counts = new long[counter.getItemsets().size()];
+    return IntStream.range(0, tasks.size())
+        .mapToObj(index -> {
+          Task task = tasks.get(index);
+          oracle.addDifference(
+              counter,
+              index == 0 ? Map.of() : tasks.get(index - 1).getCut(),
+              task.getCut(),
+              counts);
+          return new AnswerComparison(
+              task.answer(), oracle.source(), counter, counts.clone(), report);
+        })
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_ANSWERS, comparison -> comparison.compareAnswer(completeFrom)));
+  }
+}

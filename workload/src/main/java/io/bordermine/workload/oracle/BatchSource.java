@@ -1,0 +1,16 @@
+package io.bordermine.workload.oracle;
+
+import io.bordermine.workload.generator.Baskets;
+
+/** The contents of the batches that clients sent. Implementations are thread-safe. */
+public interface BatchSource {
+  /** The code of every item name that is in no batch. */
+  int UNKNOWN_ITEM = 0;
+
+  Baskets getBatch(String site, String batchId);
+
+  /** Returns the positive code that batches use for {@code name}, or {@link #UNKNOWN_ITEM}. */
+  int getItemCode(String name);
+
+  String getItemName(int code);
+}

@@ -1,0 +1,51 @@
+package io.bordermine.workload.oracle;
+
+import io.bordermine.workload.generator.Baskets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Keeps batches of arbitrary item names in memory. */
+public final class RecordedBatches implements BatchSource {
+  private final Map<BatchReference, Baskets> batches = new HashMap<>();
+  private final Map<String, Integer> codes = new HashMap<>();
+  private final List<String> names = new ArrayList<>(List.of("(unknown)"));
+
+  /** Records a batch and returns its basket count. */
+  public synchronized int addBatch(
+      String site, String batchId, Collection<? extends Collection<String>> baskets) {
+    List<int[]> encoded =
+        baskets.stream()
+            .filter(basket -> !basket.isEmpty())
+            .map(basket -> basket.stream().mapToInt(this::assignCode).distinct().toArray())
+            .toList();
+    batches.put(new BatchReference(site, batchId), Baskets.copyOf(encoded));
+    return encoded.size();
+  }
+
+  private int assignCode(String name) {
+    if (codes.putIfAbsent(name, names.size()) == null) {
+      names.add(name);
+    }
+    return getItemCode(name);
+  }
+
+  @Override
+  public synchronized Baskets getBatch(String site, String batchId) {
+    BatchReference reference = new BatchReference(site, batchId);
+    return Objects.requireNonNull(batches.get(reference), () -> reference + " was not recorded");
+  }
+
+  @Override
+  public synchronized int getItemCode(String name) {
+    return codes.getOrDefault(name, UNKNOWN_ITEM);
+  }
+
+  @Override
+  public synchronized String getItemName(int code) {
+    return names.get(code);
+  }
+}

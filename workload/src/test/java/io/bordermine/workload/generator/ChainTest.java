@@ -1,0 +1,90 @@
+package io.bordermine.workload.generator;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.workload.oracle.Itemset;
+import io.bordermine.workload.oracle.ReferenceMiner;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChainTest {
+  private static String generateText(long seed, int site, int firstInterval, int intervalCount) {
+    BatchKey key = BatchKey.createRegular(site, firstInterval, intervalCount);
+    return new String(new Chain(seed, 4, 1_000_000).generateBatch(key).toFimiText(), US_ASCII);
+  }
+
+  private static List<Baskets> generateAtAllSites(
+      Chain chain, BatchKey.Kind kind, int intervalCount) {
+    return IntStream.range(0, chain.getSiteCount())
+        .mapToObj(site -> chain.generateBatch(new BatchKey(kind, site, 0, intervalCount)))
+        .toList();
+  }
+
+  private static long countPairCandidates(List<Itemset> frequent) {
+    long itemCount = frequent.stream().filter(itemset -> itemset.size() == 1).count();
+    return itemCount * (itemCount - 1) / 2;
+  }
+
+  @Test
+  void batchDependsOnlyOnSeedSiteAndIntervals() {
+    assertEquals(generateText(5, 1, 7, 3), generateText(5, 1, 7, 1) + generateText(5, 1, 8, 2));
+    assertNotEquals(generateText(5, 1, 7, 3), generateText(6, 1, 7, 3));
+  }
+
+  @Test
+  void writesFimiText() {
+    Baskets baskets = Baskets.copyOf(List.of(new int[] {0, 9, 10, 99_999}, new int[] {100_000}));
+    assertEquals("0 9 10 99999\n100000\n", new String(baskets.toFimiText(), US_ASCII));
+  }
+
+  @Test
+  void siteSizesAddUpAndSpanFactorOfTwenty() {
+    Chain chain = new Chain(1, 600, 4_500_000_000L);
+    LongSummaryStatistics sizes =
+        IntStream.range(0, 600)
+            .mapToLong(
+                site -> chain.splitHistory(site, 0).stream().mapToLong(chain::countBaskets).sum())
+            .summaryStatistics();
+    assertEquals(4_500_000_000L, sizes.getSum());
+    assertEquals(20, (double) sizes.getMax() / sizes.getMin(), 0.001);
+  }
+
+  @Test
+  void dataHasTheCalibratedDifficulty() {
+    Chain chain = new Chain(77, 16, 1_000_000);
+    List<Baskets> batches =
+        new ArrayList<>(generateAtAllSites(chain, BatchKey.Kind.REGULAR, Chain.WINDOW_INTERVALS));
+    IntSummaryStatistics lengths = new IntSummaryStatistics();
+    for (Baskets batch : batches) {
+      for (int index = 0; index < batch.size(); index++) {
+        int[] basket = batch.getBasket(index);
+        assertEquals(basket.length, Arrays.stream(basket).distinct().count());
+        lengths.accept(basket.length);
+      }
+    }
+    assertEquals(10.2, lengths.getAverage(), 0.2);
+    assertTrue(lengths.getMin() == 1 && lengths.getMax() > 200, lengths.toString());
+    List<Itemset> frequent = ReferenceMiner.mineItemsets(batches, 500);
+    assertEquals(18_000, frequent.size(), 1_500);
+    assertTrue(countPairCandidates(frequent) > 4_000_000);
+
+    batches.addAll(generateAtAllSites(chain, BatchKey.Kind.LAUNCH, BatchKey.EVENT_INTERVALS));
+    assertTrue(countPairCandidates(ReferenceMiner.mineItemsets(batches, 520)) > 9_900_000);
+  }
+
+  @Test
+  void flashSaleMakesThousandsOfItemsetsLocallyFrequent() {
+    List<Baskets> sale =
+        generateAtAllSites(
+            new Chain(77, 1, 1_000_000), BatchKey.Kind.SALE, BatchKey.EVENT_INTERVALS);
+    assertEquals(6_200, ReferenceMiner.mineItemsets(sale, 505).size(), 500);
+  }
+}

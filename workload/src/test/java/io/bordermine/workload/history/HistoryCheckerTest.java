@@ -1,0 +1,263 @@
+package io.bordermine.workload.history;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.client.LogEntry;
+import io.bordermine.client.QueryAnswer;
+import io.bordermine.client.WriteReply;
+import io.bordermine.core.Threshold;
+import io.bordermine.workload.oracle.RecordedBatches;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test injects one defect into a correct history. Every letter is an item. */
+class HistoryCheckerTest {
+  private static final Map<String, Long> OLD_CUT = Map.of("east", 1L, "west", 0L);
+  private static final Map<String, Long> NEW_CUT = Map.of("east", 1L, "west", 1L);
+  private static final QueryAnswer OLD_ANSWER = createExact(OLD_CUT, 3, "a 3", "b 2", "ab 2");
+  private static final QueryAnswer NEW_ANSWER =
+      createExact(NEW_CUT, 5, "a 4", "b 3", "ab 2", "c 2");
+
+  private final History history = new History();
+  private final RecordedBatches batches = new RecordedBatches();
+  private final Map<String, List<LogEntry>> logs = new TreeMap<>();
+
+  @BeforeEach
+  void insertBatches() {
+    insertBatch("east", "first", 10, List.of("ab", "ab", "ac"));
+    insertBatch("west", "first", 20, List.of("ad", "bc"));
+  }
+
+  private List<LogEntry> getLog(String site) {
+    return logs.computeIfAbsent(site, _ -> new ArrayList<>());
+  }
+
+  private void insertBatch(String site, String batchId, long nanos, List<String> baskets) {
+    int count =
+        batches.addBatch(
+            site, batchId, baskets.stream().map(HistoryCheckerTest::splitItems).toList());
+    commitOperation(site, batchId, "insert", count, nanos);
+  }
+
+  private void commitOperation(String site, String batchId, String type, int count, long nanos) {
+    LogEntry entry = new LogEntry(getLog(site).size() + 1L, type, batchId, count);
+    getLog(site).add(entry);
+    history.addWrite(
+        new Write(
+            site,
+            batchId,
+            entry.isInsert(),
+            count,
+            nanos,
+            nanos + 1,
+            new WriteReply(entry.sequence(), count, false)));
+  }
+
+  private static List<String> splitItems(String letters) {
+    return letters.chars().mapToObj(Character::toString).toList();
+  }
+
+  /** A row is "ITEMS COUNT" or "ITEMS LOWER UPPER". */
+  private static QueryAnswer createLine(
+      String status,
+      Map<String, Long> cut,
+      long basketCount,
+      long unlistedUpperBound,
+      List<String> heldSites,
+      String... rows) {
+    List<QueryAnswer.Itemset> itemsets = new ArrayList<>();
+    for (String row : rows) {
+      String[] fields = row.split(" ", -1);
+      long lower = Long.parseLong(fields[1]);
+      itemsets.add(
+          new QueryAnswer.Itemset(
+              splitItems(fields[0]),
+              lower,
+              lower,
+              Long.parseLong(fields[fields.length - 1]),
+              lower));
+    }
+    return new QueryAnswer(
+        status,
+        status,
+        cut,
+        basketCount,
+        2,
+        rows.length,
+        unlistedUpperBound,
+        heldSites,
+        heldSites,
+        itemsets);
+  }
+
+  private static QueryAnswer createExact(Map<String, Long> cut, long basketCount, String... rows) {
+    return createLine("exact", cut, basketCount, 0, List.of(), rows);
+  }
+
+  private static QueryAnswer createApproximate(long unlistedUpperBound, String... rows) {
+    return createLine("approximate", NEW_CUT, 5, unlistedUpperBound, List.of(), rows);
+  }
+
+  private void addQuery(long sentNanos, String allowLag, QueryAnswer... lines) {
+    history.addQuery(
+        new Query(
+            new Threshold.MinCount(2),
+            allowLag,
+            sentNanos,
+            Stream.of(lines).map(line -> new ReceivedAnswer(sentNanos + 1, line, null)).toList()));
+  }
+
+  private CheckReport assertViolatedRules(Rule... expected) {
+    CheckReport report = HistoryChecker.checkHistory(history, logs, batches);
+    assertEquals(
+        Set.of(expected), report.getViolationCounts().keySet(), report.getViolations().toString());
+    return report;
+  }
+
+  @Test
+  void acceptsCorrectHistory() {
+    addQuery(15, "none", OLD_ANSWER);
+    addQuery(30, "none", createApproximate(3, "a 3 5", "ad 0 1", "z 0 1"), NEW_ANSWER);
+    commitOperation("west", "first", "expire", 2, 40);
+    history.addWrite(new Write("west", "first", true, 2, 42, 43, new WriteReply(1, 2, true)));
+    history.addWrite(new Write("west", "lost", true, 2, 44, 45, null));
+    addQuery(50, "none", createExact(Map.of("east", 1L, "west", 2L), 3, "a 3", "b 2", "ab 2"));
+    assertEquals(new CheckReport.Totals(3, 1, 0, 13), assertViolatedRules().getTotals());
+  }
+
+  @Test
+  void detectsDoubleCount() {
+    addQuery(30, "slow", createExact(NEW_CUT, 5, "a 5", "b 3", "ab 2", "c 2"));
+    assertViolatedRules(Rule.EXACTNESS);
+  }
+
+  @Test
+  void detectsMissingItemset() {
+    addQuery(30, "slow", createExact(NEW_CUT, 5, "a 4", "b 3", "ab 2"));
+    assertViolatedRules(Rule.EXACTNESS);
+  }
+
+  @Test
+  void detectsInfrequentItemsetWithInflatedCount() {
+    addQuery(30, "slow", createExact(NEW_CUT, 5, "a 4", "b 3", "ab 2", "c 2", "d 2"));
+    assertViolatedRules(Rule.EXACTNESS);
+  }
+
+  @Test
+  void detectsItemsetThatIsFrequentOnlyBetweenTwoCutsOfSharedSuperset() {
+    insertBatch("east", "large", 30, Collections.nCopies(60_000, "a"));
+    insertBatch("east", "sale", 40, List.of("x", "x"));
+    commitOperation("east", "sale", "expire", 2, 50);
+    for (long sequence = 2; sequence <= 4; sequence++) {
+      addQuery(
+          15 + 10 * sequence,
+          "none",
+          createExact(
+              Map.of("east", sequence, "west", 1L),
+              sequence == 3 ? 60_007 : 60_005,
+              "a 60004",
+              "b 3",
+              "ab 2",
+              "c 2"));
+    }
+    assertEquals(1, assertViolatedRules(Rule.EXACTNESS).getViolations().size());
+  }
+
+  @Test
+  void detectsOperationThatIsLoggedTwice() {
+    commitOperation("west", "first", "insert", 2, 30);
+    assertViolatedRules(Rule.EXACTLY_ONCE, Rule.DURABILITY);
+  }
+
+  @Test
+  void detectsUnmarkedDuplicate() {
+    history.addWrite(new Write("west", "first", true, 2, 30, 31, new WriteReply(1, 2, false)));
+    assertViolatedRules(Rule.EXACTLY_ONCE);
+  }
+
+  @Test
+  void detectsLostAcknowledgement() {
+    getLog("west").clear();
+    assertViolatedRules(Rule.DURABILITY);
+  }
+
+  @Test
+  void detectsPublishedSequenceBeyondLog() {
+    addQuery(30, "slow", createExact(Map.of("east", 1L, "west", 2L), 5));
+    assertViolatedRules(Rule.DURABILITY);
+  }
+
+  @Test
+  void detectsOperationThatNobodyRequested() {
+    getLog("west").add(new LogEntry(2, "expire", "first", 2));
+    assertViolatedRules(Rule.SEQUENCE_ORDER);
+  }
+
+  @Test
+  void detectsSequenceGap() {
+    history.addWrite(new Write("west", "first", false, 2, 30, 31, null));
+    getLog("west").add(new LogEntry(3, "expire", "first", 2));
+    assertViolatedRules(Rule.SEQUENCE_ORDER);
+  }
+
+  @Test
+  void detectsOmittedSiteUnlessRetired() {
+    addQuery(30, "slow", createExact(Map.of("east", 1L), 3, "a 3", "b 2", "ab 2"));
+    assertViolatedRules(Rule.NO_OMITTED_SITE);
+    history.allowAbsence("west", 25, Long.MAX_VALUE);
+    assertViolatedRules();
+  }
+
+  @Test
+  void detectsCutThatGoesBackwardsBetweenQueries() {
+    addQuery(12, "slow", NEW_ANSWER);
+    addQuery(15, "slow", OLD_ANSWER);
+    assertViolatedRules(Rule.MONOTONIC_CUTS);
+  }
+
+  @Test
+  void detectsCutThatGoesBackwardsWithinStream() {
+    addQuery(20, "slow", createApproximate(5), OLD_ANSWER);
+    assertViolatedRules(Rule.MONOTONIC_CUTS);
+  }
+
+  @Test
+  void detectsStaleCut() {
+    addQuery(30, "unreachable", OLD_ANSWER);
+    assertViolatedRules(Rule.FRESHNESS);
+  }
+
+  @Test
+  void acceptsHeldSiteOnlyIfAllowed() {
+    QueryAnswer held = createLine("exact", OLD_CUT, 3, 0, List.of("west"), "a 3", "b 2", "ab 2");
+    addQuery(30, "unreachable", held);
+    assertViolatedRules();
+    addQuery(40, "slow", held);
+    assertViolatedRules(Rule.FRESHNESS);
+  }
+
+  @Test
+  void detectsUnsoundInterval() {
+    addQuery(30, "slow", createApproximate(5, "a 1 3"));
+    assertViolatedRules(Rule.SOUND_BOUNDS);
+  }
+
+  @Test
+  void detectsUnsoundUnlistedUpperBound() {
+    addQuery(30, "slow", createApproximate(2, "a 3 5"));
+    assertViolatedRules(Rule.SOUND_BOUNDS);
+  }
+
+  @Test
+  void detectsUnsortedItems() {
+    addQuery(30, "slow", createExact(NEW_CUT, 5, "a 4", "b 3", "ba 2", "c 2"));
+    assertViolatedRules(Rule.ANSWER_FORMAT);
+  }
+}
