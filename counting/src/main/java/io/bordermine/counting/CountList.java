@@ -1,6 +1,7 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.SparseVector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -9,7 +10,7 @@ public final class CountList {
   private static final int RADIX_BITS = 11;
 
   private long[] keys = new long[16];
-  private long[] counts = new long[16];
+  private int[] counts = new int[16];
   private int size;
 
   CountList() {}
@@ -32,7 +33,8 @@ public final class CountList {
     for (int index = 0; index < size; index++) {
       unsortedBits |= keys[index];
     }
-    SparseVector source = new SparseVector(Arrays.copyOf(keys, size), Arrays.copyOf(counts, size));
+    SparseVector source = new SparseVector(Arrays.copyOf(keys, size), new long[size]);
+    Arrays.setAll(source.values(), this::getCount);
     SparseVector target = new SparseVector(new long[size], new long[size]);
     while (unsortedBits != 0) {
       int shift = Long.numberOfTrailingZeros(unsortedBits);
@@ -62,7 +64,7 @@ public final class CountList {
     }
   }
 
-  void add(long key, long count) {
+  void add(long key, int count) {
     if (size == keys.length) {
       reserveCapacity(size + 1);
     }
@@ -79,6 +81,6 @@ public final class CountList {
 
   private void reserveCapacity(int capacity) {
     keys = LongArrays.grow(keys, capacity);
-    counts = LongArrays.grow(counts, capacity);
+    counts = IntArrays.grow(counts, capacity);
   }
 }

@@ -1,27 +1,35 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
+import java.util.Arrays;
 
-/** Some tracked itemsets, and the joins with an operand that a base plan does not expand. */
+/** Some itemsets, and the joins with an operand that a base plan does not expand. */
 final class IncrementalScope implements PlanScope {
   private static final byte REPORTED = 1;
   private static final byte OPERAND = 2;
   private static final byte VISITED = 4;
   private static final byte HAS_NEW_JOINS = 8;
   private static final byte CHILDREN_MARKED = 16;
+  private static final byte HAS_LISTED_CANDIDATES = 32;
 
   private final Plan base;
   private final Plan plan;
+  private final long[] candidateKeys;
   private final byte[] flags;
 
-  IncrementalScope(Plan base, Plan plan, int[] trackedIndexes) {
+  IncrementalScope(Plan base, Plan plan, int[] trackedIndexes, long[] candidateKeys) {
+    this.candidateKeys = candidateKeys;
     this.base = base;
     this.plan = plan;
     this.flags = new byte[plan.size()];
     flags[Plan.ROOT] = OPERAND;
     for (int index : trackedIndexes) {
       flags[index] |= REPORTED;
-      markOperandsOf(index);
+      markOperandsOf(plan.getParent(index), plan.getItem(index));
+    }
+    for (long key : candidateKeys) {
+      flags[Plan.getKeyParent(key)] |= HAS_LISTED_CANDIDATES;
+      markOperandsOf(Plan.getKeyParent(key), Plan.getKeyItem(key));
     }
     for (int index = 1; index < plan.size(); index++) {
       if (plan.isExpanded(index)
@@ -58,17 +66,16 @@ final class IncrementalScope implements PlanScope {
   private void markOperand(int index) {
     if (!hasFlag(index, OPERAND)) {
       flags[index] |= OPERAND;
-      markOperandsOf(index);
+      markOperandsOf(plan.getParent(index), plan.getItem(index));
     }
   }
 
-  private void markOperandsOf(int index) {
-    int parent = plan.getParent(index);
+  private void markOperandsOf(int parent, int item) {
     if (parent > Plan.ROOT) {
-      int sibling = findSibling(parent, plan.getItem(index));
+      int sibling = findSibling(parent, item);
       if (sibling == Plan.ABSENT) {
         throw new IllegalArgumentException(
-            "plan index %d is not a join of two tracked siblings".formatted(index));
+            "plan index %d has no sibling with item %d".formatted(parent, item));
       }
       flags[parent] |= VISITED;
       markOperand(parent);
@@ -101,7 +108,11 @@ final class IncrementalScope implements PlanScope {
 
   @Override
   public boolean includesCandidate(int index, int item) {
-    return hasFlag(index, HAS_NEW_JOINS)
-        && !(base.isExpanded(index) && base.isExpanded(findSibling(index, item)));
+    if (hasFlag(index, HAS_NEW_JOINS)
+        && !(base.isExpanded(index) && base.isExpanded(findSibling(index, item)))) {
+      return true;
+    }
+    return hasFlag(index, HAS_LISTED_CANDIDATES)
+        && Arrays.binarySearch(candidateKeys, Plan.createKey(index, item)) >= 0;
   }
 }

@@ -17,7 +17,8 @@ public final class ItemDictionary {
     return names.size();
   }
 
-  synchronized int[] encodeNames(String[] itemNames) {
+  /** Returns the code of each name, and assigns codes to new names. */
+  public synchronized int[] encodeNames(String[] itemNames) {
     int[] result = new int[itemNames.length];
     for (int index = 0; index < result.length; index++) {
       result[index] = codes.getInt(itemNames[index]);
@@ -31,12 +32,12 @@ public final class ItemDictionary {
     return result;
   }
 
-  /** Returns the code of {@code name}, or {@link #SEPARATOR} if it has none. */
-  synchronized int findCode(String name) {
+  /** Returns the code of {@code name}, or 0 if it has none. */
+  public synchronized int findCode(String name) {
     return codes.getInt(name);
   }
 
-  synchronized String getName(int code) {
+  public synchronized String getName(int code) {
     return names.get(code - 1);
   }
 }

@@ -4,9 +4,7 @@ import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.plan.Plan;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Counts the tracked itemsets and the candidates of one plan. Reuse an instance: it caches the
@@ -38,14 +36,12 @@ public final class PlanCounter {
         itemCounts[code] = 0;
       }
     }
-    Map<String, Long> untrackedItems = new LinkedHashMap<>();
     for (int code = 1; code < itemCounts.length; code++) {
       if (itemCounts[code] != 0) {
-        untrackedItems.put(dictionary.getName(code), (long) itemCounts[code]);
+        counts.untrackedItems().add(code, itemCounts[code]);
       }
     }
-    return new PlanCounts(
-        counts.basketCount(), counts.tracked(), counts.candidates(), untrackedItems);
+    return counts;
   }
 
   /**
@@ -64,9 +60,17 @@ public final class PlanCounter {
       ScanContext context) {
     return countScope(
         new Scan(segments, dictionary, context),
-        new IncrementalScope(base, plan, trackedIndexes),
+        new IncrementalScope(base, plan, trackedIndexes, new long[0]),
         watermark,
         maxCandidates);
+  }
+
+  /** Returns the non-zero counts of the candidates with {@code candidateKeys}, which ascend. */
+  public CountList countCandidates(
+      long[] candidateKeys, List<Segment> segments, ScanContext context) {
+    PlanScope scope = new IncrementalScope(plan, plan, new int[0], candidateKeys);
+    return countScope(new Scan(segments, dictionary, context), scope, 0, candidateKeys.length)
+        .candidates();
   }
 
   private PlanCounts countScope(Scan scan, PlanScope scope, long watermark, long maxCandidates) {
@@ -103,7 +107,7 @@ public final class PlanCounter {
       total.candidates.addAll(guide.candidates);
     }
     limit.checkTotal(total.candidates.size());
-    return new PlanCounts(scan.getBasketCount(), total.tracked, total.candidates, Map.of());
+    return new PlanCounts(scan.getBasketCount(), total.tracked, total.candidates, new CountList());
   }
 
   /** Returns the code of each rank, or the separator for an item that the dictionary lacks. */

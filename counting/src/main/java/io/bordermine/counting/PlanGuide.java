@@ -41,7 +41,7 @@ final class PlanGuide implements SearchGuide {
     }
   }
 
-  void reportCount(int index, long count) {
+  void reportCount(int index, int count) {
     if (count != 0 && scope.isReported(index)) {
       tracked.add(index, count);
     }

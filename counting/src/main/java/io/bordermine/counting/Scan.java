@@ -37,8 +37,8 @@ final class Scan {
     }
   }
 
-  long getBasketCount() {
-    return basketCount;
+  int getBasketCount() {
+    return (int) basketCount;
   }
 
   /** Returns whether {@code code} had been assigned to an item when the scan began. */

@@ -7,7 +7,6 @@ import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,18 +34,29 @@ class PlanCounterTest {
 
       PlanCounts all = counter.count(baskets.segments, watermark, NO_LIMIT, context);
       assertTracked(baskets, plan, IntStream.range(0, plan.size()).toArray(), all);
-      assertCandidates(baskets, plan, listCandidates(Plan.EMPTY, plan), watermark, all);
-      Map<String, Long> untracked = new HashMap<>();
-      baskets.basketsByItem.forEach((item, set) -> untracked.put(item, (long) set.cardinality()));
-      plan.getItemNames().forEach(untracked::remove);
-      assertEquals(untracked, all.untrackedItems());
+      assertCandidates(
+          baskets, plan, listCandidates(Plan.EMPTY, plan), watermark, all.candidates());
+      TreeMap<Long, Long> untracked = new TreeMap<>();
+      for (String item : baskets.basketsByItem.keySet()) {
+        if (!plan.getItemNames().contains(item)) {
+          untracked.put(
+              (long) baskets.dictionary.findCode(item), baskets.countItemset(Set.of(item)));
+        }
+      }
+      assertCountsAbove(0, untracked, all.untrackedItems());
+
+      List<Long> keys =
+          listCandidates(Plan.EMPTY, plan).stream().filter(_ -> random.nextInt(20) == 0).toList();
+      long[] keyArray = keys.stream().mapToLong(key -> key).toArray();
+      assertCandidates(
+          baskets, plan, keys, 0, counter.countCandidates(keyArray, baskets.segments, context));
 
       int[] indexes =
           random.ints(random.nextInt(1 << random.nextInt(9)), 0, plan.size()).distinct().toArray();
       PlanCounts added =
           counter.countAdded(base, indexes, baskets.segments, watermark, NO_LIMIT, context);
       assertTracked(baskets, plan, indexes, added);
-      assertCandidates(baskets, plan, listCandidates(base, plan), watermark, added);
+      assertCandidates(baskets, plan, listCandidates(base, plan), watermark, added.candidates());
     }
   }
 
@@ -98,14 +108,14 @@ class PlanCounterTest {
   }
 
   private static void assertCandidates(
-      TestBaskets baskets, Plan plan, List<Long> keys, int watermark, PlanCounts actual) {
+      TestBaskets baskets, Plan plan, List<Long> keys, int watermark, CountList actual) {
     TreeMap<Long, Long> expected = new TreeMap<>();
     for (long key : keys) {
       Set<String> itemset = TestBaskets.getItemset(plan, Plan.getKeyParent(key));
       itemset.add(plan.getItemNames().get(Plan.getKeyItem(key)));
       expected.put(key, baskets.countItemset(itemset));
     }
-    assertCountsAbove(watermark, expected, actual.candidates());
+    assertCountsAbove(watermark, expected, actual);
   }
 
   private static void assertCountsAbove(

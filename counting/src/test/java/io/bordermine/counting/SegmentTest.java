@@ -1,0 +1,66 @@
+package io.bordermine.counting;
+
+import static io.bordermine.counting.ScanContext.SEQUENTIAL;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class SegmentTest {
+  @Property(tries = 60, seed = "3")
+  void lookupMatchesReference(@ForAll long seed) {
+    Random random = new Random(seed);
+    TestBaskets baskets = TestBaskets.createRandom(random);
+    List<List<String>> itemsets =
+        Stream.generate(
+                () -> random.ints(random.nextInt(4), 0, 14).mapToObj(id -> "i" + id).toList())
+            .limit(20)
+            .toList();
+    assertArrayEquals(
+        itemsets.stream().mapToLong(baskets::countItemset).toArray(),
+        ItemsetLookup.count(
+            baskets.segments, baskets.dictionary, itemsets, TestBaskets.createContext(random)));
+  }
+
+  @Test
+  void samplesEvenly() {
+    TestBaskets baskets = new TestBaskets();
+    baskets.addBatch(Collections.nCopies(30_000, List.of("tea", "jam")));
+    baskets.addBatch(Collections.nCopies(10_000, List.of("rye")));
+    assertArrayEquals(
+        new long[] {6000, 2000}, countItemsets(baskets, Segment.sample(baskets.segments, 8000)));
+    assertArrayEquals(
+        new long[] {30_000, 10_000},
+        countItemsets(baskets, Segment.sample(baskets.segments, 99_999)));
+    assertArrayEquals(new long[2], countItemsets(baskets, Segment.sample(List.of(), 10)));
+  }
+
+  @Test
+  void freesMemoryWithLastReference() {
+    TestBaskets baskets = new TestBaskets();
+    baskets.addBatch(List.of(List.of("tea", "jam", "tea")));
+    Segment segment = baskets.segments.getFirst();
+    assertEquals(6, segment.getByteSize());
+    segment.retain();
+    segment.release();
+    assertArrayEquals(new long[] {1, 0}, countItemsets(baskets, segment));
+    segment.release();
+    assertThrows(IllegalStateException.class, () -> countItemsets(baskets, segment));
+    assertThrows(IllegalStateException.class, segment::retain);
+  }
+
+  private static long[] countItemsets(TestBaskets baskets, Segment segment) {
+    return ItemsetLookup.count(
+        List.of(segment),
+        baskets.dictionary,
+        List.of(List.of("jam", "tea"), List.of("rye")),
+        SEQUENTIAL);
+  }
+}
