@@ -30,7 +30,8 @@ final class TestBaskets {
     for (int batch = random.nextInt(5); batch > 0; batch--) {
       List<List<String>> rows = new ArrayList<>();
       for (int row = random.nextInt(1 << random.nextInt(12)); row > 0; row--) {
-        int length = 1 + random.nextInt(random.nextInt(100) == 0 ? 80 : 12);
+        // At most three long baskets: all subsets of what minCount baskets share are frequent.
+        int length = 1 + random.nextInt(batch == 1 && row <= 3 ? 150 : 12);
         rows.add(
             random
                 .doubles(length)
