@@ -2,6 +2,7 @@ package io.bordermine.site;
 
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -20,6 +21,18 @@ public final class TestBatches {
       builder.endBasket();
     }
     return builder.build();
+  }
+
+  /**
+   * Returns a copy of {@code bytes} with up to three random bytes, and sometimes another length.
+   */
+  public static byte[] mutateBytes(byte[] bytes, SplittableRandom random) {
+    int length = random.nextInt(4) == 0 ? random.nextInt(1, bytes.length + 16) : bytes.length;
+    byte[] mutated = Arrays.copyOf(bytes, length);
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      mutated[random.nextInt(length)] = (byte) random.nextInt();
+    }
+    return mutated;
   }
 
   public static List<Set<String>> toBaskets(BasketBatch batch) {

@@ -19,7 +19,7 @@ final class Reconciler {
 
   Reconciler(Copy copy) {
     index = copy.getIndex();
-    transfers = new RecordTransfer(copy);
+    transfers = new RecordTransfer(copy.store(), copy.settings().log());
   }
 
   static RecordId getTail(ReplicationReply reply) {

@@ -3,6 +3,7 @@ package io.bordermine.site.replication;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogRecord;
+import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.wire.EncodedRecord;
@@ -27,10 +28,10 @@ final class RecordTransfer {
     }
   }
 
-  RecordTransfer(Copy copy) {
-    store = copy.store();
+  RecordTransfer(LogStore store, LogSettings settings) {
+    this.store = store;
     index = store.getIndex();
-    groupBytes = copy.settings().log().groupBytes();
+    groupBytes = settings.groupBytes();
   }
 
   /** Reads the repairs that {@code received} asks for and, unless it is 0, from a sequence on. */
@@ -113,6 +114,7 @@ final class RecordTransfer {
   private static EncodedRecord encodeRecord(LogRecord record) {
     EncodedRecord.Builder encoded =
         EncodedRecord.newBuilder()
+            .setCheck(computeCheck(record))
             .setHeader(UnsafeByteOperations.unsafeWrap(record.header().toBytes()));
     if (record.payload() != null) {
       encoded.setPayload(UnsafeByteOperations.unsafeWrap(record.payload()));
@@ -121,7 +123,15 @@ final class RecordTransfer {
   }
 
   private static LogRecord decodeRecord(EncodedRecord encoded) throws IOException {
-    return LogRecord.parseFrom(
-        encoded.getHeader().toByteArray(), encoded.getPayload().toByteArray());
+    LogRecord record =
+        LogRecord.parseFrom(encoded.getHeader().toByteArray(), encoded.getPayload().toByteArray());
+    if (encoded.getCheck() != computeCheck(record)) {
+      throw new IOException("received record " + record.header().getSequence() + " is corrupt");
+    }
+    return record;
+  }
+
+  private static long computeCheck(LogRecord record) {
+    return record.header().getId().chainHash() + record.getPayloadSize();
   }
 }

@@ -25,7 +25,7 @@ final class ReplicaRole implements Cancellable {
   ReplicaRole(Copy copy, SiteAssignment assignment) {
     this.copy = copy;
     this.assignment = assignment;
-    transfers = new RecordTransfer(copy);
+    transfers = new RecordTransfer(copy.store(), copy.settings().log());
     listener =
         copy.runtime().network().listen(copy.getServiceName(), copy.runtime().loop(), Session::new);
     closeSession();

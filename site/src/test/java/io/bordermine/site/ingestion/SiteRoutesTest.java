@@ -1,0 +1,219 @@
+package io.bordermine.site.ingestion;
+
+import static io.bordermine.site.SimulatedSite.SITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.runtime.system.ProcessExecutors;
+import io.bordermine.runtime.transport.TcpNetwork;
+import io.bordermine.server.HttpServer;
+import io.bordermine.site.SiteSettings;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two copies with real sockets, threads and files. */
+class SiteRoutesTest {
+  private static final int MAX_BODY_BYTES = 1 << 20;
+
+  private final ProcessExecutors executors = new ProcessExecutors(2, 2);
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<IngestionService> services = new ArrayList<>();
+  private final Host primary = new Host("primary");
+  private final Host replica = new Host("replica");
+
+  private static final class Host {
+    final String id;
+    final SiteRoutes routes = new SiteRoutes(32L * MAX_BODY_BYTES);
+    final HttpServer server = HttpServer.startOnLoopback(routes::registerRoutes);
+    final TcpNetwork network = new TcpNetwork("cluster", null, 1);
+    final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    Host(String id) {
+      this.id = id;
+    }
+
+    NodeEndpoint bindEndpoint() throws IOException {
+      return NodeEndpoint.newBuilder()
+          .setId(id)
+          .setHost("127.0.0.1")
+          .setNodePort(network.bind("127.0.0.1", 0))
+          .setUrl(server.getUrl().toString())
+          .build();
+    }
+
+    URI resolvePath(String path) {
+      return URI.create(server.getUrl() + "/v1/sites/" + SITE + path);
+    }
+  }
+
+  @BeforeEach
+  @Timeout(60)
+  void startCopies(@TempDir Path directory) throws Exception {
+    SiteAssignment assignment =
+        SiteAssignment.newBuilder()
+            .setSite(SITE)
+            .setPrimary(primary.bindEndpoint())
+            .setReplica(replica.bindEndpoint())
+            .build();
+    for (Host host : List.of(primary, replica)) {
+      var runtime = executors.createRuntime(host.network, new FileDisk(directory.resolve(host.id)));
+      var service =
+          new IngestionService(
+              runtime, new SiteSettings(host.id, assignment, false, 0), host.metrics);
+      host.routes.addSite(service);
+      services.add(service);
+      service.start();
+    }
+    while (!services.stream().allMatch(service -> service.getLog().isReplicating())) {
+      Thread.sleep(10);
+    }
+  }
+
+  @AfterEach
+  void stopCopies() {
+    client.close();
+    services.forEach(service -> service.close().join());
+    for (Host host : List.of(primary, replica)) {
+      host.server.close();
+      host.network.close();
+    }
+    executors.close();
+  }
+
+  @Test
+  void insertsExpiresAndListsOperations() throws Exception {
+    assertReply(
+        200,
+        "{\"sequence\":1,\"basketCount\":2,\"duplicate\":false}",
+        putText("a?date=2020-02-29", "1 2\n\n3\n"));
+    String duplicate = "{\"sequence\":1,\"basketCount\":2,\"duplicate\":true}";
+    assertReply(
+        200,
+        duplicate,
+        putBatch(
+            "a", "[\"2\",\"1\"]\n[\"3\"]".getBytes(UTF_8), "Content-Type", "application/x-ndjson"));
+    assertReply(200, duplicate, putGzip(compressBytes("2\t1 1\r\n3".getBytes(UTF_8))));
+    assertReply(409, "BATCH_CONFLICT", putText("a", "1 02\n3\n"));
+    assertReply(
+        200,
+        "{\"sequence\":2,\"basketCount\":2,\"duplicate\":false}",
+        sendRequest(primary, "DELETE", "/batches/a"));
+    assertReply(404, "no batch b", sendRequest(primary, "DELETE", "/batches/b"));
+    assertReply(200, "\"basketCount\":0", putText("%C3%A9%20+%22%2F?date=2020-03-01", ""));
+    for (Host host : List.of(primary, replica)) {
+      assertEquals(
+          """
+          {"sequence":2,"type":"expire","batchId":"a","basketCount":2,"date":"2020-02-29"}
+          {"sequence":3,"type":"insert","batchId":"é +\\"/","basketCount":0,"date":"2020-03-01"}
+          """,
+          sendRequest(host, "GET", "/log?from=2").body());
+    }
+    String metrics = primary.metrics.scrape();
+    assertTrue(metrics.contains("bordermine_log_sequence{site=\"site-000\"} 3"), metrics);
+    assertTrue(metrics.contains("bordermine_ingestion_acknowledgement_seconds_count 5"), metrics);
+  }
+
+  @Test
+  void refusesBadInputAndLogsNothing() throws Exception {
+    assertReply(
+        400, "line 2", putBatch("a", new byte[] {'1', '\n', -1}, "Content-Type", "text/plain"));
+    assertReply(
+        400,
+        "line 2",
+        putBatch("a", "[\"1\"]\n{".getBytes(UTF_8), "Content-Type", "application/x-ndjson"));
+    assertReply(400, "text/csv", putBatch("a", "1,2".getBytes(UTF_8), "Content-Type", "text/csv"));
+    assertReply(400, "YYYY-MM-DD", putText("a?date=2027-02-30", "1"));
+    assertReply(400, "YYYY-MM-DD", putText("a?date=%2B999999999-01-01", "1"));
+    assertReply(400, "limit of 256", putText("a".repeat(257), "1"));
+    assertReply(400, "gzip", putGzip("1 2".getBytes(UTF_8)));
+    assertReply(400, "gzip", putGzip(Arrays.copyOf(compressBytes("1 2\n3 4".getBytes(UTF_8)), 15)));
+    assertReply(
+        413, "limit of " + MAX_BODY_BYTES, putGzip(compressBytes(new byte[MAX_BODY_BYTES + 1])));
+    assertReply(400, "from", sendRequest(primary, "GET", "/log?from=-1"));
+    assertReply(400, "no automatic window", sendRequest(primary, "POST", "/clock/confirm"));
+    assertReply(200, "\"sequence\":1,", putText("a", "1\n".repeat(MAX_BODY_BYTES / 2)));
+  }
+
+  @Test
+  void replicaRedirectsWritesToThePrimary() throws Exception {
+    String path = "/batches/a%20b?date=2027-01-01";
+    HttpResponse<String> response = sendRequest(replica, "PUT", path);
+    assertEquals(307, response.statusCode());
+    assertEquals(
+        Optional.of(primary.resolvePath(path).toString()),
+        response.headers().firstValue("Location"));
+  }
+
+  @Test
+  void withoutReplicaRefusesWritesAndServesTheLog() throws Exception {
+    putText("a", "1");
+    services.getLast().close().join();
+    HttpResponse<String> response = putText("b", "1");
+    assertReply(503, "REPLICA_UNAVAILABLE", response);
+    assertTrue(response.headers().firstValue("Retry-After").isPresent());
+    assertEquals(1, sendRequest(primary, "GET", "/log").body().lines().count());
+  }
+
+  private HttpResponse<String> putText(String target, String text) throws Exception {
+    return putBatch(target, text.getBytes(UTF_8), "Content-Type", "text/plain; charset=UTF-8");
+  }
+
+  private HttpResponse<String> putGzip(byte[] body) throws Exception {
+    return putBatch("a", body, "Content-Type", "text/plain", "Content-Encoding", "gzip");
+  }
+
+  private HttpResponse<String> putBatch(String target, byte[] body, String... headers)
+      throws Exception {
+    return sendRequest(
+        HttpRequest.newBuilder(primary.resolvePath("/batches/" + target))
+            .headers(headers)
+            .PUT(HttpRequest.BodyPublishers.ofByteArray(body)));
+  }
+
+  private HttpResponse<String> sendRequest(Host host, String method, String path) throws Exception {
+    return sendRequest(
+        HttpRequest.newBuilder(host.resolvePath(path))
+            .method(method, HttpRequest.BodyPublishers.noBody()));
+  }
+
+  private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
+    return client.send(
+        request.timeout(Duration.ofSeconds(60)).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static byte[] compressBytes(byte[] content) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write(content);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void assertReply(int status, String expectedPart, HttpResponse<String> response) {
+    assertEquals(status, response.statusCode(), response.body());
+    assertTrue(response.body().contains(expectedPart), response.body());
+  }
+}

@@ -1,0 +1,222 @@
+package io.bordermine.site.log;
+
+import static io.bordermine.site.SimulatedSite.SITE;
+import static io.bordermine.site.SimulatedSite.SMALL_LOG;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.SitePosition;
+import io.bordermine.runtime.Disk;
+import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.site.TestBatches;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogStoreTest {
+  private static final String FIRST_SEGMENT = SegmentFiles.formatName(1);
+  private static final RecordHeader.Stamp STAMP = new RecordHeader.Stamp(0, 0);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final SimulatedDisk disk = new SimulatedDisk(random);
+
+  @Test
+  void failedSyncLeavesNoReadableRecord() throws IOException {
+    AtomicBoolean failNextSync = new AtomicBoolean();
+    LogStore store = openStore(injectSyncFailure(Disk.class, disk.mount(), failNextSync));
+    appendInsert(store, "a");
+    failNextSync.set(true);
+    assertThrows(IOException.class, () -> appendInsert(store, "b"));
+    assertEquals(1, store.getIndex().getTail().sequence());
+    assertEquals(1, openStore(disk.mount()).getIndex().getTail().sequence());
+
+    appendInsert(store, "c");
+    disk.losePower();
+    assertEquals("c", openStore(disk.mount()).getIndex().getHeader(2).batchId());
+  }
+
+  @Test
+  void refusesAnotherSiteAndAnotherVersion() throws IOException {
+    appendInsert(openStore(disk.mount()), "a");
+    LogStore otherSite = new LogStore(disk.mount(), "site-001", SMALL_LOG);
+    assertEquals(
+        FIRST_SEGMENT + " belongs to a site other than site-001",
+        assertThrows(IOException.class, otherSite::recoverIndex).getMessage());
+
+    byte[] bytes = readFirstSegment();
+    ByteBuffer.wrap(bytes).putInt(4, 2).putInt(16, Checksums.computeCrc(bytes, 0, 16));
+    assertEquals(
+        FIRST_SEGMENT + " has format version 2, expected 1",
+        assertThrows(IOException.class, () -> openSegment(bytes)).getMessage());
+  }
+
+  @Test
+  void mutatedSegmentYieldsOnlyOriginalRecords() throws IOException {
+    LogStore original = openStore(disk.mount());
+    slideWindow(original, 0, 6, 3);
+    byte[] bytes = readFirstSegment();
+    for (int iteration = 0; iteration < 5000; iteration++) {
+      LogStore store = openSegment(TestBatches.mutateBytes(bytes, random));
+      SitePosition tail = store.getIndex().getTail();
+      assertEquals(original.getIndex().getPosition(tail.sequence()), tail);
+      for (long sequence = 1; sequence <= tail.sequence(); sequence++) {
+        if (store.getIndex().hasPayload(sequence)) {
+          assertArrayEquals(
+              original.readRecord(sequence).payload(), store.readRecord(sequence).payload());
+        }
+      }
+    }
+  }
+
+  @Test
+  void powerLossAtAnyStepOfCompactionLosesNothing() throws IOException {
+    for (int step = 0; step < 60; step++) {
+      SimulatedNode node = new Simulation(step).addNode("node");
+      LogStore store = openStore(node.start().disk());
+      slideWindow(store, 0, 400, 20);
+      node.getDisk().scheduleFault(step, node::losePower);
+      assertThrows(IOException.class, () -> compactFully(store));
+
+      LogIndex recovered = openStore(node.getDisk().mount()).getIndex();
+      assertEquals(store.getIndex().getTail(), recovered.getTail());
+      assertEquals(List.of(), recovered.getMissingPayloads());
+    }
+  }
+
+  @Test
+  void retainsOneTenthOfTheWindow() throws IOException {
+    LogStore store = openStore(disk.mount());
+    slideWindow(store, 0, 2000, 1000);
+    assertTrue(compactFully(store) > 0);
+    LogIndex index = store.getIndex();
+    long retainedBytes = 0;
+    for (int batch = 999; retainedBytes < index.getLiveBytes() / 10; batch--) {
+      RecordHeader insert = requireNonNull(index.findInsert("batch-" + batch));
+      retainedBytes += requireNonNull(store.readRecord(insert.getSequence()).payload()).length;
+    }
+    assertFalse(index.hasPayload(1));
+  }
+
+  @Test
+  void mergesTheSmallSegmentsOfManyRestarts() throws IOException {
+    for (int restart = 0; restart < 10; restart++) {
+      appendInsert(openStore(disk.mount()), "batch-" + restart);
+    }
+    LogStore store = new LogStore(disk.mount(), SITE, LogSettings.DEFAULT);
+    store.recoverIndex();
+    compactFully(store);
+    assertEquals(List.of(SegmentFiles.formatName(10)), disk.mount().listFiles());
+    assertEquals(10, openStore(disk.mount()).getIndex().getTail().sequence());
+  }
+
+  @Test
+  void backupDuringWritesAndCompactionIsComplete(@TempDir Path directory) throws Exception {
+    Path source = directory.resolve("log");
+    try (LogStore store = openStore(new FileDisk(source))) {
+      slideWindow(store, 0, 20, 20);
+      FutureTask<Integer> writer =
+          new FutureTask<>(() -> {
+            int rewriteCount = 0;
+            for (int batch = 20; batch < 200; batch++) {
+              slideWindow(store, batch, batch + 1, 20);
+              rewriteCount += compactFully(store);
+            }
+            return rewriteCount;
+          });
+      Thread.ofPlatform().start(writer);
+      for (int backup = 0; backup == 0 || !writer.isDone(); backup++) {
+        long startSequence = store.getIndex().getTail().sequence();
+        SitePosition tail = LogBackup.copyLog(SITE, source, directory.resolve("backup-" + backup));
+        assertTrue(tail.sequence() >= startSequence);
+      }
+      assertTrue(writer.get() > 0);
+    }
+    Path backup = directory.resolve("backup-0");
+    assertThrows(BordermineException.class, () -> LogBackup.copyLog(SITE, backup, source));
+    Files.delete(backup.resolve(FIRST_SEGMENT));
+    Path restored = directory.resolve("restored");
+    assertThrows(IOException.class, () -> LogBackup.copyLog(SITE, backup, restored));
+    assertFalse(Files.exists(restored));
+  }
+
+  private byte[] readFirstSegment() {
+    return requireNonNull(disk.takeSnapshot().files().get(FIRST_SEGMENT));
+  }
+
+  private LogStore openSegment(byte[] bytes) throws IOException {
+    SimulatedDisk other = new SimulatedDisk(random);
+    other.restoreSnapshot(new SimulatedDisk.Snapshot(Map.of(FIRST_SEGMENT, bytes)));
+    return openStore(other.mount());
+  }
+
+  private static LogStore openStore(Disk disk) throws IOException {
+    LogStore store = new LogStore(disk, SITE, SMALL_LOG);
+    store.recoverIndex();
+    return store;
+  }
+
+  private static void slideWindow(LogStore store, int from, int to, int windowSize)
+      throws IOException {
+    LogIndex index = store.getIndex();
+    for (int batch = from; batch < to; batch++) {
+      appendInsert(store, "batch-" + batch);
+      RecordHeader oldest = index.findInsert("batch-" + (batch - windowSize));
+      if (oldest != null) {
+        commitRecord(store, new LogRecord(oldest.createExpiry(index.getTail(), STAMP), null));
+      }
+    }
+  }
+
+  private static void appendInsert(LogStore store, String batchId) throws IOException {
+    EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch(batchId));
+    RecordHeader header =
+        RecordHeader.createInsert(store.getIndex().getTail(), STAMP, batchId, 0, batch.summary());
+    commitRecord(store, new LogRecord(header, batch.payload()));
+  }
+
+  private static void commitRecord(LogStore store, LogRecord record) throws IOException {
+    store.appendRecords(List.of(record));
+    store.getIndex().advanceCommitted(record.header().getId());
+  }
+
+  private static int compactFully(LogStore store) throws IOException {
+    int rewriteCount = 0;
+    while (store.compactOnce()) {
+      rewriteCount++;
+    }
+    return rewriteCount;
+  }
+
+  private static <T> T injectSyncFailure(Class<T> type, T delegate, AtomicBoolean failNextSync) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              if (method.getName().equals("sync") && failNextSync.getAndSet(false)) {
+                throw new IOException("Input/output error");
+              }
+              Object result = method.invoke(delegate, arguments);
+              return result instanceof Disk.File file
+                  ? injectSyncFailure(Disk.File.class, file, failNextSync)
+                  : result;
+            }));
+  }
+}
