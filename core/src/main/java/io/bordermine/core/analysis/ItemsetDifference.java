@@ -47,10 +47,6 @@ public record ItemsetDifference(ItemsetTable added, ItemsetTable removed) {
     return ItemsetSelection.gatherRows(table, rows.stream().toArray());
   }
 
-  public boolean isEmpty() {
-    return added.getRowCount() == 0 && removed.getRowCount() == 0;
-  }
-
   /** Returns a 128-bit hash of the set of itemsets, independent of counts, row order and ids. */
   public static String computeFingerprint(ItemsetTable table) {
     MessageDigest digest = Digests.createSha256();

@@ -1,0 +1,128 @@
+package io.bordermine.coordinator.api;
+
+import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
+import static io.bordermine.coordinator.api.ApiFixture.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class OverloadTest {
+  private static final int MEMORY_BYTES = 1 << 20;
+
+  @TempDir Path directory;
+
+  private ApiFixture startServer(int maxConcurrentRequests, Duration retention) throws Exception {
+    return new ApiFixture(
+        directory.resolve("results"),
+        new QueryApi.Limits(maxConcurrentRequests, MEMORY_BYTES, 4L * MEMORY_BYTES, retention));
+  }
+
+  private static void assertOverloaded(HttpResponse<String> response) {
+    assertEquals(503, response.statusCode());
+    assertTrue(response.body().contains("OVERLOADED"), response.body());
+    assertTrue(response.headers().firstValue("Retry-After").isPresent());
+  }
+
+  private static String formatRows(int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(row -> "{\"items\":[\"i%06d\"],\"count\":%d}\n".formatted(row, rowCount - row))
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void disconnectCancelsASilentQueryAndFreesItsSlot() throws Exception {
+    try (ApiFixture api = startServer(1, Duration.ofMinutes(5))) {
+      try (Socket _ = api.openSocket("POST", "/v1/queries", "{'minCount': 1}")) {
+        waitUntil(() -> api.listeners.size() == 1);
+        assertOverloaded(api.sendQuery());
+      }
+
+      waitUntil(api.listeners::isEmpty);
+      api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));
+      waitUntil(() -> api.sendQuery().statusCode() == 200);
+    }
+  }
+
+  @Test
+  void resultsBeyondTheMemoryBudgetAreSpilledAndReadBack() throws Exception {
+    try (ApiFixture api = startServer(8, Duration.ofMinutes(5))) {
+      List<String> results = new ArrayList<>();
+      for (int index = 0; index < 10; index++) {
+        results.add(api.createResult(createAnswer(20_000 + index, true)));
+      }
+      waitUntil(() -> api.getResidentBytes() <= MEMORY_BYTES);
+
+      for (int index = 0; index < 10; index++) {
+        assertEquals(formatRows(20_000 + index), api.sendGet(results.get(index)).body());
+      }
+    }
+  }
+
+  @Test
+  void refusesQueriesInsteadOfDroppingResultsWhenSpillingFails() throws Exception {
+    try (ApiFixture api = startServer(8, Duration.ofMinutes(5))) {
+      Files.delete(directory.resolve("results"));
+      String result = api.createResult(createAnswer(60_000, true));
+
+      assertOverloaded(api.sendQuery());
+      assertEquals(formatRows(60_000), api.sendGet(result).body());
+    }
+  }
+
+  @Test
+  void expiredResultsFreeTheirMemoryAndFiles() throws Exception {
+    try (ApiFixture api = startServer(8, Duration.ofSeconds(1))) {
+      String result = api.createResult(createAnswer(60_000, true));
+
+      waitUntil(() -> api.getResidentBytes() == 0);
+
+      assertEquals(410, api.sendGet(result).statusCode());
+      waitUntil(() -> {
+        try (Stream<Path> files = Files.list(directory.resolve("results"))) {
+          return files.findAny().isEmpty();
+        }
+      });
+    }
+  }
+
+  @Test
+  void clientsThatStopReadingDoNotDelayOthers() throws Exception {
+    // Only some of the encoded blocks fit in the working memory.
+    var limits = new QueryApi.Limits(16, 1L << 30, 16L * MEMORY_BYTES, Duration.ofMinutes(5));
+    try (var api = new ApiFixture(directory, limits);
+        var executor = Executors.newCachedThreadPool()) {
+      String expected = formatRows(300_000);
+      String result = api.createResult(createAnswer(300_000, true));
+      try (Socket download = api.openSocket("GET", result, "");
+          Socket query = api.openSocket("POST", "/v1/queries", "{'minCount': 1, 'limit': 1e9}")) {
+        assertEquals('H', download.getInputStream().read());
+        assertEquals('H', query.getInputStream().read());
+        Callable<Boolean> client =
+            () ->
+                api.sendQuery().statusCode() == 200 && api.sendGet(result).body().equals(expected);
+
+        for (Future<Boolean> succeeded : executor.invokeAll(Collections.nCopies(4, client))) {
+          assertTrue(succeeded.get());
+        }
+      }
+    }
+  }
+}

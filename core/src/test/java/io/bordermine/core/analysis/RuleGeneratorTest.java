@@ -1,0 +1,129 @@
+package io.bordermine.core.analysis;
+
+import static io.bordermine.core.analysis.RandomBaskets.toItems;
+import static io.bordermine.core.analysis.RandomBaskets.toMasks;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.ItemsetTable;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiFunction;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RuleGeneratorTest {
+  private static final int UNLIMITED = Integer.MAX_VALUE;
+
+  private record Rule(int antecedent, int consequent) {
+    /** Returns the numerator and the denominator of a measure. */
+    long[] computeFraction(RuleMeasure measure, RandomBaskets baskets) {
+      long total = baskets.baskets().length;
+      long both = baskets.countItemset(antecedent | consequent);
+      long left = baskets.countItemset(antecedent);
+      long right = baskets.countItemset(consequent);
+      return switch (measure) {
+        case SUPPORT -> new long[] {both, total};
+        case CONFIDENCE -> new long[] {both, left};
+        case LIFT -> new long[] {both * total, left * right};
+        case LEVERAGE -> new long[] {both * total - left * right, total * total};
+        case CONVICTION -> new long[] {(total - right) * left, (left - both) * total};
+      };
+    }
+  }
+
+  private static List<Rule> toRules(RuleTable table) {
+    List<Integer> consequents = toMasks(table.consequents());
+    List<Rule> rules = new ArrayList<>();
+    for (int antecedent : toMasks(table.antecedents())) {
+      rules.add(new Rule(antecedent, consequents.get(rules.size())));
+    }
+    return rules;
+  }
+
+  @Property(tries = 500, seed = "1")
+  void rulesEqualBruteForce(
+      @ForAll Random random, @ForAll RuleMeasure filtered, @ForAll RuleMeasure sort) {
+    RandomBaskets baskets = RandomBaskets.generate(random);
+    ItemsetKind kind = random.nextInt(4) == 0 ? ItemsetKind.MAXIMAL : ItemsetKind.ALL;
+    ItemsetSelection itemsets =
+        baskets.mineItemsets(1).selectAll().filter(ItemsetFilter.ofKind(kind), ItemCatalog.EMPTY);
+    int minimumTenths = random.nextBoolean() ? 0 : random.nextInt(11);
+    int inAntecedent = random.nextInt(4) == 0 ? 1 << random.nextInt(7) : 0;
+    int inConsequent = random.nextInt(4) == 0 ? 1 << random.nextInt(7) : 0;
+    int maxAntecedentLength = 1 + random.nextInt(8);
+    int maxConsequentLength = 1 + random.nextInt(8);
+    Set<Rule> expected = new HashSet<>();
+    for (int itemset : toMasks(itemsets.toTable())) {
+      for (int left = (itemset - 1) & itemset; left > 0; left = (left - 1) & itemset) {
+        Rule rule = new Rule(left, itemset ^ left);
+        long[] fraction = rule.computeFraction(filtered, baskets);
+        if ((fraction[0] | fraction[1]) != 0
+            && 10 * fraction[0] >= minimumTenths * fraction[1]
+            && (left & inAntecedent) == inAntecedent
+            && (rule.consequent() & inConsequent) == inConsequent
+            && Integer.bitCount(left) <= maxAntecedentLength
+            && Integer.bitCount(rule.consequent()) <= maxConsequentLength) {
+          expected.add(rule);
+        }
+      }
+    }
+    BiFunction<Integer, Integer, RuleTable> generatePage =
+        (offset, limit) ->
+            RuleGenerator.generateRules(
+                itemsets,
+                new RuleQuery(
+                    Map.of(filtered, BigDecimal.valueOf(minimumTenths, 1)),
+                    toItems(inAntecedent),
+                    toItems(inConsequent),
+                    maxAntecedentLength,
+                    maxConsequentLength,
+                    sort,
+                    offset,
+                    limit),
+                _ -> {});
+
+    RuleTable table = generatePage.apply(0, UNLIMITED);
+
+    List<Rule> rules = toRules(table);
+    assertEquals(expected, Set.copyOf(rules));
+    assertEquals(expected.size(), rules.size());
+    for (int row = 0; row < rules.size(); row++) {
+      for (RuleMeasure measure : RuleMeasure.values()) {
+        long[] fraction = rules.get(row).computeFraction(measure, baskets);
+        assertEquals((double) fraction[0] / fraction[1], table.computeMeasure(measure, row));
+      }
+      double key = table.computeMeasure(sort, row);
+      assertTrue(row == 0 || Double.isNaN(key) || table.computeMeasure(sort, row - 1) >= key);
+    }
+    assertEquals(rules.stream().skip(5).limit(20).toList(), toRules(generatePage.apply(5, 20)));
+  }
+
+  private static RuleTable generatePairRules(RuleMeasure measure, String minimum) {
+    long[] counts = {3_000_000_001L, 2_999_999_999L, 2_000_000_000L};
+    var table =
+        new ItemsetTable(
+            new String[] {"a", "b"}, new int[] {0, 1, 2, 4}, new int[] {0, 1, 0, 1}, counts, null);
+    var minimums = Map.of(measure, new BigDecimal(minimum));
+    return RuleGenerator.generateRules(
+        new FrequentItemsets(table, 4_500_000_000L, 1).selectAll(),
+        new RuleQuery(minimums, List.of(), List.of(), 1, 1, measure, 0, UNLIMITED),
+        _ -> {});
+  }
+
+  @Test
+  void comparesMinimumsExactlyWithBillionsOfBaskets() {
+    // The lift is 9e18 / (9e18 - 1), which rounds to 1.
+    assertEquals(2, generatePairRules(RuleMeasure.LIFT, "1.0000000000000000001").getRowCount());
+    assertEquals(0, generatePairRules(RuleMeasure.LIFT, "1.0000000000000000002").getRowCount());
+    assertEquals(
+        1 / (4.5e9 * 4.5e9),
+        generatePairRules(RuleMeasure.LEVERAGE, "0").computeMeasure(RuleMeasure.LEVERAGE, 0));
+  }
+}

@@ -1,0 +1,125 @@
+package io.bordermine.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import dev.hardwood.InputFile;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.RuleTable;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class OutputFormatTest {
+  private static final JsonMapper JSON = JsonMapper.shared();
+
+  /** Returns the rows {first}:5000000000 and {first, second}:2. */
+  private static ItemsetTable createTable(String first, String second) {
+    long[] counts = {5_000_000_000L, 2};
+    return new ItemsetTable(
+        new String[] {first, second}, new int[] {0, 1, 3}, new int[] {0, 0, 1}, counts, null);
+  }
+
+  private static ItemsetTable createSingletons(String item, long... counts) {
+    int[] offsets = IntStream.rangeClosed(0, counts.length).toArray();
+    return new ItemsetTable(new String[] {item}, offsets, new int[counts.length], counts, null);
+  }
+
+  private static ByteArrayOutputStream writeRows(OutputFormat format, ResultColumns columns)
+      throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    format.write(columns, output);
+    return output;
+  }
+
+  @Property(tries = 300, seed = "1")
+  void itemTextSurvivesJsonAndCsv(
+      @ForAll @StringLength(max = 30) @Chars({'=', '"', ',', ';', '\n', '\\', '\t', 'é', '0'})
+          String item)
+      throws IOException {
+    var columns = ResultColumns.ofItemsets(createTable(item, "🍌"), 10_000_000_000L, null);
+    JsonNode expectedItems = JSON.valueToTree(List.of(item, "🍌"));
+
+    List<String> lines = writeRows(OutputFormat.NDJSON, columns).toString(UTF_8).lines().toList();
+    String csv = writeRows(OutputFormat.CSV, columns).toString(UTF_8);
+
+    assertEquals(5_000_000_000L, JSON.readTree(lines.get(0)).get("count").asLong());
+    assertEquals(expectedItems, JSON.readTree(lines.get(1)).get("items"));
+    List<NamedCsvRecord> records = CsvReader.builder().ofNamedCsvRecord(csv).stream().toList();
+    assertEquals("0.5", records.get(0).getField("support"));
+    assertEquals(expectedItems, JSON.readTree(records.get(1).getField("items")));
+    assertFalse(csv.contains(";") || csv.contains("\t"), "another separator would start a cell");
+  }
+
+  @Test
+  void tableAlignsColumnsAndEscapesControlCharacters() throws IOException {
+    var catalog = new ItemCatalog(List.of(new ItemCatalog.Item("4011", "Bananas, ripe", null)));
+    var columns = ResultColumns.ofItemsets(createTable("4011", "\033c"), 10_000_000_000L, catalog);
+
+    assertEquals(
+        """
+             count       support  items          names
+        5000000000           0.5  4011           "Bananas, ripe"
+                 2  0.0000000002  4011, \\u001bc  "Bananas, ripe", \\u001bc
+        """,
+        writeRows(OutputFormat.TABLE, columns).toString(UTF_8));
+  }
+
+  @Test
+  void infiniteAndUndefinedConvictionStayValidJson() throws IOException {
+    var rules =
+        new RuleTable(
+            createSingletons("tea", 2, 2), createSingletons("jam", 3, 4), new long[] {2, 2}, 4);
+
+    String text =
+        writeRows(OutputFormat.NDJSON, ResultColumns.ofRules(rules, null)).toString(UTF_8);
+
+    assertEquals(
+        List.of("\"Infinity\"", "null"),
+        text.lines().map(line -> JSON.readTree(line).get("conviction").toString()).toList());
+  }
+
+  @Test
+  void independentReaderReadsParquet() throws IOException {
+    for (ItemsetTable table :
+        List.of(
+            createSingletons("tea"),
+            createTable("04011", "🍌"),
+            createSingletons("tea", LongStream.range(0, 100_000).toArray()))) {
+      byte[] bytes =
+          writeRows(OutputFormat.PARQUET, ResultColumns.ofItemsets(table, 8, null)).toByteArray();
+
+      try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(ByteBuffer.wrap(bytes)));
+          RowReader reader = file.rowReader()) {
+        for (int row = 0; row < table.getRowCount(); row++) {
+          assertTrue(reader.hasNext());
+          reader.next();
+          List<String> items = new ArrayList<>();
+          reader.getList("items").strings().forEach(items::add);
+          assertEquals(table.getItems(row), items);
+          assertEquals(table.counts()[row], reader.getLong("count"));
+          assertEquals(table.counts()[row] / 8.0, reader.getDouble("support"));
+        }
+        assertFalse(reader.hasNext());
+      }
+    }
+  }
+}
