@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 /**
  * Redirects requests to the coordinator that can serve them.
  *
- * @param urlsById the base URL of each other coordinator, without a trailing slash
+ * @param urlsById the base URL of each coordinator, without a trailing slash
  * @param leaderId returns the leading coordinator, if one is known, without blocking
  */
 public record LeaderRouter(

@@ -71,7 +71,8 @@ public final class QueryApi implements AutoCloseable {
     var query = new QueryEndpoint(engine, results, catalog::getCatalog, router.localId(), metrics);
     var watch = new WatchEndpoint(engine, results, catalog::getCatalog);
     var counts = new CountEndpoint(engine);
-    var status = new StatusEndpoint(engine, router.localId());
+    var status = new StatusEndpoint(engine, router);
+    var console = new ConsoleEndpoints(router);
     var stored =
         new ResultEndpoints(results, catalog::getCatalog, router, limits.workingMemoryBytes());
     routes.post(
@@ -94,6 +95,8 @@ public final class QueryApi implements AutoCloseable {
         "/v1/results/{resultId}/rules",
         Access.ANALYST,
         stored.requireOwner(limitConcurrency("rule requests", stored::handleRules)));
+    routes.get("/", Access.PUBLIC, console::handlePage);
+    routes.get("/console/{file}", Access.PUBLIC, console::handleFile);
     routes.get("/v1/status", Access.ANALYST, router.requireLeader(status::handleStatus));
     routes.get("/v1/catalog", Access.ANALYST, router.requireLeader(catalog::handleGet));
     routes.put(

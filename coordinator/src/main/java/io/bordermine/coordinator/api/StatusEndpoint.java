@@ -8,10 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 
 /** Serves {@code GET /v1/status}. */
-record StatusEndpoint(QueryEngine engine, String coordinatorId) {
+record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
   private record SiteJson(
       String site,
       String health,
@@ -26,7 +27,8 @@ record StatusEndpoint(QueryEngine engine, String coordinatorId) {
 
   void handleStatus(Context context) throws InterruptedException, ExecutionException {
     EngineStatus status = new ClientConnection(context).awaitResult(engine.getStatus());
-    Map<String, Object> reply = new LinkedHashMap<>(Map.of("coordinator", coordinatorId));
+    Map<String, Object> reply = new LinkedHashMap<>(Map.of("coordinator", router.localId()));
+    reply.put("coordinatorUrls", new TreeMap<>(router.urlsById()));
     reply.putAll(
         ReplyFields.describeCut(status.published(), status.cutTimeMillis(), status.membership()));
     reply.put("activeQueryCount", status.activeQueryCount());
