@@ -1,0 +1,45 @@
+package io.bordermine.site;
+
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.border.BorderService;
+import io.bordermine.site.ingestion.IngestionService;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+
+/** One copy of one site, with its own directory. Methods are thread-safe and do not block. */
+public final class SiteNode {
+  private final EventLoop loop;
+  private final IngestionService ingestion;
+  private final BorderService border;
+
+  public SiteNode(
+      NodeRuntime runtime, SiteSettings settings, BorderService.Settings borderSettings, MeterRegistry registry) {
+    loop = runtime.loop();
+    ingestion = new IngestionService(runtime, settings, registry);
+    border = new BorderService(runtime, borderSettings, ingestion.getLog(), registry);
+  }
+
+  public void start() {
+    ingestion.start();
+    loop.execute(border::start);
+  }
+
+  /** Stops the copy. The future completes when its log is closed. */
+  public CompletableFuture<Void> close() {
+    loop.execute(border::close);
+    return ingestion.close();
+  }
+
+  public IngestionService getIngestion() {
+    return ingestion;
+  }
+
+  /** Returns why the copy has not caught up, or "" if it serves or is an unassigned spare. */
+  public String getNotReadyReason() {
+    CommittedLog.State state = ingestion.getLog().getState();
+    return state.committed() != null || ingestion.getLog().isSpare()
+        ? ""
+        : ingestion.getSite() + ": " + state.problem();
+  }
+}

@@ -1,0 +1,211 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.CountList;
+import io.bordermine.counting.PlanCounts;
+import java.util.function.LongPredicate;
+
+/**
+ * The counters of one plan: exact for tracked itemsets, untracked items and explicit candidates,
+ * and bounds for implicit candidates. Reports treat an implicit candidate's excess as 0, so they
+ * are exact while no bound is above the quota.
+ */
+final class BorderCounts {
+  private final PagedCounters tracked;
+  private final PagedCounters untrackedItems;
+  private final CandidateTable explicit;
+  private final ImplicitBounds implicit;
+  private long quota;
+
+  BorderCounts(long quota) {
+    this(
+        quota,
+        new PagedCounters(),
+        new PagedCounters(),
+        new CandidateTable(),
+        new ImplicitBounds());
+  }
+
+  private BorderCounts(
+      long quota,
+      PagedCounters tracked,
+      PagedCounters untrackedItems,
+      CandidateTable explicit,
+      ImplicitBounds implicit) {
+    this.quota = quota;
+    this.tracked = tracked;
+    this.untrackedItems = untrackedItems;
+    this.explicit = explicit;
+    this.implicit = implicit;
+  }
+
+  long getQuota() {
+    return quota;
+  }
+
+  long getExplicitCount() {
+    return explicit.size();
+  }
+
+  ImplicitBounds getImplicitBounds() {
+    return implicit;
+  }
+
+  /** Stores the result of a window scan for itemsets that have no counters yet. */
+  void addScanResult(PlanCounts counts, int watermark) {
+    if (watermark > implicit.getWatermark()) {
+      raiseWatermark(watermark);
+    }
+    addCounts(counts.tracked(), tracked);
+    addCounts(counts.untrackedItems(), untrackedItems);
+    explicit.insertAll(counts.candidates().toVector());
+  }
+
+  private static void addCounts(CountList counts, PagedCounters target) {
+    for (int index = 0; index < counts.size(); index++) {
+      target.add((int) counts.getKey(index), (int) counts.getCount(index));
+    }
+  }
+
+  /** Makes the candidates implicit that are at most {@code watermark}, itself at most the quota. */
+  void raiseWatermark(int watermark) {
+    explicit.retainAbove(watermark);
+    implicit.raiseWatermark(watermark);
+  }
+
+  /** Moves the count of the item with dictionary code {@code code} to plan index {@code index}. */
+  void trackItem(int code, int index) {
+    tracked.add(index, untrackedItems.add(code, -untrackedItems.get(code)));
+  }
+
+  /** Moves a candidate's count to plan index {@code index}. Returns false if it is unknown. */
+  boolean trackCandidate(long key, int index) {
+    int count = explicit.addIfPresent(key, 0);
+    if (count == CandidateTable.ABSENT) {
+      implicit.removeSuspect(key);
+      return implicit.getWatermark() == 0;
+    }
+    tracked.add(index, explicit.addIfPresent(key, -count));
+    return true;
+  }
+
+  /** Applies the counts of the baskets that enter and leave the window. Returns the change. */
+  Report applyBatches(PlanCounts added, PlanCounts removed) {
+    SparseVector differences = subtract(added.tracked(), removed.tracked());
+    for (int index = 0; index < differences.size(); index++) {
+      tracked.add((int) differences.keys()[index], (int) differences.values()[index]);
+    }
+    return new Report(
+        differences,
+        updateCandidates(subtract(added.candidates(), removed.candidates())),
+        updateItems(subtract(added.untrackedItems(), removed.untrackedItems())));
+  }
+
+  private static SparseVector subtract(CountList added, CountList removed) {
+    return added.toVector().subtract(removed.toVector());
+  }
+
+  private SparseVector updateItems(SparseVector differences) {
+    VectorBuilder excessChanges = new VectorBuilder();
+    for (int index = 0; index < differences.size(); index++) {
+      int code = (int) differences.keys()[index];
+      int difference = (int) differences.values()[index];
+      excessChanges.add(
+          code, computeExcessChange(untrackedItems.add(code, difference), difference));
+    }
+    return excessChanges.build();
+  }
+
+  private SparseVector updateCandidates(SparseVector differences) {
+    VectorBuilder excessChanges = new VectorBuilder();
+    VectorBuilder insertions = new VectorBuilder();
+    for (int index = 0; index < differences.size(); index++) {
+      long key = differences.keys()[index];
+      int difference = (int) differences.values()[index];
+      int previous = explicit.addIfPresent(key, difference);
+      if (previous != CandidateTable.ABSENT) {
+        excessChanges.add(key, computeExcessChange(previous, difference));
+      } else if (implicit.getWatermark() == 0) {
+        insertions.add(key, difference);
+        excessChanges.add(key, computeExcessChange(0, difference));
+      } else {
+        implicit.addDifference(key, difference, quota);
+      }
+    }
+    explicit.insertAll(insertions.build());
+    return excessChanges.build();
+  }
+
+  private long computeExcessChange(long previous, int difference) {
+    return Plan.computeExcess(previous + difference, quota) - Plan.computeExcess(previous, quota);
+  }
+
+  /** Replaces the suspects' bounds by their exact counts. Returns the change. */
+  Report resolveSuspects(SparseVector counts) {
+    VectorBuilder excesses = new VectorBuilder();
+    VectorBuilder insertions = new VectorBuilder();
+    for (int index = 0; index < counts.size(); index++) {
+      long count = counts.values()[index];
+      if (count > implicit.getWatermark()) {
+        insertions.add(counts.keys()[index], count);
+        excesses.add(counts.keys()[index], Plan.computeExcess(count, quota));
+      }
+    }
+    explicit.insertAll(insertions.build());
+    implicit.clearSuspects();
+    return new Report(SparseVector.EMPTY, excesses.build(), SparseVector.EMPTY);
+  }
+
+  /** Changes the quota. Returns the change of the excesses. */
+  Report changeQuota(long newQuota) {
+    long oldQuota = quota;
+    quota = newQuota;
+    if (newQuota == oldQuota) {
+      return Report.EMPTY;
+    }
+    VectorBuilder excesses = new VectorBuilder();
+    VectorBuilder itemExcesses = new VectorBuilder();
+    long threshold = Math.min(oldQuota, newQuota);
+    explicit.visitCountsAbove(threshold, collectQuotaChanges(oldQuota, excesses));
+    untrackedItems.visitCountsAbove(threshold, collectQuotaChanges(oldQuota, itemExcesses));
+    return new Report(SparseVector.EMPTY, excesses.build(), itemExcesses.build());
+  }
+
+  private CountVisitor collectQuotaChanges(long oldQuota, VectorBuilder changes) {
+    return (key, count) ->
+        changes.add(key, Plan.computeExcess(count, quota) - Plan.computeExcess(count, oldQuota));
+  }
+
+  /**
+   * Reports the counts from plan index {@code firstIndex} on and the excesses of the candidates
+   * that {@code filter} accepts. It includes the item excesses if it includes the root.
+   */
+  Report createReport(int firstIndex, LongPredicate filter) {
+    VectorBuilder counts = new VectorBuilder();
+    VectorBuilder excesses = new VectorBuilder();
+    VectorBuilder itemExcesses = new VectorBuilder();
+    tracked.visitCountsAbove(
+        0, (index, count) -> counts.add(index, index < firstIndex ? 0 : count));
+    explicit.visitCountsAbove(
+        quota,
+        (key, count) -> excesses.add(key, filter.test(key) ? Plan.computeExcess(count, quota) : 0));
+    if (firstIndex == Plan.ROOT) {
+      untrackedItems.visitCountsAbove(
+          quota, (code, count) -> itemExcesses.add(code, Plan.computeExcess(count, quota)));
+    }
+    return new Report(counts.build(), excesses.build(), itemExcesses.build());
+  }
+
+  BorderCounts copy() {
+    return new BorderCounts(
+        quota, tracked.copy(), untrackedItems.copy(), explicit.copy(), implicit.copy());
+  }
+
+  long getByteSize() {
+    return tracked.getByteSize()
+        + untrackedItems.getByteSize()
+        + explicit.getByteSize()
+        + implicit.getByteSize();
+  }
+}

@@ -1,0 +1,66 @@
+package io.bordermine.site.border;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+
+/** The meters of one copy, each tagged with its site. Thread-safe. */
+final class BorderMetrics {
+  private final MeterRegistry registry;
+  private final Tags tags;
+  private final Set<Meter> meters = ConcurrentHashMap.newKeySet();
+  private final Counter scans;
+  private final Counter updatedBaskets;
+
+  BorderMetrics(MeterRegistry registry, String site) {
+    this.registry = registry;
+    this.tags = Tags.of("site", site);
+    this.scans = getCounter("bordermine.window.scans");
+    this.updatedBaskets = getCounter("bordermine.border.updated.baskets");
+  }
+
+  <T> void registerCounter(String name, T source, ToDoubleFunction<T> getter) {
+    meters.add(FunctionCounter.builder(name, source, getter).tags(tags).register(registry));
+  }
+
+  void registerGauge(String name, Supplier<Number> getter) {
+    meters.add(Gauge.builder(name, getter).tags(tags).register(registry));
+  }
+
+  /** Records one pass over the whole window. */
+  void recordScan(String cause, long basketCount) {
+    scans.increment();
+    getCounter("bordermine.window.scanned.baskets", "cause", cause).increment((double) basketCount);
+  }
+
+  /** Records that one plan's counts were updated from inserted or expired baskets. */
+  void recordUpdate(long basketCount) {
+    updatedBaskets.increment((double) basketCount);
+  }
+
+  void recordReply(String task, int byteCount) {
+    getCounter("bordermine.cross.site.replies", "task", task).increment();
+    getCounter("bordermine.cross.site.reply.bytes", "task", task).increment(byteCount);
+  }
+
+  void recordRefusal(String reason) {
+    getCounter("bordermine.cross.site.refusals", "reason", reason).increment();
+  }
+
+  void close() {
+    meters.forEach(registry::remove);
+  }
+
+  private Counter getCounter(String name, String... extraTags) {
+    Counter counter = registry.counter(name, tags.and(extraTags));
+    meters.add(counter);
+    return counter;
+  }
+}

@@ -1,0 +1,241 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Heartbeat;
+import io.bordermine.protocol.wire.Position;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.CommittedLog;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the coordinators' requests from one copy of a site. Confined to the site's event loop.
+ */
+public final class BorderService {
+  /** Commits within this delay share one heartbeat. */
+  private static final Duration HEARTBEAT_DELAY = Duration.ofMillis(20);
+
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+  private final NodeRuntime runtime;
+  private final Settings settings;
+  private final CommittedLog log;
+  private final BorderMetrics metrics;
+  private final Uplink uplink;
+  private final RequestTracker requests;
+  private volatile TaskRunner runner;
+
+  /** The link on which a leading coordinator was last heard. */
+  private Uplink.@Nullable Link leaderLink;
+
+  /** The highest position that the state of {@link #runner} may depend on. */
+  private SitePosition observedPosition = SitePosition.ORIGIN;
+
+  private boolean heartbeatScheduled;
+  private boolean closed;
+
+  /**
+   * The configuration of one copy.
+   *
+   * @param node the id of the process
+   * @param memoryBudgetBytes the heap for this copy's counts of all plans. The counts of tracked
+   *     itemsets and of candidates above the quota are kept even if they exceed it.
+   * @param shared the same instance for all copies in the process
+   */
+  public record Settings(
+      String site,
+      String node,
+      Uplink.Parents parents,
+      long memoryBudgetBytes,
+      SharedResources shared) {}
+
+  public BorderService(
+      NodeRuntime runtime, Settings settings, CommittedLog log, MeterRegistry meters) {
+    this.runtime = runtime;
+    this.settings = settings;
+    this.log = log;
+    metrics = new BorderMetrics(meters, settings.site());
+    uplink = new Uplink(runtime, settings.parents(), new UplinkListener());
+    requests = new RequestTracker(runtime, settings.site(), settings.shared().scheduler, metrics);
+    runner = createRunner();
+    metrics.registerCounter("bordermine.cross.site.sent.bytes", uplink, Uplink::getSentBytes);
+    metrics.registerCounter(
+        "bordermine.cross.site.heartbeat.bytes", uplink, Uplink::getHeartbeatBytes);
+    metrics.registerGauge("bordermine.window.memory.bytes", () -> runner.window.getByteSize());
+    metrics.registerGauge("bordermine.border.memory.bytes", () -> runner.budget.getUsedBytes());
+  }
+
+  public void start() {
+    log.addListener(this::handleLogChange);
+    uplink.start();
+    scheduleMaintenance(
+        Duration.ofNanos(runtime.random().nextLong(MAINTENANCE_INTERVAL.toNanos())));
+  }
+
+  public void close() {
+    closed = true;
+    uplink.close();
+    closeRunner("the copy is stopping");
+    metrics.close();
+  }
+
+  private TaskRunner createRunner() {
+    return new TaskRunner(runtime, settings, log, metrics, this::requestChain);
+  }
+
+  private void closeRunner(String reason) {
+    requests.refuseAll(new RefusalException(RefusalReason.UNAVAILABLE, reason));
+    runner.close();
+  }
+
+  private void scheduleMaintenance(Duration delay) {
+    runtime.loop().schedule(delay, this::runMaintenance);
+  }
+
+  private void runMaintenance() {
+    if (!closed) {
+      SitePosition committed = observeCommittedPosition();
+      if (committed != null) {
+        runner.maintenance.runMaintenance(committed);
+      }
+      scheduleMaintenance(MAINTENANCE_INTERVAL);
+    }
+  }
+
+  private void handleLogChange() {
+    if (closed) {
+      return;
+    }
+    if (observeCommittedPosition() == null) {
+      // Recovery may replace operations that a running task is about to read.
+      requests.refuseAll(createUnavailableRefusal());
+    }
+    if (!heartbeatScheduled) {
+      heartbeatScheduled = true;
+      runtime.loop().schedule(HEARTBEAT_DELAY, this::sendScheduledHeartbeat);
+    }
+  }
+
+  private void sendScheduledHeartbeat() {
+    heartbeatScheduled = false;
+    uplink.sendHeartbeat();
+  }
+
+  /** Returns the committed position, and discards all derived state if the history has changed. */
+  private @Nullable SitePosition observeCommittedPosition() {
+    SitePosition committed = log.getState().committed();
+    if (committed != null && !committed.equals(observedPosition)) {
+      if (!runner.window.containsPosition(observedPosition)) {
+        closeRunner("recovery has replaced the log");
+        runner = createRunner();
+      }
+      observedPosition = committed;
+    }
+    return committed;
+  }
+
+  private void requestChain(long version) {
+    if (leaderLink != null) {
+      leaderLink.send(UpstreamMessage.newBuilder().setMissingPlanVersion(version).build());
+    }
+  }
+
+  private void handleRequest(Uplink.Link link, Request request) {
+    leaderLink = link;
+    try {
+      SiteRange range = confirmRange(request);
+      if (request.hasProbe()) {
+        requests.sendReply(link, request, Reply.newBuilder().addRanges(range));
+      } else {
+        requests.startRequest(link, request, job -> runner.runTask(request, range, job));
+      }
+    } catch (RefusalException e) {
+      requests.sendRefusal(link, request, e);
+    }
+  }
+
+  /** Checks that the log contains the request's positions, and returns the range of the reply. */
+  private SiteRange confirmRange(Request request) {
+    if (request.getRangesCount() != 1 || !request.getRanges(0).getSite().equals(settings.site())) {
+      throw new RefusalException(
+          RefusalReason.UNAVAILABLE, "ranges must have one element, for site " + settings.site());
+    }
+    SiteRange.Builder range = request.getRanges(0).toBuilder();
+    requireCommittedPosition();
+    confirmPosition(range.getFrom(), request.hasProbe());
+    confirmPosition(range.getTo(), false);
+    SitePosition committed = requireCommittedPosition();
+    if (request.hasProbe()) {
+      range.setTo(Positions.encode(committed));
+    }
+    return range.setEpoch(log.getState().epoch()).build();
+  }
+
+  private void confirmPosition(Position position, boolean published) {
+    if (position.getSequence() < 0 || !log.confirmPosition(Positions.decode(position), published)) {
+      throw new RefusalException(
+          RefusalReason.UNKNOWN_POSITION,
+          "the log lacks sequence %d with chain hash %x"
+              .formatted(position.getSequence(), position.getChainHash()));
+    }
+  }
+
+  private SitePosition requireCommittedPosition() {
+    SitePosition committed = observeCommittedPosition();
+    if (committed == null) {
+      throw createUnavailableRefusal();
+    }
+    return committed;
+  }
+
+  private RefusalException createUnavailableRefusal() {
+    return new RefusalException(RefusalReason.UNAVAILABLE, log.getState().problem());
+  }
+
+  private final class UplinkListener implements Uplink.Listener {
+    @Override
+    public void onMessage(Uplink.Link link, DownstreamMessage message) {
+      if (closed) {
+        return;
+      }
+      switch (message.getBodyCase()) {
+        case REQUEST -> handleRequest(link, message.getRequest());
+        case CANCELLED_REQUEST_ID -> requests.cancelRequest(message.getCancelledRequestId());
+        case PLAN_CHAIN -> runner.registry.acceptChain(message.getPlanChain());
+        case ASSIGNMENT -> log.assign(message.getAssignment());
+        case ACTIVE_PLANS -> {
+          leaderLink = link;
+          log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
+          runner.maintenance.acceptActivePlans(message.getActivePlans());
+        }
+        default -> {} // A message of a newer protocol version.
+      }
+    }
+
+    @Override
+    public Heartbeat createHeartbeat() {
+      CommittedLog.State state = log.getState();
+      CopyStatus.Builder status =
+          CopyStatus.newBuilder()
+              .setSite(settings.site())
+              .setNode(settings.node())
+              .setEpoch(state.epoch())
+              .setProblem(state.problem())
+              .setLoggedSequence(state.loggedSequence());
+      if (state.committed() != null) {
+        status.setCommitted(Positions.encode(state.committed()));
+      }
+      return Heartbeat.newBuilder().addCopies(status).build();
+    }
+  }
+}

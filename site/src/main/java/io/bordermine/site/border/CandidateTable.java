@@ -1,0 +1,170 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import java.util.Arrays;
+
+/**
+ * The exact counts of the explicit candidates, as compressed sparse rows of 3 or 4 bytes an entry.
+ * A row holds the candidates with one parent. Rows are stored in blocks, so that an insertion
+ * copies only the blocks that it changes.
+ */
+final class CandidateTable {
+  static final int ABSENT = -1;
+
+  private static final int BLOCK_BITS = 8;
+  private static final int BLOCK_ROWS = 1 << BLOCK_BITS;
+  private static final Block EMPTY_BLOCK =
+      new Block(new PackedInts(BLOCK_ROWS + 1, 0), new PackedInts(0, 0), new PackedInts(0, 0));
+
+  private Block[] blocks = new Block[0];
+  private long size;
+  private long byteSize;
+
+  long size() {
+    return size;
+  }
+
+  long getByteSize() {
+    return byteSize;
+  }
+
+  /** Adds to the count of {@code key}, and returns its previous count or {@link #ABSENT}. */
+  int addIfPresent(long key, int difference) {
+    Block block = getBlock(getBlockIndex(key));
+    int end = block.offsets.get(getRow(key) + 1);
+    int item = Plan.getKeyItem(key);
+    int offset = block.items.findLowerBound(block.offsets.get(getRow(key)), end, item);
+    if (offset == end || block.items.get(offset) != item) {
+      return ABSENT;
+    }
+    int previous = block.counts.get(offset);
+    block.counts.set(offset, previous + difference);
+    return previous;
+  }
+
+  /** Inserts counts whose keys are absent. */
+  void insertAll(SparseVector counts) {
+    long[] keys = counts.keys();
+    for (int start = 0, end = 0; start < keys.length; start = end) {
+      int blockIndex = getBlockIndex(keys[start]);
+      while (end < keys.length && getBlockIndex(keys[end]) == blockIndex) {
+        end++;
+      }
+      setBlock(blockIndex, getBlock(blockIndex).merge(counts, start, end));
+    }
+  }
+
+  /** Removes the counts at or below {@code watermark}. */
+  void retainAbove(int watermark) {
+    for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
+      VectorBuilder retained = new VectorBuilder();
+      blocks[blockIndex].visitCountsAbove(blockIndex, watermark, retained::add);
+      if (retained.size() < blocks[blockIndex].size()) {
+        setBlock(blockIndex, EMPTY_BLOCK.merge(retained.build(), 0, retained.size()));
+      }
+    }
+  }
+
+  void visitCountsAbove(long threshold, CountVisitor visitor) {
+    for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
+      blocks[blockIndex].visitCountsAbove(blockIndex, threshold, visitor);
+    }
+  }
+
+  CandidateTable copy() {
+    CandidateTable copy = new CandidateTable();
+    for (int blockIndex = blocks.length - 1; blockIndex >= 0; blockIndex--) {
+      Block block = blocks[blockIndex];
+      if (block.size() > 0) {
+        copy.setBlock(blockIndex, new Block(block.offsets, block.items, block.counts.copy()));
+      }
+    }
+    return copy;
+  }
+
+  private Block getBlock(int blockIndex) {
+    return blockIndex < blocks.length ? blocks[blockIndex] : EMPTY_BLOCK;
+  }
+
+  private void setBlock(int blockIndex, Block block) {
+    int length = blocks.length;
+    if (blockIndex >= length) {
+      blocks = Arrays.copyOf(blocks, blockIndex + 1 + blockIndex / 4);
+      Arrays.fill(blocks, length, blocks.length, EMPTY_BLOCK);
+    }
+    size += block.size() - blocks[blockIndex].size();
+    byteSize += block.getByteSize() - blocks[blockIndex].getByteSize();
+    blocks[blockIndex] = block;
+  }
+
+  private static int getBlockIndex(long key) {
+    return Plan.getKeyParent(key) >> BLOCK_BITS;
+  }
+
+  private static int getRow(long key) {
+    return Plan.getKeyParent(key) & (BLOCK_ROWS - 1);
+  }
+
+  /** Only {@code counts} is modified, so copies of a table share the other two. */
+  private record Block(PackedInts offsets, PackedInts items, PackedInts counts) {
+    int size() {
+      return items.size();
+    }
+
+    long getByteSize() {
+      return size() == 0 ? 0 : offsets.getByteSize() + items.getByteSize() + counts.getByteSize();
+    }
+
+    /** Returns this block with the elements of {@code added} from {@code start} to {@code end}. */
+    Block merge(SparseVector added, int start, int end) {
+      int maxItem = items.getMaxValue();
+      int maxCount = counts.getMaxValue();
+      for (int index = start; index < end; index++) {
+        maxItem |= Plan.getKeyItem(added.keys()[index]);
+        maxCount |= (int) added.values()[index];
+      }
+      int mergedSize = size() + end - start;
+      Block merged =
+          new Block(
+              new PackedInts(BLOCK_ROWS + 1, mergedSize),
+              new PackedInts(mergedSize, maxItem),
+              new PackedInts(mergedSize, maxCount));
+      int copiedEnd = 0;
+      for (int row = 0, index = start; row < BLOCK_ROWS; row++) {
+        int rowEnd = offsets.get(row + 1);
+        for (; index < end && getRow(added.keys()[index]) == row; index++) {
+          int item = Plan.getKeyItem(added.keys()[index]);
+          int offset = items.findLowerBound(Math.max(copiedEnd, offsets.get(row)), rowEnd, item);
+          copyEntries(copiedEnd, offset, merged, index - start);
+          copiedEnd = offset;
+          merged.items.set(offset + index - start, item);
+          merged.counts.set(offset + index - start, (int) added.values()[index]);
+        }
+        merged.offsets.set(row + 1, rowEnd + index - start);
+      }
+      copyEntries(copiedEnd, size(), merged, end - start);
+      return merged;
+    }
+
+    private void copyEntries(int start, int end, Block target, int displacement) {
+      if (start < end) {
+        items.copyRange(start, target.items, start + displacement, end - start);
+        counts.copyRange(start, target.counts, start + displacement, end - start);
+      }
+    }
+
+    void visitCountsAbove(int blockIndex, long threshold, CountVisitor visitor) {
+      for (int offset = 0, row = 0, size = size(); offset < size; offset++) {
+        int count = counts.get(offset);
+        if (count > threshold) {
+          while (offsets.get(row + 1) <= offset) {
+            row++;
+          }
+          visitor.visitCount(
+              Plan.createKey(blockIndex * BLOCK_ROWS + row, items.get(offset)), count);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.bordermine.site.border;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * Upper bounds on the counts of the candidates that are not explicit.
+ *
+ * <p>Each was at most the watermark at the last recount. A one-row count-min sketch accumulates its
+ * increases since then, so watermark plus cell bounds its count. A candidate whose bound comes
+ * halfway from the watermark to the quota becomes a <em>suspect</em>, with a bound of its own that
+ * also falls with expiries. See journal/border-maintenance.md.
+ */
+final class ImplicitBounds {
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  private int watermark;
+
+  /** Bounds every implicit candidate that is not a suspect. */
+  private int commonBound;
+
+  /** 0 until the first update, when the plan has reached its size. */
+  private int cellCount;
+
+  private PagedCounters sketch = new PagedCounters();
+  private Long2IntOpenHashMap suspects = new Long2IntOpenHashMap();
+
+  /** The number of candidates that have become suspects since the last recount. */
+  private long suspectTotal;
+
+  /** Returns the watermark. While it is 0, every implicit candidate has a count of 0. */
+  int getWatermark() {
+    return watermark;
+  }
+
+  /** Covers further candidates, whose counts are at most {@code newWatermark}. */
+  void raiseWatermark(int newWatermark) {
+    watermark = Math.max(watermark, newWatermark);
+    commonBound = Math.max(commonBound, watermark);
+  }
+
+  /** Sets the size of the sketch, unless it has been set. */
+  void initializeSketch(int newCellCount) {
+    cellCount = cellCount == 0 ? newCellCount : cellCount;
+  }
+
+  /** Records a change of the count of an implicit candidate. */
+  void addDifference(long key, int difference, long quota) {
+    if (!suspects.isEmpty() && suspects.containsKey(key)) {
+      suspects.addTo(key, difference);
+    } else if (difference > 0 && commonBound != Integer.MAX_VALUE) {
+      long hash = key * HASH_MULTIPLIER;
+      int cell =
+          (int) Math.unsignedMultiplyHigh((hash ^ (hash >>> 32)) * HASH_MULTIPLIER, cellCount);
+      int bound = watermark + sketch.get(cell) + difference;
+      if (2L * bound <= watermark + quota) {
+        sketch.add(cell, difference);
+        commonBound = Math.max(commonBound, bound);
+      } else {
+        suspects.put(key, bound);
+        suspectTotal++;
+      }
+    }
+  }
+
+  /** Above {@code maxSuspectCount} suspects, discards all bounds, which forces a recount. */
+  void limitSuspects(long maxSuspectCount) {
+    if (suspects.size() > maxSuspectCount) {
+      commonBound = Integer.MAX_VALUE;
+      clearSuspects();
+    }
+  }
+
+  int getCommonBound() {
+    return commonBound;
+  }
+
+  int findMaxSuspectBound() {
+    return suspects.values().intStream().max().orElse(0);
+  }
+
+  long getSuspectTotal() {
+    return suspectTotal;
+  }
+
+  /** Returns the keys of the suspects in ascending order. */
+  long[] listSuspects() {
+    long[] keys = suspects.keySet().toLongArray();
+    Arrays.sort(keys);
+    return keys;
+  }
+
+  /** Removes a key that is no longer a candidate. */
+  void removeSuspect(long key) {
+    suspects.remove(key);
+  }
+
+  /** Call it once each suspect is explicit or known to be at most the watermark. */
+  void clearSuspects() {
+    suspects = new Long2IntOpenHashMap();
+  }
+
+  ImplicitBounds copy() {
+    ImplicitBounds copy = new ImplicitBounds();
+    copy.watermark = watermark;
+    copy.commonBound = commonBound;
+    copy.cellCount = cellCount;
+    copy.sketch = sketch.copy();
+    copy.suspects = suspects.clone();
+    copy.suspectTotal = suspectTotal;
+    return copy;
+  }
+
+  long getByteSize() {
+    return sketch.getByteSize() + 24L * suspects.size();
+  }
+}

@@ -1,0 +1,352 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.counting.PlanCounter;
+import io.bordermine.counting.PlanCounts;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.Segment;
+import io.bordermine.protocol.wire.RefusalReason;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One plan's counts at one log position, and the scans that move them to another position or a
+ * larger plan. One thread uses an instance at a time.
+ *
+ * <p>Each step scans first and modifies the counters afterwards. A method that fails in a scan, by
+ * cancellation for example, therefore leaves a consistent state and may be called again.
+ */
+final class LocalCounts {
+  /** Batches are counted in groups of about this many baskets, which bounds temporary memory. */
+  private static final int STEP_BASKETS = 4096;
+
+  private static final long MAX_STEP_CANDIDATES = 3_000_000;
+
+  /** A move over up to this many baskets is short: it never becomes a recount to save time. */
+  static final long SHORT_MOVE_BASKETS = 50_000;
+
+  /** How many baskets a window scan counts in the time that an update takes for one. */
+  private static final int UPDATE_COST_RATIO = 8;
+
+  /** The limit on the candidates above the quota, which are explicit whatever the budget. */
+  private static final long MAX_EXCESS_COUNT = 20_000_000;
+
+  private final Window window;
+  private final MemoryBudget budget;
+  private final BorderMetrics metrics;
+  private Plan plan;
+  private PlanCounter counter;
+  private BorderCounts counts = new BorderCounts(0);
+  private SitePosition position = SitePosition.ORIGIN;
+
+  /** The highest quota since the last recount. */
+  private long peakQuota;
+
+  /** The explicit candidates left when the watermark could not rise further, and otherwise 0. */
+  private long compactedCount;
+
+  /** The position that {@link #changes} is relative to; null while changes are not recorded. */
+  private @Nullable SitePosition changeOrigin;
+
+  private Report changes = Report.EMPTY;
+
+  private interface Scanner {
+    PlanCounts scan(List<Segment> segments, int watermark, long maxCandidates);
+  }
+
+  /** Creates the counts of the empty log. */
+  LocalCounts(Plan plan, Window window, MemoryBudget budget, BorderMetrics metrics) {
+    this.window = window;
+    this.budget = budget;
+    this.metrics = metrics;
+    this.plan = plan;
+    this.counter = new PlanCounter(plan, window.getDictionary());
+  }
+
+  /** Returns an independent copy that does not record changes. */
+  LocalCounts fork() {
+    LocalCounts fork = new LocalCounts(plan, window, budget, metrics);
+    fork.counts = counts.copy();
+    fork.position = position;
+    fork.peakQuota = peakQuota;
+    return fork;
+  }
+
+  Plan getPlan() {
+    return plan;
+  }
+
+  SitePosition getPosition() {
+    return position;
+  }
+
+  long getByteSize() {
+    return counts.getByteSize();
+  }
+
+  /**
+   * Returns the report at {@code to} minus that at {@code from}, or null if that needs a long move
+   * or a recount and {@code longRunning} is false. A repeated range costs no counting.
+   */
+  @Nullable Report refresh(
+      SitePosition from, SitePosition to, boolean longRunning, ScanContext context) {
+    if (!from.equals(changeOrigin)) {
+      changeOrigin = null;
+      changes = Report.EMPTY;
+      if (!moveTo(from, longRunning, context)) {
+        return null;
+      }
+      changeOrigin = from;
+    }
+    return moveTo(to, longRunning, context) ? changes : null;
+  }
+
+  /** Makes all excesses exact at {@code target}. Returns false as {@link #refresh} returns null. */
+  boolean moveTo(SitePosition target, boolean longRunning, ScanContext context) {
+    long maxBaskets =
+        Math.max(SHORT_MOVE_BASKETS, longRunning ? target.getBasketCount() / UPDATE_COST_RATIO : 0);
+    if (countChangedBaskets(position, target) <= maxBaskets && applyOperations(target, context)) {
+      if (counts.getImplicitBounds().findMaxSuspectBound() > counts.getQuota()) {
+        resolveSuspects(context);
+      }
+      return true;
+    }
+    if (longRunning) {
+      recount(target, context);
+    }
+    return longRunning;
+  }
+
+  private static long countChangedBaskets(SitePosition first, SitePosition second) {
+    return Math.abs(first.insertedBaskets() - second.insertedBaskets())
+        + Math.abs(first.expiredBaskets() - second.expiredBaskets());
+  }
+
+  /** Returns false if the batches alone do not suffice to reach {@code target}. */
+  private boolean applyOperations(SitePosition target, ScanContext context) {
+    long targetQuota = plan.getQuota(target.getBasketCount());
+    int direction = Long.signum(target.sequence() - position.sequence());
+    // The higher quota applies in between, which minimizes temporary excesses and suspects.
+    recordChange(counts.changeQuota(Math.max(counts.getQuota(), targetQuota)));
+    peakQuota = Math.max(peakQuota, targetQuota);
+    while (counts.getImplicitBounds().getCommonBound() <= targetQuota) {
+      if (position.sequence() == target.sequence()) {
+        recordChange(counts.changeQuota(targetQuota));
+        return true;
+      }
+      SitePosition next = position;
+      while (next.sequence() != target.sequence()
+          && countChangedBaskets(position, next) < STEP_BASKETS) {
+        next = window.getPosition(next.sequence() + direction);
+      }
+      if (!applyStep(next, context)) {
+        break;
+      }
+    }
+    return false;
+  }
+
+  private boolean applyStep(SitePosition next, ScanContext context) {
+    Window.Difference difference = window.computeDifference(position.sequence(), next.sequence());
+    PlanCounts added = countBatches(difference.added(), context);
+    PlanCounts removed = added == null ? null : countBatches(difference.removed(), context);
+    if (added == null || removed == null) {
+      return false;
+    }
+    ImplicitBounds implicit = counts.getImplicitBounds();
+    implicit.initializeSketch(computeSketchSize(next.getBasketCount()));
+    recordChange(counts.applyBatches(added, removed));
+    implicit.limitSuspects(budget.getSuspectLimit());
+    position = next;
+    enforceBudget();
+    metrics.recordUpdate(added.basketCount() + removed.basketCount());
+    return true;
+  }
+
+  private int computeSketchSize(long basketCount) {
+    long cellCount = Math.min(Math.max(4L * plan.size(), basketCount / 16), 4 * basketCount);
+    return Math.clamp(cellCount, 1, 1 << 24);
+  }
+
+  /** Returns null if a batch has been reclaimed or the batches hold too many candidates. */
+  private @Nullable PlanCounts countBatches(LongSet batches, ScanContext context) {
+    try {
+      return window.readBatches(
+          batches, context, segments -> counter.count(segments, 0, MAX_STEP_CANDIDATES, context));
+    } catch (RefusalException e) {
+      if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
+        throw e;
+      }
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
+        throw e;
+      }
+    }
+    return null;
+  }
+
+  private void recordChange(Report change) {
+    if (changeOrigin != null) {
+      changes = changes.add(change);
+    }
+  }
+
+  private void resolveSuspects(ScanContext context) {
+    long[] keys = counts.getImplicitBounds().listSuspects();
+    recordChange(
+        counts.resolveSuspects(
+            window.scanWindow(
+                position.sequence(),
+                "suspects",
+                context,
+                segments -> counter.countCandidates(keys, segments, context).toVector())));
+  }
+
+  /** Replaces all counters by a scan of the window at {@code target}. */
+  void recount(SitePosition target, ScanContext context) {
+    BorderCounts recounted = new BorderCounts(plan.getQuota(target.getBasketCount()));
+    scanWithinBudget(
+        plan,
+        target,
+        recounted,
+        "recount",
+        context,
+        (segments, watermark, limit) -> counter.count(segments, watermark, limit, context));
+    if (changeOrigin != null) {
+      Report previous = counts.createReport(Plan.ROOT, _ -> true);
+      recordChange(recounted.createReport(Plan.ROOT, _ -> true).subtract(previous));
+    }
+    counts = recounted;
+    position = target;
+    peakQuota = counts.getQuota();
+  }
+
+  /** Returns whether {@link #tightenBounds} should run before a refresh has to wait for a scan. */
+  boolean hasLooseBounds() {
+    ImplicitBounds implicit = counts.getImplicitBounds();
+    return isRecountDue()
+        || 4L * implicit.findMaxSuspectBound() > implicit.getWatermark() + 3 * counts.getQuota();
+  }
+
+  private boolean isRecountDue() {
+    ImplicitBounds implicit = counts.getImplicitBounds();
+    return implicit.getSuspectTotal() > budget.getSuspectLimit() / 8
+        || (implicit.getWatermark() > 0 && counts.getQuota() < peakQuota - peakQuota / 8);
+  }
+
+  /** Moves to {@code target} and restores the margin between the bounds and the quota. */
+  void tightenBounds(SitePosition target, ScanContext context) {
+    if (isRecountDue()) {
+      recount(target, context);
+      return;
+    }
+    moveTo(target, true, context);
+    if (hasLooseBounds()) {
+      resolveSuspects(context);
+    }
+  }
+
+  /** Changes to {@code successor}, and scans only for the counts that are not known. */
+  void extendPlan(Plan successor, ScanContext context) {
+    if (successor.getVersion() == plan.getVersion()) {
+      return;
+    }
+    BorderCounts extended = counts.copy();
+    PlanCounter successorCounter = new PlanCounter(successor, window.getDictionary());
+    int[] unknownIndexes = trackKnownItemsets(successor, extended);
+    if (unknownIndexes.length > 0 || !PlanRelations.includesExpansions(plan, successor)) {
+      scanWithinBudget(
+          successor,
+          position,
+          extended,
+          "expansion",
+          context,
+          (segments, watermark, limit) ->
+              successorCounter.countAdded(
+                  plan, unknownIndexes, segments, watermark, limit, context));
+    }
+    plan = successor;
+    counter = successorCounter;
+    counts = extended;
+    enforceBudget();
+  }
+
+  /** Returns the new plan indexes whose counts are unknown. */
+  private int[] trackKnownItemsets(Plan successor, BorderCounts extended) {
+    IntArrayList unknownIndexes = new IntArrayList();
+    for (int index = plan.size(); index < successor.size(); index++) {
+      long key = Plan.createKey(successor.getParent(index), successor.getItem(index));
+      if (successor.getParent(index) == Plan.ROOT) {
+        String name = successor.getItemNames().get(successor.getItem(index));
+        extended.trackItem(window.getDictionary().findCode(name), index);
+      } else if (!PlanRelations.isJoin(plan, key) || !extended.trackCandidate(key, index)) {
+        unknownIndexes.add(index);
+      }
+    }
+    return unknownIndexes.toIntArray();
+  }
+
+  /** Reports the counts and the excesses that this plan has and {@code base} lacks. */
+  Report reportExpansion(Plan base) {
+    return counts.createReport(
+        base.getVersion() == Plan.EMPTY.getVersion() ? Plan.ROOT : base.size(),
+        key -> !PlanRelations.isJoin(base, key));
+  }
+
+  /** Scans at the lowest watermark whose result fits, and adds the result to {@code target}. */
+  private void scanWithinBudget(
+      Plan scannedPlan,
+      SitePosition scannedPosition,
+      BorderCounts target,
+      String cause,
+      ScanContext context,
+      Scanner scanner) {
+    int nextWatermark = target.getImplicitBounds().getWatermark();
+    if (nextWatermark == 0
+        && MemoryBudget.estimateOccurringCandidates(scannedPlan, scannedPosition.getBasketCount())
+            > budget.getEntryLimit(0, getByteSize())) {
+      nextWatermark = MemoryBudget.getNextWatermark(0, target.getQuota());
+    }
+    while (true) {
+      int watermark = nextWatermark;
+      boolean isLastAttempt = watermark >= target.getQuota();
+      long limit =
+          isLastAttempt ? MAX_EXCESS_COUNT : budget.getEntryLimit(watermark, getByteSize());
+      try {
+        target.addScanResult(
+            window.scanWindow(
+                scannedPosition.sequence(),
+                cause,
+                context,
+                segments -> scanner.scan(segments, watermark, limit)),
+            watermark);
+        return;
+      } catch (BordermineException e) {
+        if (isLastAttempt || e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
+          throw e;
+        }
+        nextWatermark = MemoryBudget.getNextWatermark(watermark, target.getQuota());
+      }
+    }
+  }
+
+  /** Removes explicit candidates until a margin below the limit is free. */
+  private void enforceBudget() {
+    int watermark = counts.getImplicitBounds().getWatermark();
+    long limit = budget.getEntryLimit(watermark, getByteSize());
+    if (counts.getExplicitCount() <= Math.max(limit, 2 * compactedCount)) {
+      return;
+    }
+    counts.raiseWatermark(watermark);
+    while (counts.getExplicitCount() > limit - limit / 8 && watermark < counts.getQuota()) {
+      watermark = MemoryBudget.getNextWatermark(watermark, counts.getQuota());
+      counts.raiseWatermark(watermark);
+    }
+    compactedCount = watermark < counts.getQuota() ? 0 : counts.getExplicitCount();
+  }
+}

@@ -1,0 +1,99 @@
+package io.bordermine.site.border;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** A fixed number of non-negative ints in 1, 2 or 4 bytes each. It widens on demand. */
+final class PackedInts {
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int OBJECT_OVERHEAD_BYTES = 40;
+
+  private byte[] bytes;
+
+  /** The base-2 logarithm of the bytes per element. */
+  private int shift;
+
+  /** Creates {@code size} zeros, wide enough for {@code maxValue}. */
+  PackedInts(int size, int maxValue) {
+    shift = computeShift(maxValue);
+    bytes = new byte[Math.multiplyExact(size, 1 << shift)];
+  }
+
+  private PackedInts(byte[] bytes, int shift) {
+    this.bytes = bytes;
+    this.shift = shift;
+  }
+
+  private static int computeShift(int value) {
+    return value <= 0xff ? 0 : value <= 0xffff ? 1 : 2;
+  }
+
+  int size() {
+    return bytes.length >> shift;
+  }
+
+  /** Returns the largest value that fits without widening. */
+  int getMaxValue() {
+    return shift == 2 ? Integer.MAX_VALUE : (1 << (8 << shift)) - 1;
+  }
+
+  int get(int index) {
+    return switch (shift) {
+      case 0 -> bytes[index] & 0xff;
+      case 1 -> (char) CHARS.get(bytes, index << 1);
+      default -> (int) INTS.get(bytes, index << 2);
+    };
+  }
+
+  void set(int index, int value) {
+    if (value < 0) {
+      throw new IllegalStateException("element %d would be %d".formatted(index, value));
+    }
+    if (value > getMaxValue()) {
+      widen(value);
+    }
+    switch (shift) {
+      case 0 -> bytes[index] = (byte) value;
+      case 1 -> CHARS.set(bytes, index << 1, (char) value);
+      default -> INTS.set(bytes, index << 2, value);
+    }
+  }
+
+  private void widen(int maxValue) {
+    PackedInts wider = new PackedInts(size(), maxValue);
+    copyRange(0, wider, 0, size());
+    bytes = wider.bytes;
+    shift = wider.shift;
+  }
+
+  void copyRange(int start, PackedInts target, int targetStart, int length) {
+    if (shift == target.shift) {
+      System.arraycopy(bytes, start << shift, target.bytes, targetStart << shift, length << shift);
+      return;
+    }
+    for (int index = 0; index < length; index++) {
+      target.set(targetStart + index, get(start + index));
+    }
+  }
+
+  /** Returns the first index of an ascending range with at least {@code value}, or {@code end}. */
+  int findLowerBound(int start, int end, int value) {
+    int low = start;
+    for (int length = end - start; length > 0; length >>= 1) {
+      low += ((length + 1) >> 1) & ((get(low + (length >> 1)) - value) >> 31);
+    }
+    return low;
+  }
+
+  PackedInts copy() {
+    return new PackedInts(bytes.clone(), shift);
+  }
+
+  long getByteSize() {
+    return (long) OBJECT_OVERHEAD_BYTES + bytes.length;
+  }
+}

@@ -1,0 +1,59 @@
+package io.bordermine.site.border;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An unbounded array of counters. Each page is absent or as narrow as its values allow. */
+final class PagedCounters {
+  private static final int PAGE_BITS = 11;
+  private static final int PAGE_SIZE = 1 << PAGE_BITS;
+
+  private @Nullable PackedInts[] pages = new PackedInts[0];
+
+  /** Returns the counter at {@code index}. */
+  int get(int index) {
+    PackedInts page = index >> PAGE_BITS < pages.length ? pages[index >> PAGE_BITS] : null;
+    return page == null ? 0 : page.get(index & (PAGE_SIZE - 1));
+  }
+
+  /** Adds {@code difference} to the counter at {@code index}, and returns the previous value. */
+  int add(int index, int difference) {
+    int pageIndex = index >> PAGE_BITS;
+    if (pageIndex >= pages.length) {
+      pages = Arrays.copyOf(pages, pageIndex + 1 + pageIndex / 4);
+    }
+    PackedInts page = pages[pageIndex];
+    if (page == null) {
+      page = new PackedInts(PAGE_SIZE, difference);
+      pages[pageIndex] = page;
+    }
+    int previous = page.get(index & (PAGE_SIZE - 1));
+    page.set(index & (PAGE_SIZE - 1), previous + difference);
+    return previous;
+  }
+
+  void visitCountsAbove(long threshold, CountVisitor visitor) {
+    for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+      PackedInts page = pages[pageIndex];
+      for (int offset = 0; page != null && offset < PAGE_SIZE; offset++) {
+        if (page.get(offset) > threshold) {
+          visitor.visitCount((long) pageIndex * PAGE_SIZE + offset, page.get(offset));
+        }
+      }
+    }
+  }
+
+  PagedCounters copy() {
+    PagedCounters copy = new PagedCounters();
+    copy.pages =
+        Arrays.stream(pages)
+            .map(page -> page == null ? null : page.copy())
+            .toArray(PackedInts[]::new);
+    return copy;
+  }
+
+  long getByteSize() {
+    return Arrays.stream(pages).filter(Objects::nonNull).mapToLong(PackedInts::getByteSize).sum();
+  }
+}

@@ -1,0 +1,149 @@
+package io.bordermine.site.border;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.protocol.wire.ActivePlans;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.border.ScanScheduler.Job;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The work that no request waits for: it caches the window, keeps a standby copy's counts current,
+ * tightens bounds before they reach the quota, and drops unused plans. Confined to the event loop.
+ */
+final class PlanMaintenance {
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(30);
+
+  /** Covers the requests for a replaced plan that are still in transit. */
+  private static final Duration SUPERSEDED_GRACE_PERIOD = Duration.ofSeconds(3);
+
+  /** A standby copy counts the batches of this interval together. */
+  private static final Duration ADVANCE_INTERVAL = Duration.ofSeconds(10);
+
+  private final NodeRuntime runtime;
+  private final ScanScheduler scheduler;
+  private final Window window;
+  private final PlanRegistry registry;
+  private CompletableFuture<?> windowUpdate = completedFuture(true);
+  private long cachedSequence;
+
+  PlanMaintenance(
+      NodeRuntime runtime, ScanScheduler scheduler, Window window, PlanRegistry registry) {
+    this.runtime = runtime;
+    this.scheduler = scheduler;
+    this.window = window;
+    this.registry = registry;
+  }
+
+  /** Plans are dropped only here, so all counts survive an outage of the coordinators. */
+  void acceptActivePlans(ActivePlans plans) {
+    plans.getVersionsList().forEach(registry::openSlot);
+    long now = runtime.loop().nanoTime();
+    for (PlanSlot slot : registry.listSlots()) {
+      if (slot.active || plans.getPendingVersionsList().contains(slot.version)) {
+        slot.lastUseNanos = now;
+      }
+      slot.active = plans.getVersionsList().contains(slot.version);
+      slot.everActive |= slot.active;
+      Duration gracePeriod = slot.superseded ? SUPERSEDED_GRACE_PERIOD : GRACE_PERIOD;
+      if (!slot.active && slot.userCount == 0 && now - slot.lastUseNanos > gracePeriod.toNanos()) {
+        registry.dropSlot(slot);
+      }
+    }
+  }
+
+  /** Starts the work that is due. */
+  void runMaintenance(SitePosition committed) {
+    updateWindow(committed.sequence());
+    for (PlanSlot slot : registry.listSlots()) {
+      if (slot.active && slot.maintenanceJob == null && slot.userCount == 0 && slot.isIdle()) {
+        maintainSlot(slot, committed);
+      }
+    }
+  }
+
+  private void updateWindow(long sequence) {
+    if (windowUpdate.isDone() && sequence != cachedSequence) {
+      cachedSequence = sequence;
+      Job job = scheduler.createJob(runtime, true);
+      // A batch that fails to load is read again by the scan that needs it.
+      windowUpdate =
+          supplyAsync(() -> window.evictExpired(sequence), runtime.workers())
+              .thenCompose(missing ->
+                  job.submitScan(context -> window.readBatches(missing, context, List::size)));
+    }
+  }
+
+  private void maintainSlot(PlanSlot slot, SitePosition committed) {
+    LocalCounts counts = slot.counts;
+    long now = runtime.loop().nanoTime();
+    boolean held = now - slot.holdUntilNanos < 0;
+    if (counts != null && counts.hasLooseBounds()) {
+      SitePosition target = held ? counts.getPosition() : committed;
+      startJob(slot, job -> tightenBounds(slot, target, job));
+    } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {
+      slot.holdUntilNanos = now + ADVANCE_INTERVAL.toNanos();
+      startJob(
+          slot,
+          job ->
+              counts == null
+                  ? buildCounts(slot, committed, job)
+                  : advanceCounts(slot, counts, committed, job));
+    }
+  }
+
+  private void startJob(PlanSlot slot, Function<Job, CompletableFuture<?>> operation) {
+    Job job = scheduler.createJob(runtime, true);
+    slot.maintenanceJob = job;
+    var _ =
+        operation
+            .apply(job)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  registry.updateUsedBytes();
+                  if (failure == null) {
+                    slot.maintenanceJob = null;
+                  } else {
+                    Failures.logIfUnexpected(failure);
+                    runtime.loop().schedule(ADVANCE_INTERVAL, () -> slot.maintenanceJob = null);
+                  }
+                },
+                runtime.loop());
+  }
+
+  private CompletableFuture<?> buildCounts(PlanSlot slot, SitePosition target, Job job) {
+    return registry
+        .fetchPlan(slot)
+        .thenCompose(plan -> registry.buildCounts(plan, target, job))
+        .thenComposeAsync(counts -> registry.installCounts(slot, counts), runtime.loop());
+  }
+
+  private CompletableFuture<?> advanceCounts(
+      PlanSlot slot, LocalCounts counts, SitePosition target, Job job) {
+    return slot.runExclusively(() ->
+            supplyAsync(
+                () -> counts.refresh(target, target, false, ScanContext.SEQUENTIAL) != null,
+                runtime.workers()))
+        .thenCompose(
+            advanced -> advanced ? completedFuture(true) : tightenBounds(slot, target, job));
+  }
+
+  /** Scans with a fork, so that refreshes continue on the current counts meanwhile. */
+  private CompletableFuture<Boolean> tightenBounds(PlanSlot slot, SitePosition target, Job job) {
+    return registry
+        .forkCounts(slot)
+        .thenCompose(fork ->
+            job.submitScan(context -> {
+              fork.orElseThrow().tightenBounds(target, context);
+              return fork.orElseThrow();
+            }))
+        .thenComposeAsync(counts -> registry.installCounts(slot, counts), runtime.loop())
+        .thenApply(_ -> true);
+  }
+}

@@ -1,0 +1,277 @@
+package io.bordermine.site.border;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.protocol.PlanCodec;
+import io.bordermine.protocol.wire.ExpandTask;
+import io.bordermine.protocol.wire.PlanChain;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.border.ScanScheduler.Job;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/** The plans of one copy, and the asynchronous operations on their counts. Confined to the loop. */
+final class PlanRegistry {
+  private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(500);
+
+  private final NodeRuntime runtime;
+  private final PlanCache plans;
+  private final Window window;
+  private final MemoryBudget budget;
+  private final BorderMetrics metrics;
+  private final LongConsumer chainRequester;
+  private final Map<Long, PlanSlot> slots = new LinkedHashMap<>();
+
+  PlanRegistry(
+      NodeRuntime runtime,
+      PlanCache plans,
+      Window window,
+      MemoryBudget budget,
+      BorderMetrics metrics,
+      LongConsumer chainRequester) {
+    this.runtime = runtime;
+    this.plans = plans;
+    this.window = window;
+    this.budget = budget;
+    this.metrics = metrics;
+    this.chainRequester = chainRequester;
+  }
+
+  /** Returns the slot of {@code version}, which it creates if necessary, and marks it as used. */
+  PlanSlot openSlot(long version) {
+    PlanSlot slot =
+        slots.computeIfAbsent(
+            version, _ -> new PlanSlot(version, plans.acquireReference(version), runtime.loop()));
+    slot.lastUseNanos = runtime.loop().nanoTime();
+    return slot;
+  }
+
+  List<PlanSlot> listSlots() {
+    return List.copyOf(slots.values());
+  }
+
+  void dropSlot(PlanSlot slot) {
+    if (slots.remove(slot.version, slot)) {
+      slot.dropped = true;
+      if (slot.maintenanceJob != null) {
+        slot.maintenanceJob.cancel();
+      }
+      plans.releaseReference(slot.reference);
+      updateUsedBytes();
+    }
+  }
+
+  void updateUsedBytes() {
+    budget.setUsedBytes(slots.values().stream().mapToLong(slot -> slot.byteSize).sum());
+  }
+
+  void acceptChain(PlanChain chain) {
+    PlanSlot slot = slots.get(chain.getVersion());
+    if (slot != null) {
+      var _ = slot.reference.decodePlan(() -> decodeChain(chain), runtime.workers());
+    }
+  }
+
+  private static Plan decodeChain(PlanChain chain) {
+    if (chain.getDeltasCount() == 0) {
+      throw new RefusalException(
+          RefusalReason.UNAVAILABLE, "plan version %x is unknown".formatted(chain.getVersion()));
+    }
+    return PlanCodec.decodeChain(chain);
+  }
+
+  /** Returns the report at {@code to} minus that at {@code from}. */
+  CompletableFuture<Report> refreshPlan(long version, SitePosition from, SitePosition to, Job job) {
+    return useSlot(
+        version,
+        slot ->
+            fetchPlan(slot)
+                .thenCompose(plan ->
+                    slot.runExclusively(() ->
+                        ensureCounts(slot, plan, from, job)
+                            .thenCompose(counts -> refreshCounts(counts, from, to, job)))));
+  }
+
+  private CompletableFuture<LocalCounts> ensureCounts(
+      PlanSlot slot, Plan plan, SitePosition position, Job job) {
+    if (slot.counts != null) {
+      return completedFuture(slot.counts);
+    }
+    if (slot.maintenanceJob != null) {
+      slot.maintenanceJob.cancel();
+    }
+    return buildCounts(plan, position, job)
+        .thenApplyAsync(
+            counts -> {
+              slot.counts = counts;
+              return counts;
+            },
+            runtime.loop());
+  }
+
+  private CompletableFuture<Report> refreshCounts(
+      LocalCounts counts, SitePosition from, SitePosition to, Job job) {
+    return supplyAsync(
+            () -> Optional.ofNullable(counts.refresh(from, to, false, ScanContext.SEQUENTIAL)),
+            runtime.workers())
+        .thenCompose(report ->
+            report.isPresent()
+                ? completedFuture(report.get())
+                : job.submitScan(
+                    context -> Objects.requireNonNull(counts.refresh(from, to, true, context))));
+  }
+
+  /** Returns the counts and excesses at {@code to} that the task's delta adds. */
+  CompletableFuture<Report> expandPlan(ExpandTask task, SitePosition to, Job job) {
+    return useSlot(
+        task.getBaseVersion(),
+        baseSlot ->
+            useSlot(
+                task.getPlanVersion(),
+                slot ->
+                    fetchPlan(baseSlot)
+                        .thenCompose(base -> expandSlot(slot, base, task, to, job))));
+  }
+
+  private CompletableFuture<Report> expandSlot(
+      PlanSlot slot, Plan base, ExpandTask task, SitePosition to, Job job) {
+    return slot.reference
+        .decodePlan(() -> base.extend(PlanCodec.decode(task.getDelta())), runtime.workers())
+        .thenComposeAsync(plan -> buildCounts(plan, to, job), runtime.loop())
+        .thenCompose(counts ->
+            supplyAsync(() -> counts.reportExpansion(base), runtime.workers())
+                .thenComposeAsync(
+                    report -> {
+                      checkExcessCount(report, task);
+                      return installCounts(slot, counts).thenApply(_ -> report);
+                    },
+                    runtime.loop()));
+  }
+
+  private static void checkExcessCount(Report report, ExpandTask task) {
+    long excessCount = (long) report.excesses().size() + report.itemExcesses().size();
+    long limit = Integer.toUnsignedLong(task.getMaxExcessCount());
+    if (excessCount > limit) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "%d candidates exceed the quota, but max_excess_count is %d"
+              .formatted(excessCount, limit));
+    }
+  }
+
+  CompletableFuture<?> installCounts(PlanSlot slot, LocalCounts counts) {
+    return slot.runExclusively(() -> {
+      slot.counts = counts;
+      return completedFuture(true);
+    });
+  }
+
+  /** Returns new counts, derived from those of the closest predecessor of the plan if any. */
+  CompletableFuture<LocalCounts> buildCounts(Plan plan, SitePosition position, Job job) {
+    Map<PlanSlot, Plan> countedPlans = new LinkedHashMap<>();
+    for (PlanSlot slot : slots.values()) {
+      if (slot.counts != null) {
+        countedPlans.put(slot, slot.counts.getPlan());
+      }
+    }
+    return supplyAsync(() -> findPredecessor(countedPlans, plan), runtime.workers())
+        .thenComposeAsync(
+            source ->
+                source.isEmpty()
+                    ? scanCounts(plan, Optional.empty(), position, job)
+                    : deriveCounts(plan, source.get(), position, job),
+            runtime.loop());
+  }
+
+  private static Optional<PlanSlot> findPredecessor(Map<PlanSlot, Plan> countedPlans, Plan plan) {
+    // Plans of equal size differ in their expansion marks, and the later one usually has more.
+    return List.copyOf(countedPlans.entrySet()).reversed().stream()
+        .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))
+        .filter(entry -> PlanRelations.isPredecessor(entry.getValue(), plan))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private CompletableFuture<LocalCounts> deriveCounts(
+      Plan plan, PlanSlot source, SitePosition position, Job job) {
+    return forkCounts(source)
+        .thenCompose(fork -> scanCounts(plan, fork, position, job))
+        .whenCompleteAsync(
+            (_, failure) ->
+                source.superseded |= failure == null && source.version != plan.getVersion(),
+            runtime.loop());
+  }
+
+  CompletableFuture<Optional<LocalCounts>> forkCounts(PlanSlot slot) {
+    return slot.runExclusively(() -> {
+      Optional<LocalCounts> counts = Optional.ofNullable(slot.counts);
+      return supplyAsync(() -> counts.map(LocalCounts::fork), runtime.workers());
+    });
+  }
+
+  private CompletableFuture<LocalCounts> scanCounts(
+      Plan plan, Optional<LocalCounts> fork, SitePosition position, Job job) {
+    return job.submitScan(context -> {
+      if (fork.isPresent()) {
+        fork.get().moveTo(position, true, context);
+        fork.get().extendPlan(plan, context);
+        return fork.get();
+      }
+      LocalCounts counts = new LocalCounts(plan, window, budget, metrics);
+      counts.recount(position, context);
+      return counts;
+    });
+  }
+
+  /** Returns the slot's plan on the event loop, and requests its chain while it is missing. */
+  CompletableFuture<Plan> fetchPlan(PlanSlot slot) {
+    CompletableFuture<Plan> plan = slot.reference.getPlan();
+    if (plan.isDone()) {
+      return plan;
+    }
+    if (!plan.equals(slot.fetchedPlan)) {
+      slot.fetchedPlan = plan;
+      requestChain(slot, plan);
+    }
+    return plan.whenCompleteAsync((_, _) -> {}, runtime.loop());
+  }
+
+  private void requestChain(PlanSlot slot, CompletableFuture<Plan> plan) {
+    if (!slot.dropped && !plan.isDone()) {
+      if (slot.reference.claimFetch(runtime.loop().nanoTime())) {
+        chainRequester.accept(slot.version);
+      }
+      runtime.loop().schedule(FETCH_POLL_INTERVAL, () -> requestChain(slot, plan));
+    }
+  }
+
+  private CompletableFuture<Report> useSlot(
+      long version, Function<PlanSlot, CompletableFuture<Report>> operation) {
+    PlanSlot slot = openSlot(version);
+    slot.userCount++;
+    return operation
+        .apply(slot)
+        .whenCompleteAsync(
+            (_, _) -> {
+              slot.recordRequestEnd();
+              if (slot.userCount == 0 && slot.superseded && !slot.everActive) {
+                dropSlot(slot); // The previous step of a construction.
+              }
+              updateUsedBytes();
+            },
+            runtime.loop());
+  }
+}

@@ -1,0 +1,49 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.plan.Plan;
+import java.util.List;
+
+/** Predicates that relate a plan to its successors. */
+final class PlanRelations {
+  private PlanRelations() {}
+
+  /**
+   * Returns whether {@code key}, a key of {@code plan} or a successor, is a join in {@code plan}.
+   */
+  static boolean isJoin(Plan plan, long key) {
+    int parent = Plan.getKeyParent(key);
+    if (!plan.isExpanded(parent)) {
+      return false;
+    }
+    int sibling = plan.findChild(plan.getParent(parent), Plan.getKeyItem(key));
+    return sibling != Plan.ABSENT && plan.isExpanded(sibling);
+  }
+
+  /** Returns whether some deltas, or none, turn {@code base} into {@code plan}. */
+  static boolean isPredecessor(Plan base, Plan plan) {
+    List<String> names = base.getItemNames();
+    if (base.getQuotaSupport() != plan.getQuotaSupport()
+        || base.size() > plan.size()
+        || names.size() > plan.getItemNames().size()
+        || !names.equals(plan.getItemNames().subList(0, names.size()))) {
+      return false;
+    }
+    for (int index = 0; index < base.size(); index++) {
+      if (base.getParent(index) != plan.getParent(index)
+          || base.getItem(index) != plan.getItem(index)) {
+        return false;
+      }
+    }
+    return includesExpansions(plan, base);
+  }
+
+  /** Returns whether {@code plan} expands every index that {@code other} expands. */
+  static boolean includesExpansions(Plan plan, Plan other) {
+    for (int index = other.size() - 1; index >= 0; index--) {
+      if (other.isExpanded(index) && !plan.isExpanded(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

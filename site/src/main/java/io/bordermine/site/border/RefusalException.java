@@ -1,0 +1,17 @@
+package io.bordermine.site.border;
+
+import io.bordermine.protocol.wire.RefusalReason;
+
+/** An expected failure of a request. Its message leaves the site, so it names no item. */
+final class RefusalException extends RuntimeException {
+  private final RefusalReason reason;
+
+  RefusalException(RefusalReason reason, String message) {
+    super(message);
+    this.reason = reason;
+  }
+
+  RefusalReason getReason() {
+    return reason;
+  }
+}

@@ -1,0 +1,142 @@
+package io.bordermine.site.border;
+
+import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.Position;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.border.ScanScheduler.Job;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Sends the outcome of each request, and drops redundant repeats. Confined to the event loop. */
+final class RequestTracker {
+  private static final int LARGE_REPLY_BYTES = 64 << 10;
+
+  /** A large reply is presumed in transit for this long plus its time on a 1 Mbit/s link. */
+  private static final Duration MIN_TRANSIT_TIME = Duration.ofSeconds(1);
+
+  private static final long TRANSIT_NANOS_PER_BYTE = 8_000;
+  private static final int SENT_REPLY_CAPACITY = 16;
+
+  private final NodeRuntime runtime;
+  private final String site;
+  private final ScanScheduler scheduler;
+  private final BorderMetrics metrics;
+  private final Map<Key, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<Key, SentReply> sentReplies = new RecentMap<>(SENT_REPLY_CAPACITY);
+
+  private record Key(long id, Position from, Position to) {
+    Key(Request request) {
+      this(request.getId(), request.getRanges(0).getFrom(), request.getRanges(0).getTo());
+    }
+  }
+
+  /** A request in progress, with the link of its latest repeat. */
+  private record Attempt(Uplink.Link link, Request request, Job job) {}
+
+  private record SentReply(Uplink.Link link, long arrivalNanos) {}
+
+  RequestTracker(NodeRuntime runtime, String site, ScanScheduler scheduler, BorderMetrics metrics) {
+    this.runtime = runtime;
+    this.site = site;
+    this.scheduler = scheduler;
+    this.metrics = metrics;
+  }
+
+  /** Runs {@code task} and sends its outcome, unless that is already in progress. */
+  void startRequest(
+      Uplink.Link link, Request request, Function<Job, CompletableFuture<Reply.Builder>> task) {
+    Key key = new Key(request);
+    Attempt running = attempts.get(key);
+    if (running != null) {
+      attempts.put(key, new Attempt(link, request, running.job));
+      if (!request.getBackground()) {
+        running.job.promoteToForeground();
+      }
+      return;
+    }
+    SentReply sent = sentReplies.get(key);
+    if (sent != null
+        && sent.link.equals(link)
+        && runtime.loop().nanoTime() - sent.arrivalNanos < 0) {
+      return;
+    }
+    Job job = scheduler.createJob(runtime, request.getBackground());
+    attempts.put(key, new Attempt(link, request, job));
+    var _ =
+        task.apply(job)
+            .whenCompleteAsync(
+                (reply, failure) -> {
+                  Attempt attempt = attempts.get(key);
+                  if (attempt == null || !attempt.job.equals(job)) {
+                    return; // Cancelled.
+                  }
+                  attempts.remove(key);
+                  if (failure == null) {
+                    sendReply(attempt.link, attempt.request, reply);
+                  } else {
+                    Failures.logIfUnexpected(failure);
+                    sendRefusal(attempt.link, attempt.request, Failures.toRefusal(failure));
+                  }
+                },
+                runtime.loop());
+  }
+
+  void cancelRequest(long id) {
+    for (Key key : attempts.keySet().stream().filter(key -> key.id == id).toList()) {
+      Objects.requireNonNull(attempts.remove(key)).job.cancel();
+    }
+  }
+
+  void refuseAll(RefusalException refusal) {
+    for (Attempt attempt : attempts.values()) {
+      attempt.job.cancel();
+      sendRefusal(attempt.link, attempt.request, refusal);
+    }
+    attempts.clear();
+  }
+
+  void sendReply(Uplink.Link link, Request request, Reply.Builder reply) {
+    UpstreamMessage message =
+        UpstreamMessage.newBuilder().setReply(reply.setRequestId(request.getId())).build();
+    int byteCount = message.getSerializedSize();
+    metrics.recordReply(formatTag(request.getTaskCase()), byteCount);
+    boolean large = byteCount >= LARGE_REPLY_BYTES;
+    if (large) {
+      long transitNanos = MIN_TRANSIT_TIME.toNanos() + byteCount * TRANSIT_NANOS_PER_BYTE;
+      sentReplies.put(
+          new Key(request), new SentReply(link, runtime.loop().nanoTime() + transitNanos));
+    }
+    if (large || (request.getBackground() && !request.hasProbe())) {
+      link.sendBulk(message);
+    } else {
+      link.send(message);
+    }
+  }
+
+  void sendRefusal(Uplink.Link link, Request request, RefusalException refusal) {
+    metrics.recordRefusal(formatTag(refusal.getReason()));
+    link.send(
+        UpstreamMessage.newBuilder()
+            .setRefusal(
+                Refusal.newBuilder()
+                    .setRequestId(request.getId())
+                    .setSite(site)
+                    .setReason(refusal.getReason())
+                    .setMessage(String.valueOf(refusal.getMessage())))
+            .build());
+  }
+
+  private static String formatTag(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

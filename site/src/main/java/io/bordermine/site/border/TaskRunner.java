@@ -1,0 +1,129 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.ItemsetLookup;
+import io.bordermine.counting.ItemsetMiner;
+import io.bordermine.counting.ItemsetTree;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.Segment;
+import io.bordermine.protocol.PlanCodec;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.wire.ItemNames;
+import io.bordermine.protocol.wire.LookupTask;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SampleTask;
+import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.CommittedLog;
+import io.bordermine.site.border.ScanScheduler.Job;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/** Computes replies, and owns all state that is derived from one log history. */
+final class TaskRunner {
+  final Window window;
+  final MemoryBudget budget;
+  final PlanRegistry registry;
+  final PlanMaintenance maintenance;
+
+  private final NodeRuntime runtime;
+
+  TaskRunner(
+      NodeRuntime runtime,
+      BorderService.Settings settings,
+      CommittedLog log,
+      BorderMetrics metrics,
+      LongConsumer chainRequester) {
+    SharedResources shared = settings.shared();
+    this.runtime = runtime;
+    window = new Window(log, shared.dictionary, metrics);
+    budget = new MemoryBudget(settings.memoryBudgetBytes());
+    registry = new PlanRegistry(runtime, shared.plans, window, budget, metrics, chainRequester);
+    maintenance = new PlanMaintenance(runtime, shared.scheduler, window, registry);
+  }
+
+  /** Starts any task but a probe, on the event loop. The log must contain {@code range}. */
+  CompletableFuture<Reply.Builder> runTask(Request request, SiteRange range, Job job) {
+    SitePosition from = Positions.decode(range.getFrom());
+    SitePosition to = Positions.decode(range.getTo());
+    return switch (request.getTaskCase()) {
+      case REFRESH ->
+          registry
+              .refreshPlan(request.getRefresh().getPlanVersion(), from, to, job)
+              .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
+      case EXPAND ->
+          registry
+              .expandPlan(request.getExpand(), to, job)
+              .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
+      case LOOKUP -> job.submitScan(context -> lookUpItemsets(request.getLookup(), range, context));
+      case SAMPLE -> job.submitScan(context -> mineSample(request.getSample(), range, context));
+      default ->
+          CompletableFuture.failedFuture(
+              new RefusalException(
+                  RefusalReason.UNAVAILABLE, "unsupported task " + request.getTaskCase()));
+    };
+  }
+
+  private Reply.Builder encodeReport(Report report, SiteRange range) {
+    Reply.Builder reply =
+        Reply.newBuilder()
+            .addRanges(range)
+            .setCounts(VectorCodec.encode(report.counts()))
+            .setExcesses(VectorCodec.encode(report.excesses()));
+    SparseVector items = report.itemExcesses();
+    for (int index = 0; index < items.size(); index++) {
+      reply.putItemExcesses(
+          window.getDictionary().getName((int) items.keys()[index]), items.values()[index]);
+    }
+    return reply;
+  }
+
+  private Reply.Builder lookUpItemsets(LookupTask task, SiteRange range, ScanContext context) {
+    List<? extends List<String>> itemsets =
+        task.getItemsetsList().stream().map(ItemNames::getNamesList).toList();
+    long[] counts =
+        window.scanWindow(
+            range.getTo().getSequence(),
+            "lookup",
+            context,
+            segments -> ItemsetLookup.count(segments, window.getDictionary(), itemsets, context));
+    return Reply.newBuilder().addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts)));
+  }
+
+  private Reply.Builder mineSample(SampleTask task, SiteRange range, ScanContext context) {
+    int maxBaskets = Math.clamp(Integer.toUnsignedLong(task.getMaxBaskets()), 0, Integer.MAX_VALUE);
+    Segment sample =
+        window.scanWindow(
+            range.getTo().getSequence(),
+            "sample",
+            context,
+            segments -> Segment.sample(segments, maxBaskets));
+    try {
+      long minCount =
+          Math.max(
+              Math.max(1, Integer.toUnsignedLong(task.getMinCount())),
+              (long) Math.ceil(task.getMinSupport() * sample.getBasketCount()));
+      long maxItemsets = Integer.toUnsignedLong(task.getMaxItemsets());
+      ItemsetTree.CountedPlan mined =
+          ItemsetMiner.mine(List.of(sample), window.getDictionary(), minCount, maxItemsets, context)
+              .toPlan();
+      return Reply.newBuilder()
+          .addRanges(range)
+          .setSamplePlan(PlanCodec.encode(mined.delta()))
+          .setCounts(VectorCodec.encode(SparseVector.fromDense(mined.counts(), 0)));
+    } finally {
+      sample.release();
+    }
+  }
+
+  void close() {
+    registry.listSlots().forEach(registry::dropSlot);
+    window.close();
+  }
+}

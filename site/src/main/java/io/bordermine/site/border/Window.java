@@ -1,0 +1,195 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.ItemDictionary;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.Segment;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.site.CommittedLog;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The baskets of a log at any recent sequence. Unexpired batches are cached as off-heap segments,
+ * and others are read from the log by the thread that needs them. Thread-safe.
+ */
+final class Window {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Window.class);
+
+  private final CommittedLog log;
+  private final ItemDictionary dictionary;
+  private final BorderMetrics metrics;
+  private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
+
+  /** The insert sequences of the batches in the window at {@link #headSequence}. */
+  private final LongSet headBatches = new LongOpenHashSet();
+
+  private long headSequence;
+  private long byteSize;
+  private boolean closed;
+
+  /** The insert sequences of the batches that enter and leave the window between two sequences. */
+  record Difference(LongSet added, LongSet removed) {
+    void applyTo(LongSet batches) {
+      batches.addAll(added);
+      removed.longStream().forEach(batches::remove);
+    }
+  }
+
+  Window(CommittedLog log, ItemDictionary dictionary, BorderMetrics metrics) {
+    this.log = log;
+    this.dictionary = dictionary;
+    this.metrics = metrics;
+  }
+
+  ItemDictionary getDictionary() {
+    return dictionary;
+  }
+
+  /** Returns the position of a committed sequence. */
+  SitePosition getPosition(long sequence) {
+    return sequence == 0 ? SitePosition.ORIGIN : log.getOperation(sequence).position();
+  }
+
+  /** Returns whether the committed log contains {@code position}, chain hash included. */
+  boolean containsPosition(SitePosition position) {
+    SitePosition committed = log.getState().committed();
+    return committed != null
+        && position.sequence() <= committed.sequence()
+        && getPosition(position.sequence()).equals(position);
+  }
+
+  /** Compares the windows at two sequences, of which either may be the higher. */
+  Difference computeDifference(long fromSequence, long toSequence) {
+    LongSet inserted = new LongOpenHashSet();
+    LongSet expired = new LongOpenHashSet();
+    long last = Math.max(fromSequence, toSequence);
+    for (long sequence = Math.min(fromSequence, toSequence) + 1; sequence <= last; sequence++) {
+      CommittedLog.Operation operation = log.getOperation(sequence);
+      if (operation.isInsert()) {
+        inserted.add(sequence);
+      } else if (!inserted.remove(operation.insertSequence())) {
+        expired.add(operation.insertSequence());
+      }
+    }
+    return fromSequence <= toSequence
+        ? new Difference(inserted, expired)
+        : new Difference(expired, inserted);
+  }
+
+  /** Applies {@code scanner} to the whole window at {@code sequence}. */
+  <T> T scanWindow(
+      long sequence, String cause, ScanContext context, Function<List<Segment>, T> scanner) {
+    return readBatches(
+        listBatches(sequence),
+        context,
+        batches -> {
+          metrics.recordScan(cause, Segment.countBaskets(batches));
+          return scanner.apply(batches);
+        });
+  }
+
+  /** Applies {@code reader} to the segments of {@code batches}, in log order. */
+  <T> T readBatches(LongSet batches, ScanContext context, Function<List<Segment>, T> reader) {
+    long[] sequences = batches.toLongArray();
+    Arrays.sort(sequences);
+    Segment[] retained = new Segment[sequences.length];
+    try {
+      context.runLoop(
+          sequences.length,
+          () -> retained,
+          (target, index) -> target[index] = retainSegment(sequences[index]));
+      return reader.apply(Arrays.asList(retained));
+    } finally {
+      Arrays.stream(retained).filter(Objects::nonNull).forEach(Segment::release);
+    }
+  }
+
+  /**
+   * Frees the batches outside the window at {@code sequence}. Returns those that are not cached.
+   */
+  synchronized LongSet evictExpired(long sequence) {
+    LongSet batches = listBatches(sequence);
+    evictAllExcept(batches);
+    segments.keySet().longStream().forEach(batches::remove);
+    return batches;
+  }
+
+  synchronized long getByteSize() {
+    return byteSize;
+  }
+
+  synchronized void close() {
+    closed = true;
+    evictAllExcept(LongSet.of());
+  }
+
+  private void evictAllExcept(LongSet batches) {
+    for (long sequence : segments.keySet().toLongArray()) {
+      if (!batches.contains(sequence)) {
+        Segment segment = segments.remove(sequence);
+        byteSize -= segment.getByteSize();
+        segment.release();
+      }
+    }
+  }
+
+  private synchronized LongSet listBatches(long sequence) {
+    computeDifference(headSequence, sequence).applyTo(headBatches);
+    headSequence = sequence;
+    return new LongOpenHashSet(headBatches);
+  }
+
+  private Segment retainSegment(long sequence) {
+    Segment cached = retainCachedSegment(sequence);
+    if (cached != null) {
+      return cached;
+    }
+    Segment segment = Segment.encode(readBatch(sequence), dictionary);
+    cacheSegment(sequence, segment);
+    return segment;
+  }
+
+  private synchronized @Nullable Segment retainCachedSegment(long sequence) {
+    Segment segment = segments.get(sequence);
+    if (segment != null) {
+      segment.retain();
+    }
+    return segment;
+  }
+
+  private synchronized void cacheSegment(long sequence, Segment segment) {
+    if (!closed && segments.putIfAbsent(sequence, segment) == null) {
+      segment.retain();
+      byteSize += segment.getByteSize();
+    }
+  }
+
+  private BasketBatch readBatch(long sequence) {
+    BasketBatch batch;
+    try {
+      batch = log.readBatch(sequence);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot read the batch of sequence {}: {}", sequence, e.toString());
+      throw new RefusalException(
+          RefusalReason.UNAVAILABLE, "cannot read the batch of sequence " + sequence);
+    }
+    if (batch == null) {
+      throw new RefusalException(
+          RefusalReason.HISTORY_RECLAIMED,
+          "the batch of sequence %d has been reclaimed".formatted(sequence));
+    }
+    return batch;
+  }
+}

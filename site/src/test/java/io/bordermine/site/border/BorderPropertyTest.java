@@ -1,0 +1,306 @@
+package io.bordermine.site.border;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.protocol.PlanCodec;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.ItemNames;
+import io.bordermine.protocol.wire.LookupTask;
+import io.bordermine.protocol.wire.ProbeTask;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SampleTask;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.site.border.TestCoordinator.Step;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the replies to concurrent random requests with brute force. */
+class BorderPropertyTest {
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("bordermine.seeds", 200));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void repliesEqualReference(long seed) {
+    Scenario scenario = new Scenario(seed);
+    for (int action = 0; action < 120; action++) {
+      scenario.runRandomAction();
+    }
+    scenario.checkOutcomes();
+  }
+
+  private static final class Scenario {
+    private final SplittableRandom random;
+    private final TestCoordinator coordinator;
+    private final InMemoryLog log;
+    private final List<String> itemNames;
+    private final double itemProbability;
+    private final int maxBatchSize;
+    private final List<Step> steps = new ArrayList<>();
+    private final Map<Long, SitePosition> countedPositions = new HashMap<>();
+    private final Map<Long, Consumer<Reply>> checks = new HashMap<>();
+    private final Set<Long> pendingIds = new TreeSet<>();
+
+    Scenario(long seed) {
+      random = new SplittableRandom(seed);
+      coordinator = new TestCoordinator(seed, chooseElement(List.of(0, 64, 256, 1024, 1 << 26)));
+      log = coordinator.log;
+      itemNames = IntStream.range(0, random.nextInt(2, 16)).mapToObj(item -> "i" + item).toList();
+      itemProbability = random.nextDouble(0.05, 0.6);
+      maxBatchSize = chooseElement(List.of(2, 8, 40));
+      if (random.nextBoolean()) {
+        log.insertBatch(Stream.generate(this::createBasket).limit(200).toList());
+      }
+    }
+
+    void runRandomAction() {
+      int action = random.nextInt(100);
+      if (action < 22) {
+        insertBatch();
+      } else if (action < 36) {
+        List<Long> batches = log.listLiveBatches(log.getHead());
+        if (!batches.isEmpty()) {
+          log.expireBatch(chooseElement(batches));
+        }
+      } else if (action < 44 || steps.isEmpty()) {
+        sendExpansion();
+      } else if (action < 72) {
+        sendRefresh();
+      } else if (action < 75) {
+        chooseElement(List.<Runnable>of(this::sendProbe, this::sendLookup, this::sendSample)).run();
+      } else if (action < 81) {
+        coordinator.sendActivePlans(
+            steps.stream().map(Step::plan).filter(_ -> random.nextInt(4) > 0).toList());
+      } else if (action < 87) {
+        coordinator.simulation.runFor(Duration.ofMillis(1L << random.nextInt(16)));
+      } else {
+        checkOutcomes();
+        if (action == 99) {
+          coordinator.restartSite();
+        }
+      }
+    }
+
+    private void insertBatch() {
+      int size = 1 + random.nextInt(maxBatchSize);
+      log.insertBatch(
+          random.nextInt(6) == 0
+              ? Collections.nCopies(4 * size, createBasket())
+              : Stream.generate(this::createBasket).limit(size).toList());
+    }
+
+    private Set<String> createBasket() {
+      // The last items first occur late in the log.
+      List<String> names =
+          itemNames.subList(0, (int) Math.min(itemNames.size(), 8 + log.getHead().sequence() / 3));
+      Set<String> basket = new TreeSet<>(List.of(chooseElement(names)));
+      names.stream().filter(_ -> random.nextDouble() < itemProbability).forEach(basket::add);
+      return basket;
+    }
+
+    private void sendExpansion() {
+      Plan base = steps.isEmpty() || random.nextInt(5) == 0 ? Plan.EMPTY : chooseStep().plan();
+      Step step =
+          !steps.isEmpty() && random.nextInt(8) == 0
+              ? chooseStep()
+              : coordinator.extendPlan(base, createDelta(base));
+      steps.add(step);
+      // Some plans reach the site only as a chain, as they reach a standby copy.
+      if (random.nextInt(5) > 0) {
+        SitePosition position = choosePosition();
+        countedPositions.put(step.plan().getVersion(), position);
+        expectReport(
+            coordinator.createExpansion(step, position),
+            ReferenceReport.compute(step.base(), step.plan(), log.listBaskets(position)));
+      }
+    }
+
+    /** Returns a delta of up to three levels. */
+    private PlanDelta createDelta(Plan base) {
+      double quotaSupport =
+          base.getVersion() == 0
+              ? chooseElement(List.of(0.0, 0.02, 0.1, 0.2, 0.4))
+              : base.getQuotaSupport();
+      List<String> names =
+          itemNames.stream()
+              .filter(name -> !base.getItemNames().contains(name) && random.nextInt(4) > 0)
+              .toList();
+      TreeSet<Long> keys = new TreeSet<>();
+      TreeSet<Integer> expandedIndexes = new TreeSet<>();
+      for (int remainingLevels = random.nextInt(4); ; remainingLevels--) {
+        IntStream.range(1, base.size() + names.size() + keys.size())
+            .filter(index -> !base.isExpanded(index) && random.nextInt(3) > 0)
+            .forEach(expandedIndexes::add);
+        PlanDelta delta =
+            new PlanDelta(
+                quotaSupport,
+                names,
+                keys.stream().mapToLong(Long::longValue).toArray(),
+                expandedIndexes.stream().mapToInt(Integer::intValue).toArray());
+        if (remainingLevels == 0) {
+          return delta;
+        }
+        Set<Long> candidates = ReferenceReport.listCandidates(base.extend(delta));
+        for (long key : candidates) {
+          if (keys.higher(key) == null && random.nextInt(candidates.size() + 15) < 15) {
+            keys.add(key);
+          }
+        }
+      }
+    }
+
+    private void sendRefresh() {
+      Plan plan = chooseStep().plan();
+      SitePosition to = choosePosition();
+      SitePosition counted = countedPositions.put(plan.getVersion(), to);
+      SitePosition from = counted == null || random.nextInt(4) == 0 ? choosePosition() : counted;
+      expectReport(
+          coordinator.createRefresh(plan, from, to), coordinator.computeRefresh(plan, from, to));
+    }
+
+    private void sendProbe() {
+      long sequence = log.getHead().sequence();
+      sendRequest(
+          coordinator
+              .createRequest(choosePosition(), SitePosition.ORIGIN)
+              .setProbe(ProbeTask.getDefaultInstance()),
+          reply -> {
+            SitePosition to = Positions.decode(reply.getRanges(0).getTo());
+            assertTrue(to.sequence() >= sequence);
+            assertEquals(log.getPosition(to.sequence()), to);
+          });
+    }
+
+    private void sendLookup() {
+      SitePosition position = choosePosition();
+      LookupTask.Builder task = LookupTask.newBuilder();
+      List<Long> expected = new ArrayList<>();
+      for (Set<String> itemset : List.of(createBasket(), createBasket(), Set.of("absent"))) {
+        task.addItemsets(ItemNames.newBuilder().addAllNames(itemset));
+        expected.add(ReferenceReport.countItemset(itemset, log.listBaskets(position)));
+      }
+      sendRequest(
+          coordinator.createRequest(position, position).setLookup(task),
+          reply -> assertEquals(expected, reply.getRanges(0).getLookupCountsList()));
+    }
+
+    /** Samples the whole window, so that the reply must be its frequent itemsets. */
+    private void sendSample() {
+      SitePosition position = choosePosition();
+      List<Set<String>> baskets = log.listBaskets(position);
+      Map<Set<String>, Long> expected = new HashMap<>();
+      mineItemsets(Set.of(), 0, baskets, Math.max(30, Math.ceilDiv(baskets.size(), 4)), expected);
+      SampleTask.Builder task =
+          SampleTask.newBuilder()
+              .setMinSupport(0.25)
+              .setMinCount(30)
+              .setMaxBaskets(100_000)
+              .setMaxItemsets(100_000);
+      sendRequest(
+          coordinator.createRequest(position, position).setSample(task),
+          reply -> {
+            Plan plan = Plan.EMPTY.extend(PlanCodec.decode(reply.getSamplePlan()));
+            Map<Long, Long> counts = ReferenceReport.decode(reply).counts();
+            Map<Set<String>, Long> actual = new HashMap<>();
+            for (int index = 0; index < plan.size(); index++) {
+              actual.put(
+                  Set.copyOf(ReferenceReport.listNames(plan, index)),
+                  counts.getOrDefault((long) index, 0L));
+            }
+            assertEquals(expected, actual);
+          });
+    }
+
+    private void mineItemsets(
+        Set<String> itemset,
+        int firstItem,
+        List<Set<String>> matches,
+        int minCount,
+        Map<Set<String>, Long> result) {
+      result.put(itemset, (long) matches.size());
+      for (int item = firstItem; item < itemNames.size(); item++) {
+        String name = itemNames.get(item);
+        List<Set<String>> remaining =
+            matches.stream().filter(basket -> basket.contains(name)).toList();
+        if (remaining.size() >= minCount) {
+          Set<String> extended = new TreeSet<>(itemset);
+          extended.add(name);
+          mineItemsets(extended, item + 1, remaining, minCount, result);
+        }
+      }
+    }
+
+    private void expectReport(Request.Builder request, ReferenceReport expected) {
+      sendRequest(
+          request,
+          reply -> {
+            assertEquals(expected, ReferenceReport.decode(reply));
+            assertEquals(
+                List.of(request.getRanges(0).toBuilder().setEpoch(InMemoryLog.EPOCH).build()),
+                reply.getRangesList());
+          });
+    }
+
+    /** Sends a request, and sometimes repeats or cancels it. */
+    private void sendRequest(Request.Builder request, Consumer<Reply> check) {
+      checks.put(request.getId(), check);
+      coordinator.sendRequest(request.setBackground(random.nextInt(4) == 0));
+      coordinator.simulation.runFor(Duration.ofMillis(random.nextInt(10)));
+      if (random.nextInt(8) == 0) {
+        coordinator.sendMessage(
+            DownstreamMessage.newBuilder().setCancelledRequestId(request.getId()));
+        return;
+      }
+      pendingIds.add(request.getId());
+      if (random.nextInt(8) == 0) {
+        coordinator.sendRequest(request.setBackground(false));
+      }
+    }
+
+    void checkOutcomes() {
+      while (!pendingIds.isEmpty()) {
+        coordinator.simulation.waitUntil(
+            () -> !coordinator.outcomes.isEmpty(), TestCoordinator.TIMEOUT);
+        UpstreamMessage outcome = coordinator.outcomes.removeFirst();
+        assertTrue(outcome.hasReply(), outcome::toString);
+        pendingIds.remove(outcome.getReply().getRequestId());
+        Objects.requireNonNull(checks.get(outcome.getReply().getRequestId()))
+            .accept(outcome.getReply());
+      }
+    }
+
+    private Step chooseStep() {
+      return random.nextInt(3) > 0 ? steps.getLast() : chooseElement(steps);
+    }
+
+    private SitePosition choosePosition() {
+      long head = log.getHead().sequence();
+      return log.getPosition(random.nextInt(3) > 0 ? head : random.nextLong(head + 1));
+    }
+
+    private <T> T chooseElement(List<T> elements) {
+      return elements.get(random.nextInt(elements.size()));
+    }
+  }
+}

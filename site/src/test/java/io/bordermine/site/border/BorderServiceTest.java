@@ -1,0 +1,204 @@
+package io.bordermine.site.border;
+
+import static io.bordermine.core.SitePosition.ORIGIN;
+import static java.util.Collections.nCopies;
+import static java.util.stream.Collectors.toSet;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.ProbeTask;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SampleTask;
+import io.bordermine.site.border.TestCoordinator.Step;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Request handling: refusals, repeats, cancellation and heartbeats. */
+class BorderServiceTest {
+  private static final PlanDelta ITEMS =
+      new PlanDelta(0.1, List.of("a", "b", "c"), new long[0], new int[] {1, 2, 3});
+
+  private final TestCoordinator coordinator = new TestCoordinator(1, 1 << 26);
+  private final InMemoryLog log = coordinator.log;
+  private final SitePosition first = log.insertBatch(nCopies(10, Set.of("a", "b", "c")));
+  private final Step step = coordinator.extendPlan(Plan.EMPTY, ITEMS);
+
+  @Test
+  void onlyProbesReportMissingPublishedPositions() {
+    SitePosition foreign = new SitePosition(1, first.chainHash() + 1, 10, 0);
+    coordinator.assertRefusal(
+        RefusalReason.UNKNOWN_POSITION, coordinator.createRefresh(step.plan(), foreign, first));
+    coordinator.assertRefusal(
+        RefusalReason.UNKNOWN_POSITION, coordinator.createExpansion(step, foreign));
+    assertEquals(0, log.missingPublishedCount);
+    coordinator.assertRefusal(RefusalReason.UNKNOWN_POSITION, createProbe(foreign));
+    assertEquals(1, log.missingPublishedCount);
+  }
+
+  @Test
+  void probeDoesNotWaitForWorkers() {
+    coordinator.siteNode.setMaxWorkerDelay(Duration.ofDays(1));
+    coordinator.sendRequest(coordinator.createExpansion(step, first));
+    assertEquals(
+        Positions.encode(first),
+        coordinator.requestReply(createProbe(ORIGIN)).getRanges(0).getTo());
+  }
+
+  @Test
+  void copyThatStopsServingRefusesRunningAndNewRequests() {
+    coordinator.ignoredFetchCount = 100;
+    Request.Builder parked = coordinator.createRefresh(step.plan(), ORIGIN, first);
+    coordinator.simulation.schedule(Duration.ofSeconds(1), () -> log.setServing(false));
+    coordinator.assertRefusal(RefusalReason.UNAVAILABLE, parked);
+    coordinator.assertRefusal(RefusalReason.UNAVAILABLE, createProbe(ORIGIN));
+  }
+
+  @Test
+  void missingPlanIsRefusedUntilItsChainArrives() {
+    coordinator.chains.clear();
+    coordinator.assertRefusal(
+        RefusalReason.UNAVAILABLE, coordinator.createRefresh(step.plan(), ORIGIN, first));
+    coordinator.extendPlan(Plan.EMPTY, ITEMS);
+    coordinator.ignoredFetchCount = 2;
+    coordinator.assertRefresh(step.plan(), ORIGIN, first);
+  }
+
+  @Test
+  void deltaWithAnotherVersionIsRefused() {
+    Request.Builder request = coordinator.createExpansion(step, first);
+    request.getExpandBuilder().setPlanVersion(5);
+    coordinator.assertRefusal(RefusalReason.UNAVAILABLE, request);
+  }
+
+  @Test
+  void failuresBecomeRefusalsWithoutTheirMessage() {
+    for (Exception failure :
+        List.of(new IOException("secret"), new IllegalStateException("secret"))) {
+      SitePosition from = log.getHead();
+      SitePosition to = log.insertBatch(List.of(Set.of("a", "b")));
+      log.readFailure = failure;
+      Refusal refusal =
+          coordinator.assertRefusal(
+              RefusalReason.UNAVAILABLE, coordinator.createRefresh(step.plan(), from, to));
+      assertFalse(refusal.getMessage().contains("secret"));
+      log.readFailure = null;
+      coordinator.assertRefresh(step.plan(), from, to);
+    }
+  }
+
+  @Test
+  void reclaimedHistoryIsRefusedOnlyIfItIsNeeded() {
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, ITEMS);
+    log.insertBatch(List.of(Set.of("a", "c")));
+    SitePosition to = log.expireBatch(1);
+    log.reclaimExpiredBatches();
+    coordinator.simulation.runFor(Duration.ofMinutes(1));
+    coordinator.assertRefresh(plan, first, to);
+    coordinator.restartSite();
+    coordinator.assertRefusal(
+        RefusalReason.HISTORY_RECLAIMED, coordinator.createRefresh(plan, first, to));
+  }
+
+  @Test
+  void replacedHistoryDiscardsCountsAndBatches() {
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, ITEMS);
+    SitePosition replaced = log.replaceLastBatch(nCopies(10, Set.of("b", "c")));
+    coordinator.assertRefresh(plan, replaced, log.expireBatch(1));
+  }
+
+  @Test
+  void outputLimitsAreEnforced() {
+    Request.Builder expansion = coordinator.createExpansion(step, first);
+    expansion.getExpandBuilder().setMaxExcessCount(2);
+    coordinator.assertRefusal(RefusalReason.TOO_MANY_CANDIDATES, expansion);
+    expansion.getExpandBuilder().setMaxExcessCount(3);
+    assertEquals(3, ReferenceReport.decode(coordinator.requestReply(expansion)).excesses().size());
+
+    SampleTask.Builder sample = SampleTask.newBuilder().setMaxBaskets(5).setMaxItemsets(6);
+    coordinator.assertRefusal(
+        RefusalReason.TOO_MANY_CANDIDATES,
+        coordinator.createRequest(first, first).setSample(sample));
+    Request.Builder request =
+        coordinator.createRequest(first, first).setSample(sample.setMaxItemsets(7));
+    assertEquals(
+        nCopies(8, 5L),
+        List.copyOf(ReferenceReport.decode(coordinator.requestReply(request)).counts().values()));
+  }
+
+  @Test
+  void cancelledRequestHasNoOutcome() {
+    coordinator.ignoredFetchCount = 1;
+    Request.Builder request = coordinator.createRefresh(step.plan(), ORIGIN, first);
+    coordinator.sendRequest(request);
+    coordinator.sendMessage(DownstreamMessage.newBuilder().setCancelledRequestId(request.getId()));
+    coordinator.simulation.runFor(TestCoordinator.TIMEOUT);
+    assertEquals(List.of(), coordinator.outcomes);
+    assertEquals(0, coordinator.getScanCount());
+  }
+
+  @Test
+  void repeatIsDroppedWhileInProgressOrInTransit() {
+    Set<String> longBasket =
+        IntStream.range(0, 20_000).mapToObj(item -> "i" + item).collect(toSet());
+    Request.Builder request =
+        coordinator.createExpansion(step, log.insertBatch(nCopies(2, longBasket)));
+    coordinator.sendRequest(request);
+    coordinator.requestReply(request);
+    coordinator.sendRequest(request);
+    coordinator.simulation.runFor(TestCoordinator.TIMEOUT);
+    assertEquals(List.of(), coordinator.outcomes);
+    assertEquals(20_000, coordinator.requestReply(request).getItemExcessesCount());
+    assertEquals(1, coordinator.getScanCount());
+    assertTrue(
+        coordinator.meters.get("bordermine.cross.site.sent.bytes").functionCounter().count()
+            > coordinator.getCounter("bordermine.cross.site.reply.bytes", "task", "expand"));
+  }
+
+  @Test
+  void itemIdsAndCountsMayExceedSixteenBits() {
+    List<String> names = IntStream.range(0, 70_000).mapToObj(item -> "i" + item).toList();
+    SitePosition from = log.insertBatch(List.of(Set.copyOf(names), Set.of("i1", "i69999")));
+    int[] expandedIndexes = {2, 300, 65_537, 69_999, 70_000};
+    Plan plan =
+        coordinator.assertExpansion(
+            Plan.EMPTY, new PlanDelta(0, names, new long[0], expandedIndexes));
+    log.insertBatch(nCopies(3, Set.of("i65536", "i69998", "i69999")));
+    coordinator.assertRefresh(plan, from, log.expireBatch(2));
+    coordinator.assertRefresh(
+        step.plan(), first, log.insertBatch(nCopies(40_000, Set.of("a", "b"))));
+    coordinator.assertRefresh(
+        step.plan(), first, log.insertBatch(nCopies(40_000, Set.of("a", "b"))));
+  }
+
+  @Test
+  void commitsShareOneHeartbeat() {
+    coordinator.simulation.runFor(Duration.ofSeconds(1));
+    coordinator.heartbeats.clear();
+    coordinator.simulation.waitUntil(
+        () -> !coordinator.heartbeats.isEmpty(), TestCoordinator.TIMEOUT);
+    for (int batch = 0; batch < 5; batch++) {
+      log.insertBatch(List.of(Set.of("a")));
+    }
+    coordinator.simulation.runFor(Duration.ofMillis(200));
+    assertEquals(2, coordinator.heartbeats.size());
+    assertEquals(
+        Positions.encode(log.getHead()),
+        coordinator.heartbeats.getLast().getCopies(0).getCommitted());
+  }
+
+  private Request.Builder createProbe(SitePosition published) {
+    return coordinator.createRequest(published, ORIGIN).setProbe(ProbeTask.getDefaultInstance());
+  }
+}

@@ -1,0 +1,149 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.site.CommittedLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A log whose operations commit at once, with injectable faults. */
+final class InMemoryLog implements CommittedLog {
+  static final long EPOCH = 7;
+
+  @Nullable Exception readFailure;
+  @Nullable SiteAssignment assignment;
+  long coordinatorTimeMillis;
+  int missingPublishedCount;
+
+  private final List<Operation> operations = new ArrayList<>();
+  private final Map<Long, List<Set<String>>> batches = new HashMap<>();
+  private final Set<Long> reclaimedBatches = new HashSet<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private boolean serving = true;
+
+  SitePosition insertBatch(List<Set<String>> baskets) {
+    batches.put(operations.size() + 1L, baskets);
+    return appendOperation(operations.size() + 1L, baskets.size(), 0);
+  }
+
+  SitePosition expireBatch(long insertSequence) {
+    return appendOperation(insertSequence, 0, getBaskets(insertSequence).size());
+  }
+
+  private SitePosition appendOperation(long insertSequence, int insertedCount, int expiredCount) {
+    SitePosition previous = getHead();
+    SitePosition position =
+        new SitePosition(
+            previous.sequence() + 1,
+            31 * (previous.chainHash() + insertSequence) + getBaskets(insertSequence).hashCode(),
+            previous.insertedBaskets() + insertedCount,
+            previous.expiredBaskets() + expiredCount);
+    operations.add(new Operation(position, insertSequence, insertedCount + expiredCount));
+    listeners.forEach(Runnable::run);
+    return position;
+  }
+
+  /** Replaces the last operation, an insert, as a recovery does. */
+  SitePosition replaceLastBatch(List<Set<String>> baskets) {
+    operations.removeLast();
+    return insertBatch(baskets);
+  }
+
+  void reclaimExpiredBatches() {
+    operations.stream()
+        .filter(operation -> !operation.isInsert())
+        .forEach(operation -> reclaimedBatches.add(operation.insertSequence()));
+  }
+
+  void setServing(boolean newServing) {
+    serving = newServing;
+    listeners.forEach(Runnable::run);
+  }
+
+  SitePosition getHead() {
+    return getPosition(operations.size());
+  }
+
+  SitePosition getPosition(long sequence) {
+    return sequence == 0 ? SitePosition.ORIGIN : getOperation(sequence).position();
+  }
+
+  List<Long> listLiveBatches(SitePosition position) {
+    Set<Long> live = new TreeSet<>();
+    for (Operation operation : operations.subList(0, (int) position.sequence())) {
+      if (!live.remove(operation.insertSequence())) {
+        live.add(operation.insertSequence());
+      }
+    }
+    return List.copyOf(live);
+  }
+
+  List<Set<String>> listBaskets(SitePosition position) {
+    return listLiveBatches(position).stream().flatMap(batch -> getBaskets(batch).stream()).toList();
+  }
+
+  private List<Set<String>> getBaskets(long insertSequence) {
+    return Objects.requireNonNull(batches.get(insertSequence));
+  }
+
+  @Override
+  public State getState() {
+    return new State(
+        serving ? getHead() : null, operations.size(), EPOCH, serving ? "" : "recovering");
+  }
+
+  @Override
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public boolean confirmPosition(SitePosition position, boolean published) {
+    boolean found =
+        position.sequence() <= operations.size()
+            && getPosition(position.sequence()).equals(position);
+    missingPublishedCount += published && !found ? 1 : 0;
+    return found;
+  }
+
+  @Override
+  public Operation getOperation(long sequence) {
+    return operations.get((int) sequence - 1);
+  }
+
+  @Override
+  public @Nullable BasketBatch readBatch(long insertSequence) throws IOException {
+    if (readFailure instanceof IOException e) {
+      throw e;
+    }
+    if (readFailure instanceof RuntimeException e) {
+      throw e;
+    }
+    BasketBatchBuilder builder = new BasketBatchBuilder();
+    for (Set<String> basket : getBaskets(insertSequence)) {
+      new TreeSet<>(basket).forEach(builder::addItem);
+      builder.endBasket();
+    }
+    return reclaimedBatches.contains(insertSequence) ? null : builder.build();
+  }
+
+  @Override
+  public void observeCoordinatorTime(long timeMillis) {
+    coordinatorTimeMillis = timeMillis;
+  }
+
+  @Override
+  public void assign(SiteAssignment newAssignment) {
+    assignment = newAssignment;
+  }
+}

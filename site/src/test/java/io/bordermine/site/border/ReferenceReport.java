@@ -1,0 +1,100 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.wire.Reply;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** The content of a reply, computed by brute force or decoded for comparison. Zeros are omitted. */
+record ReferenceReport(
+    Map<Long, Long> counts, Map<Long, Long> excesses, Map<String, Long> itemExcesses) {
+
+  static ReferenceReport decode(Reply reply) {
+    return new ReferenceReport(
+        toMap(VectorCodec.decode(reply.getCounts())),
+        toMap(VectorCodec.decode(reply.getExcesses())),
+        new TreeMap<>(reply.getItemExcessesMap()));
+  }
+
+  private static Map<Long, Long> toMap(SparseVector vector) {
+    Map<Long, Long> map = new TreeMap<>();
+    for (int index = 0; index < vector.size(); index++) {
+      map.put(vector.keys()[index], vector.values()[index]);
+    }
+    return map;
+  }
+
+  /** Returns what {@code plan} adds to {@code base}. */
+  static ReferenceReport compute(Plan base, Plan plan, List<Set<String>> baskets) {
+    var report = new ReferenceReport(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    long quota = plan.getQuota(baskets.size());
+    boolean complete = base.getVersion() == 0;
+    for (int index = complete ? 0 : base.size(); index < plan.size(); index++) {
+      addValue(report.counts, (long) index, countItemset(listNames(plan, index), baskets));
+    }
+    Set<Long> keys = listCandidates(plan);
+    keys.removeAll(listCandidates(base));
+    for (long key : keys) {
+      List<String> names = listNames(plan, Plan.getKeyParent(key));
+      names.add(plan.getItemNames().get(Plan.getKeyItem(key)));
+      addValue(report.excesses, key, Plan.computeExcess(countItemset(names, baskets), quota));
+    }
+    if (complete) {
+      Map<String, Long> itemCounts = new TreeMap<>();
+      baskets.forEach(basket -> basket.forEach(name -> addValue(itemCounts, name, 1)));
+      plan.getItemNames().forEach(itemCounts::remove);
+      itemCounts.forEach(
+          (name, count) -> addValue(report.itemExcesses, name, Plan.computeExcess(count, quota)));
+    }
+    return report;
+  }
+
+  /** Subtracts in place. */
+  ReferenceReport subtract(ReferenceReport other) {
+    other.counts.forEach((key, value) -> addValue(counts, key, -value));
+    other.excesses.forEach((key, value) -> addValue(excesses, key, -value));
+    other.itemExcesses.forEach((key, value) -> addValue(itemExcesses, key, -value));
+    return this;
+  }
+
+  private static <K> void addValue(Map<K, Long> map, K key, long value) {
+    if (map.merge(key, value, Long::sum) == 0) {
+      map.remove(key);
+    }
+  }
+
+  static Set<Long> listCandidates(Plan plan) {
+    Set<Long> keys = new TreeSet<>();
+    int[] operands = IntStream.range(1, plan.size()).filter(plan::isExpanded).toArray();
+    for (int first : operands) {
+      for (int second : operands) {
+        if (plan.getParent(first) == plan.getParent(second)
+            && plan.getItem(second) < plan.getItem(first)
+            && plan.findChild(first, plan.getItem(second)) == Plan.ABSENT) {
+          keys.add(Plan.createKey(first, plan.getItem(second)));
+        }
+      }
+    }
+    return keys;
+  }
+
+  static List<String> listNames(Plan plan, int index) {
+    List<String> names = new ArrayList<>();
+    for (int node = index; node != Plan.ROOT; node = plan.getParent(node)) {
+      names.add(plan.getItemNames().get(plan.getItem(node)));
+    }
+    return names;
+  }
+
+  static long countItemset(Collection<String> names, List<Set<String>> baskets) {
+    return baskets.stream().filter(basket -> basket.containsAll(names)).count();
+  }
+}

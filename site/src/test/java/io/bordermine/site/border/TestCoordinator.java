@@ -1,0 +1,215 @@
+package io.bordermine.site.border;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.protocol.PlanCodec;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.ActivePlans;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.ExpandTask;
+import io.bordermine.protocol.wire.Heartbeat;
+import io.bordermine.protocol.wire.PlanChain;
+import io.bordermine.protocol.wire.RefreshTask;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.simulation.Simulation;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Drives one {@link BorderService} over a simulated network. */
+final class TestCoordinator implements Connection.Handler {
+  static final String SITE = "site-1";
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  final Simulation simulation;
+  final SimulatedNode siteNode;
+  final InMemoryLog log = new InMemoryLog();
+  final Map<Long, PlanChain> chains = new HashMap<>();
+  final List<UpstreamMessage> outcomes = new ArrayList<>();
+  final List<Heartbeat> heartbeats = new ArrayList<>();
+  MeterRegistry meters = new SimpleMeterRegistry();
+  int ignoredFetchCount;
+
+  private final long budgetBytes;
+  private @Nullable Connection connection;
+  private long lastRequestId;
+
+  /** A plan with the delta that produced it. */
+  record Step(Plan base, PlanDelta delta, Plan plan) {}
+
+  TestCoordinator(long seed, long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+    simulation = new Simulation(seed);
+    NodeRuntime runtime = simulation.addNode("coordinator").start();
+    runtime
+        .network()
+        .listen(
+            Uplink.SERVICE,
+            runtime.loop(),
+            accepted -> {
+              connection = accepted;
+              return this;
+            });
+    siteNode = simulation.addNode("site");
+    restartSite();
+  }
+
+  void restartSite() {
+    siteNode.crash();
+    connection = null;
+    meters = new SimpleMeterRegistry();
+    var parents = new Uplink.Parents(List.of(new Address("coordinator", 1, Uplink.SERVICE)), true);
+    var settings =
+        new BorderService.Settings(SITE, "node-1", parents, budgetBytes, new SharedResources());
+    new BorderService(siteNode.start(), settings, log, meters).start();
+    simulation.waitUntil(() -> connection != null, TIMEOUT);
+  }
+
+  Step extendPlan(Plan base, PlanDelta delta) {
+    Plan plan = base.extend(delta);
+    PlanChain.Builder chain = findChain(base.getVersion()).toBuilder();
+    chains.put(
+        plan.getVersion(),
+        chain.setVersion(plan.getVersion()).addDeltas(PlanCodec.encode(delta)).build());
+    return new Step(base, delta, plan);
+  }
+
+  private PlanChain findChain(long version) {
+    return chains.getOrDefault(version, PlanChain.newBuilder().setVersion(version).build());
+  }
+
+  Request.Builder createRequest(SitePosition from, SitePosition to) {
+    return Request.newBuilder()
+        .setId(++lastRequestId)
+        .addRanges(
+            SiteRange.newBuilder()
+                .setSite(SITE)
+                .setFrom(Positions.encode(from))
+                .setTo(Positions.encode(to)));
+  }
+
+  Request.Builder createRefresh(Plan plan, SitePosition from, SitePosition to) {
+    return createRequest(from, to)
+        .setRefresh(RefreshTask.newBuilder().setPlanVersion(plan.getVersion()));
+  }
+
+  Request.Builder createExpansion(Step step, SitePosition position) {
+    return createRequest(position, position)
+        .setExpand(
+            ExpandTask.newBuilder()
+                .setBaseVersion(step.base.getVersion())
+                .setPlanVersion(step.plan.getVersion())
+                .setDelta(PlanCodec.encode(step.delta))
+                .setMaxExcessCount(1_000_000));
+  }
+
+  void assertRefresh(Plan plan, SitePosition from, SitePosition to) {
+    assertEquals(
+        computeRefresh(plan, from, to),
+        ReferenceReport.decode(requestReply(createRefresh(plan, from, to))));
+  }
+
+  ReferenceReport computeRefresh(Plan plan, SitePosition from, SitePosition to) {
+    return ReferenceReport.compute(Plan.EMPTY, plan, log.listBaskets(to))
+        .subtract(ReferenceReport.compute(Plan.EMPTY, plan, log.listBaskets(from)));
+  }
+
+  /** Checks the expansion of {@code base} at the log's head, and returns the new plan. */
+  Plan assertExpansion(Plan base, PlanDelta delta) {
+    Step step = extendPlan(base, delta);
+    assertEquals(
+        ReferenceReport.compute(base, step.plan, log.listBaskets(log.getHead())),
+        ReferenceReport.decode(requestReply(createExpansion(step, log.getHead()))));
+    return step.plan;
+  }
+
+  Reply requestReply(Request.Builder request) {
+    UpstreamMessage outcome = requestOutcome(request);
+    assertTrue(outcome.hasReply(), outcome::toString);
+    assertEquals(request.getId(), outcome.getReply().getRequestId());
+    return outcome.getReply();
+  }
+
+  Refusal assertRefusal(RefusalReason expected, Request.Builder request) {
+    Refusal refusal = requestOutcome(request).getRefusal();
+    assertEquals(request.getId(), refusal.getRequestId());
+    assertEquals(expected, refusal.getReason());
+    return refusal;
+  }
+
+  private UpstreamMessage requestOutcome(Request.Builder request) {
+    sendRequest(request);
+    simulation.waitUntil(() -> !outcomes.isEmpty(), TIMEOUT);
+    return outcomes.removeFirst();
+  }
+
+  void sendRequest(Request.Builder request) {
+    sendMessage(DownstreamMessage.newBuilder().setRequest(request));
+  }
+
+  void sendActivePlans(List<Plan> plans) {
+    sendMessage(
+        DownstreamMessage.newBuilder()
+            .setActivePlans(
+                ActivePlans.newBuilder()
+                    .setTimeMillis(SimulatedNode.START_TIME.toEpochMilli())
+                    .addAllVersions(plans.stream().map(Plan::getVersion).toList())));
+  }
+
+  void sendMessage(DownstreamMessage.Builder message) {
+    Objects.requireNonNull(connection).send(message.build().toByteArray());
+  }
+
+  long getCounter(String name, String... tags) {
+    Counter counter = meters.find(name).tags(tags).counter();
+    return counter == null ? 0 : (long) counter.count();
+  }
+
+  long getScanCount() {
+    return getCounter("bordermine.window.scans");
+  }
+
+  @Override
+  public void onMessage(byte[] bytes) {
+    UpstreamMessage message;
+    try {
+      message = UpstreamMessage.parseFrom(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (message.hasHeartbeat()) {
+      heartbeats.add(message.getHeartbeat());
+    } else if (!message.hasMissingPlanVersion()) {
+      outcomes.add(message);
+    } else if (ignoredFetchCount-- <= 0) {
+      sendMessage(
+          DownstreamMessage.newBuilder().setPlanChain(findChain(message.getMissingPlanVersion())));
+    }
+  }
+
+  @Override
+  public void onClose(String reason) {}
+}
