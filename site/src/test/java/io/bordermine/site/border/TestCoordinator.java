@@ -79,13 +79,13 @@ final class TestCoordinator implements Connection.Handler {
 
   void restartSite() {
     siteNode.crash();
-    connection = null;
+    Connection previous = connection;
     meters = new SimpleMeterRegistry();
     var parents = new Uplink.Parents(List.of(new Address("coordinator", 1, Uplink.SERVICE)), true);
     var settings =
         new BorderService.Settings(SITE, "node-1", parents, budgetBytes, new SharedResources());
     new BorderService(siteNode.start(), settings, log, meters).start();
-    simulation.waitUntil(() -> connection != null, TIMEOUT);
+    simulation.waitUntil(() -> !Objects.equals(connection, previous), TIMEOUT);
   }
 
   Step extendPlan(Plan base, PlanDelta delta) {
