@@ -1,5 +1,13 @@
 package io.bordermine.cli;
 
+import io.bordermine.cli.client.CatalogCommand;
+import io.bordermine.cli.client.CountCommand;
+import io.bordermine.cli.client.QueryCommand;
+import io.bordermine.cli.client.RulesCommand;
+import io.bordermine.cli.client.StatusCommand;
+import io.bordermine.cli.client.WatchCommand;
+import io.bordermine.cli.ingest.ExpireCommand;
+import io.bordermine.cli.ingest.IngestCommand;
 import io.bordermine.cli.workload.GenerateCommand;
 import io.bordermine.core.BordermineException;
 import picocli.CommandLine;
@@ -14,6 +22,14 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     version = "bordermine 0.1.0",
     subcommands = {
+      IngestCommand.class,
+      ExpireCommand.class,
+      QueryCommand.class,
+      RulesCommand.class,
+      CountCommand.class,
+      WatchCommand.class,
+      StatusCommand.class,
+      CatalogCommand.class,
       CommandLine.HelpCommand.class,
       GenerateCommand.class,
     })

@@ -34,14 +34,23 @@ public final class BordermineClient implements AutoCloseable {
   private final NodeGroup coordinators;
 
   public BordermineClient(ClientSettings settings) {
+    this(settings, new HttpTransport(settings));
+  }
+
+  private BordermineClient(ClientSettings settings, HttpTransport transport) {
     this.settings = settings;
-    transport = new HttpTransport(settings);
+    this.transport = transport;
     coordinators = new NodeGroup(transport, settings.queryUrls(), settings.retryTimeout());
   }
 
   /** Creates a client without a token. */
   public static BordermineClient fromClusterFile(Path clusterFile) {
     return new BordermineClient(ClientSettings.fromClusterFile(ClusterFile.read(clusterFile)));
+  }
+
+  /** Returns a client that shares the connections of this one, and is closed with it. */
+  public BordermineClient withRetryTimeout(Duration timeout) {
+    return new BordermineClient(settings.withRetryTimeout(timeout), transport);
   }
 
   /** Returns the sorted ids of the sites whose URL is known. */

@@ -35,6 +35,10 @@ public record ClientSettings(
     return new ClientSettings(queryUrls, siteUrls, token, caFile, timeout);
   }
 
+  public ClientSettings withSiteUrls(Map<String, URI> urls) {
+    return new ClientSettings(queryUrls, urls, token, caFile, retryTimeout);
+  }
+
   /** Omits the token. */
   @Override
   public String toString() {

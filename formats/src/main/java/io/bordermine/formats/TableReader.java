@@ -88,14 +88,8 @@ final class TableReader implements Closeable {
                   && totalLabel.reset(cells.getFirst()).matches())) {
             return;
           }
+          row.checkWidth(requiredCellCount, header.size());
           try {
-            if (cells.size() < requiredCellCount
-                || (cells.size() > header.size()
-                    && !String.join("", cells.subList(header.size(), cells.size())).isEmpty())) {
-              throw new InputException(
-                  "the row has %d cells, but the header has %d; a cell that contains the separator needs quotes"
-                      .formatted(cells.size(), header.size()));
-            }
             addRow(cells);
           } catch (InputException e) {
             throw e.addLocation("line " + row.lineNumber());

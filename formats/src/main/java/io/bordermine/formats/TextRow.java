@@ -8,4 +8,21 @@ record TextRow(long lineNumber, List<String> cells) {
   List<String> getValues() {
     return cells.contains("") ? cells.stream().filter(cell -> !cell.isEmpty()).toList() : cells;
   }
+
+  /** Rejects a table row that is too short, or that has a value beyond the header's columns. */
+  void checkWidth(int minCellCount, int headerCellCount) {
+    if (cells.size() < minCellCount
+        || (cells.size() > headerCellCount
+            && !String.join("", cells.subList(headerCellCount, cells.size())).isEmpty())) {
+      throw new InputException(
+          lineNumber,
+          "the row has %d cells, but the header has %d%s"
+              .formatted(
+                  cells.size(),
+                  headerCellCount,
+                  cells.size() < minCellCount
+                      ? ""
+                      : "; a cell that contains the separator needs quotes"));
+    }
+  }
 }

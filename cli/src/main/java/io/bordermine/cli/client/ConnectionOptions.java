@@ -1,6 +1,7 @@
 package io.bordermine.cli.client;
 
 import io.bordermine.cli.options.UsageException;
+import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile;
@@ -11,8 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** The options that locate a cluster. A token is never an argument: process lists show those. */
 public final class ConnectionOptions {
@@ -51,6 +54,29 @@ public final class ConnectionOptions {
 
   public BordermineClient createClient() {
     return new BordermineClient(getSettings());
+  }
+
+  /** Creates a client for writes to {@code site}, or to any site if it is null. */
+  public BordermineClient createSiteClient(@Nullable String site) {
+    ClientSettings settings = getSettings();
+    if (!urls.isEmpty()) {
+      if (site == null || urls.size() > 1) {
+        throw new UsageException(
+            "a write needs --cluster, or --site and the one --url of that site");
+      }
+      settings = settings.withSiteUrls(Map.of(site, urls.getFirst()));
+    } else if (site != null && settings.token() != null && settings.siteUrls().containsKey(site)) {
+      // A site's token is not presented to other sites.
+      settings = settings.withSiteUrls(Map.of(site, settings.siteUrls().get(site)));
+    }
+    return new BordermineClient(settings);
+  }
+
+  /** Sends one request to the leading coordinator and returns its JSON reply. */
+  public JsonNode callCoordinator(ApiRequest request) {
+    try (BordermineClient client = createClient()) {
+      return client.callCoordinator(request);
+    }
   }
 
   public ClientSettings getSettings() {

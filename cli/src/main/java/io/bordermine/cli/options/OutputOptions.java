@@ -1,5 +1,7 @@
 package io.bordermine.cli.options;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.export.OutputFormat;
@@ -45,6 +47,15 @@ public final class OutputOptions {
       case "parquet" -> OutputFormat.PARQUET;
       default -> OutputFormat.TABLE;
     };
+  }
+
+  public boolean isTerminalTable() {
+    return file == null && getFormat() == OutputFormat.TABLE && System.console() != null;
+  }
+
+  /** Prints {@code text} to standard output in UTF-8, whatever the locale. */
+  public static void printText(String text) {
+    writeStandardOutput(output -> output.write(text.getBytes(UTF_8)));
   }
 
   /** Calls {@code writer} with an unbuffered stream. A file is replaced only on success. */

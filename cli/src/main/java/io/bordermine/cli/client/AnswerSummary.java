@@ -1,0 +1,42 @@
+package io.bordermine.cli.client;
+
+import io.bordermine.client.QueryAnswer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** One-line descriptions of answers and cuts. */
+final class AnswerSummary {
+  private static final int MAX_LISTED_SITES = 4;
+
+  private AnswerSummary() {}
+
+  static String formatAnswer(QueryAnswer answer) {
+    return "%s: %d itemsets, minimum count %d, %d baskets, %s"
+            .formatted(
+                answer.status(),
+                answer.itemsetCount(),
+                answer.minCount(),
+                answer.basketCount(),
+                formatCut(answer.cut().entrySet()))
+        + (answer.isExact() ? "" : "; unlisted counts are at most " + answer.unlistedUpperBound())
+        + formatSites("lagging", answer.laggingSites())
+        + formatSites("unreachable", answer.unreachableSites());
+  }
+
+  /** Lists the sequences of the first sites. */
+  static String formatCut(Collection<? extends Map.Entry<String, ?>> sequences) {
+    int omittedCount = sequences.size() - MAX_LISTED_SITES;
+    return sequences.stream()
+        .limit(MAX_LISTED_SITES)
+        .map(entry -> entry.getKey() + "=" + entry.getValue())
+        .collect(
+            Collectors.joining(
+                " ", "cut ", omittedCount > 0 ? " and " + omittedCount + " more sites" : ""));
+  }
+
+  private static String formatSites(String label, List<String> sites) {
+    return sites.isEmpty() ? "" : "; " + label + ": " + String.join(" ", sites);
+  }
+}

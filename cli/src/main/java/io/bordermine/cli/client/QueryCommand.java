@@ -1,0 +1,41 @@
+package io.bordermine.cli.client;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command {@code query}. */
+@Command(
+    name = "query",
+    sortOptions = false,
+    description = "Prints the exact frequent itemsets of the cluster.")
+public final class QueryCommand implements Runnable {
+  @Mixin private SelectionOptions selection;
+
+  @Option(
+      names = "--top-k",
+      paramLabel = "K",
+      description = "Keep the K itemsets with the highest counts; needs no threshold.")
+  private @Nullable Integer topK;
+
+  @Option(
+      names = "--allow-approximate",
+      description = "Without an exact answer, print the last bounds. The exit status is still 3.")
+  private boolean approximateAllowed;
+
+  @Mixin private ResultExport export;
+
+  @Override
+  public void run() {
+    Map<String, Object> query = selection.toFilterFields();
+    if (topK != null) {
+      query.put("topK", topK);
+    }
+    if (topK == null || selection.getThreshold().isPresent()) {
+      query.putAll(selection.getThreshold().toFields());
+    }
+    export.exportResult(query, "", Map.of("names", selection.hasNames()), approximateAllowed);
+  }
+}

@@ -1,0 +1,139 @@
+package io.bordermine.cli.client;
+
+import io.bordermine.cli.options.OutputOptions;
+import io.bordermine.cli.options.UsageException;
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.QueryAnswer;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and steps that {@code query} and {@code rules} share: query, download, write. */
+final class ResultExport {
+  private static final int TERMINAL_ROW_COUNT = 30;
+  private static final int MAX_QUERY_ATTEMPTS = 3;
+  private static final int BLOCK_BYTES = 1 << 20;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description =
+          "Rows to print. Default: all, or " + TERMINAL_ROW_COUNT + " for a table on a terminal.")
+  private @Nullable Integer limit;
+
+  @Option(
+      names = "--timeout-seconds",
+      paramLabel = "N",
+      description = "Time allowed for the exact answer. Default: 300.")
+  private @Nullable Double timeoutSeconds;
+
+  @Option(
+      names = "--allow-lag",
+      paramLabel = "SITES",
+      description =
+          "Sites that an exact answer may hold at an older sequence: none, slow (default) or unreachable.")
+  private String allowLag = "slow";
+
+  @Mixin private OutputOptions output;
+  @Mixin private ConnectionOptions connection;
+
+  private @Nullable QueryAnswer lastAnswer;
+
+  /**
+   * Runs {@code query} and writes its result.
+   *
+   * @param subresource the path below the result, such as {@code /rules}
+   * @param approximateAllowed whether to write the last approximate result if there is no exact one
+   */
+  void exportResult(
+      Map<String, Object> query,
+      String subresource,
+      Map<String, Object> parameters,
+      boolean approximateAllowed) {
+    if (limit != null && limit < 0) {
+      throw new UsageException("--limit must be at least 0, but is " + limit);
+    }
+    Map<String, Object> fields = new HashMap<>(query);
+    fields.put("limit", 0);
+    fields.put("allowLag", allowLag);
+    if (timeoutSeconds != null) {
+      fields.put("timeoutMs", Math.round(1000 * timeoutSeconds));
+    }
+    try (BordermineClient client = connection.createClient()) {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          writeResult(client, client.runQuery(fields, this::reportAnswer), subresource, parameters);
+          return;
+        } catch (BordermineException e) {
+          if (approximateAllowed
+              && lastAnswer != null
+              && (e.getCode() == ErrorCode.TIMEOUT || e.getCode() == ErrorCode.SITE_UNREACHABLE)) {
+            writeResult(client, lastAnswer, subresource, parameters);
+          }
+          // A result is lost with its coordinator, and the next leader computes it again.
+          if (e.getCode() != ErrorCode.RESULT_EXPIRED || attempt == MAX_QUERY_ATTEMPTS) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  private void writeResult(
+      BordermineClient client,
+      QueryAnswer answer,
+      String subresource,
+      Map<String, Object> parameters) {
+    Map<String, Object> allParameters = new HashMap<>(parameters);
+    allParameters.put("format", output.getFormat().name().toLowerCase(Locale.ROOT));
+    if (limit != null) {
+      allParameters.put("limit", limit);
+    } else if (output.isTerminalTable()) {
+      allParameters.put("limit", TERMINAL_ROW_COUNT);
+      System.err.println(
+          "Showing at most " + TERMINAL_ROW_COUNT + " rows; pass --limit or --output for more.");
+    }
+    // The download completes before any output, so that a failover never leaves partial output.
+    List<byte[]> blocks =
+        client.callCoordinator(
+            ApiRequest.createGet("/v1/results/" + answer.resultId() + subresource, allParameters),
+            ResultExport::readBlocks);
+    output.writeOutput(stream -> {
+      for (byte[] block : blocks) {
+        stream.write(block);
+      }
+    });
+  }
+
+  private static List<byte[]> readBlocks(InputStream body) throws IOException {
+    List<byte[]> blocks = new ArrayList<>();
+    while (true) {
+      byte[] block = new byte[BLOCK_BYTES];
+      int length = body.readNBytes(block, 0, BLOCK_BYTES);
+      if (length < BLOCK_BYTES) {
+        blocks.add(Arrays.copyOf(block, length));
+        return blocks;
+      }
+      blocks.add(block);
+    }
+  }
+
+  private void reportAnswer(QueryAnswer answer) {
+    String summary = AnswerSummary.formatAnswer(answer);
+    if (lastAnswer == null || !summary.equals(AnswerSummary.formatAnswer(lastAnswer))) {
+      System.err.println(summary);
+    }
+    lastAnswer = answer;
+  }
+}

@@ -1,0 +1,48 @@
+package io.bordermine.cli.client;
+
+import io.bordermine.cli.options.FilterOptions;
+import io.bordermine.cli.options.ThresholdOptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The threshold and the filters of a command that queries a cluster, which has a catalog. */
+final class SelectionOptions {
+  @Mixin private ThresholdOptions threshold;
+  @Mixin private FilterOptions filter;
+
+  @Option(
+      names = "--include-category",
+      paramLabel = "NAME",
+      description = "Required catalog category; repeatable.")
+  private List<String> includeCategories = new ArrayList<>();
+
+  @Option(
+      names = "--exclude-category",
+      paramLabel = "NAME",
+      description = "Excluded catalog category; repeatable.")
+  private List<String> excludeCategories = new ArrayList<>();
+
+  @Option(names = "--names", description = "Add the item names of the catalog.")
+  private boolean names;
+
+  ThresholdOptions getThreshold() {
+    return threshold;
+  }
+
+  boolean hasNames() {
+    return names;
+  }
+
+  /** Returns a mutable map of the API fields other than the threshold. */
+  Map<String, Object> toFilterFields() {
+    Map<String, Object> fields = new HashMap<>(filter.toFields());
+    fields.put("includeCategory", includeCategories);
+    fields.put("excludeCategory", excludeCategories);
+    fields.put("names", names);
+    return fields;
+  }
+}

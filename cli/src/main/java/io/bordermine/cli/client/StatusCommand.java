@@ -1,0 +1,107 @@
+package io.bordermine.cli.client;
+
+import io.bordermine.cli.options.OutputOptions;
+import io.bordermine.client.ApiRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** The command {@code status}. */
+@Command(
+    name = "status",
+    sortOptions = false,
+    description = "Prints the state of the cluster, and which sites delay answers and why.")
+public final class StatusCommand implements Runnable {
+  private static final int MAX_LISTED_HEALTHY_SITES = 20;
+  private static final String ROW_FORMAT = "%-16s %-12s %9s %9s %12s  %s";
+
+  @Option(names = "--all", description = "List the healthy sites of a large cluster too.")
+  private boolean all;
+
+  @Option(names = "--json", description = "Print the API's reply.")
+  private boolean json;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public void run() {
+    JsonNode status = connection.callCoordinator(ApiRequest.createGet("/v1/status", Map.of()));
+    OutputOptions.printText((json ? status.toString() : formatStatus(status)) + "\n");
+  }
+
+  private String formatStatus(JsonNode status) {
+    JsonNode sites = status.path("sites");
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "coordinator  %s, %s active queries"
+            .formatted(status.path("coordinator").asString(), status.path("activeQueryCount")));
+    lines.add(
+        "sites        %d, %d with problems, membership version %s"
+            .formatted(
+                sites.size(),
+                sites.valueStream().filter(StatusCommand::hasProblem).count(),
+                status.path("membership").path("version")));
+    JsonNode age = status.path("cutAgeMs");
+    lines.add(
+        "published    %s baskets, cut age %s"
+            .formatted(
+                status.path("basketCount"),
+                age.isNumber() ? "%.1f s".formatted(age.asDouble() / 1000) : "unknown"));
+    for (JsonNode tier : status.path("tiers")) {
+      lines.add(
+          "tier         floor %.3g%%, %s tracked itemsets%s"
+              .formatted(
+                  100 * tier.path("floorSupport").asDouble(),
+                  tier.path("trackedItemsetCount"),
+                  tier.path("ready").asBoolean() ? "" : ", building"));
+    }
+    boolean listsAll = all || sites.size() <= MAX_LISTED_HEALTHY_SITES;
+    List<String> rows =
+        sites
+            .valueStream()
+            .filter(site -> listsAll || hasProblem(site))
+            .map(StatusCommand::formatSite)
+            .toList();
+    if (!rows.isEmpty()) {
+      lines.add(
+          "\n"
+              + ROW_FORMAT.formatted(
+                  "site", "health", "published", "latest", "baskets", "problem"));
+      lines.addAll(rows);
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String formatSite(JsonNode site) {
+    return ROW_FORMAT
+        .formatted(
+            site.path("site").asString(),
+            site.path("health").asString(),
+            site.path("publishedSequence"),
+            site.path("latestSequence"),
+            site.path("basketCount"),
+            describeProblems(site))
+        .stripTrailing();
+  }
+
+  private static boolean hasProblem(JsonNode site) {
+    return !site.path("health").asString().equals("healthy") || !describeProblems(site).isEmpty();
+  }
+
+  private static String describeProblems(JsonNode site) {
+    List<String> problems = new ArrayList<>(List.of(site.path("blockingReason").asString("")));
+    for (JsonNode copy : site.path("copies")) {
+      String problem = copy.path("problem").asString("");
+      if (!problem.isEmpty() || !copy.path("serving").asBoolean()) {
+        problems.add(
+            copy.path("node").asString() + ": " + (problem.isEmpty() ? "not serving" : problem));
+      }
+    }
+    problems.remove("");
+    return String.join("; ", problems);
+  }
+}

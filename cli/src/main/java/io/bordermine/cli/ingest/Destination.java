@@ -1,0 +1,34 @@
+package io.bordermine.cli.ingest;
+
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options that determine the sites and the date of an input's batches.
+ *
+ * @param site present only with {@link Routing#SITE}
+ * @param date the value of {@code --date}
+ */
+record Destination(Routing routing, @Nullable String site, @Nullable LocalDate date) {
+  enum Routing {
+    SITE,
+    SPREAD,
+    COLUMN
+  }
+
+  /** Returns whether the user stated a different site or date for each. */
+  boolean isDisjoint(Destination other) {
+    return (site != null && other.site != null && !site.equals(other.site))
+        || (date != null && other.date != null && !date.equals(other.date));
+  }
+
+  String formatOptions() {
+    String sites =
+        switch (routing) {
+          case SITE -> "--site " + site;
+          case SPREAD -> "--spread";
+          case COLUMN -> "a site column";
+        };
+    return date == null ? sites : sites + " --date " + date;
+  }
+}
