@@ -14,7 +14,10 @@ public final class SiteNode {
   private final BorderService border;
 
   public SiteNode(
-      NodeRuntime runtime, SiteSettings settings, BorderService.Settings borderSettings, MeterRegistry registry) {
+      NodeRuntime runtime,
+      SiteSettings settings,
+      BorderService.Settings borderSettings,
+      MeterRegistry registry) {
     loop = runtime.loop();
     ingestion = new IngestionService(runtime, settings, registry);
     border = new BorderService(runtime, borderSettings, ingestion.getLog(), registry);

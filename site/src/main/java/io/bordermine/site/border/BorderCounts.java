@@ -3,7 +3,11 @@ package io.bordermine.site.border;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
+import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.PlanCounts;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.function.LongPredicate;
 
 /**
@@ -195,6 +199,36 @@ final class BorderCounts {
           quota, (code, count) -> itemExcesses.add(code, Plan.computeExcess(count, quota)));
     }
     return new Report(counts.build(), excesses.build(), itemExcesses.build());
+  }
+
+  /** Writes untracked items by name, because dictionary codes change with a restart. */
+  void writeTo(DataOutput output, ItemDictionary dictionary) throws IOException {
+    VectorBuilder builder = new VectorBuilder();
+    untrackedItems.visitCountsAbove(0, builder::add);
+    SparseVector items = builder.build();
+    output.writeInt(items.size());
+    for (int index = 0; index < items.size(); index++) {
+      output.writeUTF(dictionary.getName((int) items.keys()[index]));
+      output.writeInt((int) items.values()[index]);
+    }
+    output.writeLong(quota);
+    tracked.writeTo(output);
+    explicit.writeTo(output);
+    implicit.writeTo(output);
+  }
+
+  static BorderCounts readFrom(DataInput input, ItemDictionary dictionary) throws IOException {
+    PagedCounters untrackedItems = new PagedCounters();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      untrackedItems.add(
+          dictionary.encodeNames(new String[] {input.readUTF()})[0], input.readInt());
+    }
+    return new BorderCounts(
+        input.readLong(),
+        PagedCounters.readFrom(input),
+        untrackedItems,
+        CandidateTable.readFrom(input),
+        ImplicitBounds.readFrom(input));
   }
 
   BorderCounts copy() {

@@ -2,6 +2,9 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -72,6 +75,26 @@ final class CandidateTable {
     }
   }
 
+  void writeTo(DataOutput output) throws IOException {
+    output.writeInt(blocks.length);
+    for (Block block : blocks) {
+      block.offsets.writeTo(output);
+      block.items.writeTo(output);
+      block.counts.writeTo(output);
+    }
+  }
+
+  static CandidateTable readFrom(DataInput input) throws IOException {
+    CandidateTable table = new CandidateTable();
+    for (int blockIndex = 0, blockCount = input.readInt(); blockIndex < blockCount; blockIndex++) {
+      table.setBlock(
+          blockIndex,
+          new Block(
+              PackedInts.readFrom(input), PackedInts.readFrom(input), PackedInts.readFrom(input)));
+    }
+    return table;
+  }
+
   CandidateTable copy() {
     CandidateTable copy = new CandidateTable();
     for (int blockIndex = blocks.length - 1; blockIndex >= 0; blockIndex--) {
@@ -95,7 +118,7 @@ final class CandidateTable {
     }
     size += block.size() - blocks[blockIndex].size();
     byteSize += block.getByteSize() - blocks[blockIndex].getByteSize();
-    blocks[blockIndex] = block;
+    blocks[blockIndex] = block.size() == 0 ? EMPTY_BLOCK : block;
   }
 
   private static int getBlockIndex(long key) {

@@ -1,6 +1,9 @@
 package io.bordermine.site.border;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -98,6 +101,32 @@ final class ImplicitBounds {
   /** Call it once each suspect is explicit or known to be at most the watermark. */
   void clearSuspects() {
     suspects = new Long2IntOpenHashMap();
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    output.writeInt(watermark);
+    output.writeInt(commonBound);
+    output.writeInt(cellCount);
+    output.writeLong(suspectTotal);
+    sketch.writeTo(output);
+    output.writeInt(suspects.size());
+    for (long key : listSuspects()) {
+      output.writeLong(key);
+      output.writeInt(suspects.get(key));
+    }
+  }
+
+  static ImplicitBounds readFrom(DataInput input) throws IOException {
+    ImplicitBounds bounds = new ImplicitBounds();
+    bounds.watermark = input.readInt();
+    bounds.commonBound = input.readInt();
+    bounds.cellCount = input.readInt();
+    bounds.suspectTotal = input.readLong();
+    bounds.sketch = PagedCounters.readFrom(input);
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      bounds.suspects.put(input.readLong(), input.readInt());
+    }
+    return bounds;
   }
 
   ImplicitBounds copy() {

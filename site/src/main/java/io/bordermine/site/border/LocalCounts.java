@@ -11,6 +11,9 @@ import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +31,7 @@ final class LocalCounts {
   private static final long MAX_STEP_CANDIDATES = 3_000_000;
 
   /** A move over up to this many baskets is short: it never becomes a recount to save time. */
-  static final long SHORT_MOVE_BASKETS = 50_000;
+  private static final long SHORT_MOVE_BASKETS = 50_000;
 
   /** How many baskets a window scan counts in the time that an update takes for one. */
   private static final int UPDATE_COST_RATIO = 8;
@@ -77,6 +80,28 @@ final class LocalCounts {
     return fork;
   }
 
+  void writeTo(DataOutput output) throws IOException {
+    output.writeLong(position.sequence());
+    output.writeLong(position.chainHash());
+    output.writeLong(position.insertedBaskets());
+    output.writeLong(position.expiredBaskets());
+    output.writeLong(peakQuota);
+    counts.writeTo(output, window.getDictionary());
+  }
+
+  /** Replaces the counts by stored ones, or returns false if the log lacks their position. */
+  boolean readFrom(DataInput input) throws IOException {
+    SitePosition storedPosition =
+        new SitePosition(input.readLong(), input.readLong(), input.readLong(), input.readLong());
+    if (!window.containsPosition(storedPosition)) {
+      return false;
+    }
+    peakQuota = input.readLong();
+    counts = BorderCounts.readFrom(input, window.getDictionary());
+    position = storedPosition;
+    return true;
+  }
+
   Plan getPlan() {
     return plan;
   }
@@ -122,7 +147,7 @@ final class LocalCounts {
     return longRunning;
   }
 
-  private static long countChangedBaskets(SitePosition first, SitePosition second) {
+  static long countChangedBaskets(SitePosition first, SitePosition second) {
     return Math.abs(first.insertedBaskets() - second.insertedBaskets())
         + Math.abs(first.expiredBaskets() - second.expiredBaskets());
   }

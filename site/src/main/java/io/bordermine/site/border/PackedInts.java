@@ -1,5 +1,8 @@
 package io.bordermine.site.border;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -87,6 +90,18 @@ final class PackedInts {
       low += ((length + 1) >> 1) & ((get(low + (length >> 1)) - value) >> 31);
     }
     return low;
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
+    output.writeByte(shift);
+  }
+
+  static PackedInts readFrom(DataInput input) throws IOException {
+    byte[] bytes = new byte[input.readInt()];
+    input.readFully(bytes);
+    return new PackedInts(bytes, input.readByte());
   }
 
   PackedInts copy() {

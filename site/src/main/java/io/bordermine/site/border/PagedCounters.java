@@ -1,5 +1,8 @@
 package io.bordermine.site.border;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,25 @@ final class PagedCounters {
         }
       }
     }
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    output.writeInt(pages.length);
+    for (PackedInts page : pages) {
+      output.writeBoolean(page != null);
+      if (page != null) {
+        page.writeTo(output);
+      }
+    }
+  }
+
+  static PagedCounters readFrom(DataInput input) throws IOException {
+    PagedCounters counters = new PagedCounters();
+    counters.pages = new PackedInts[input.readInt()];
+    for (int pageIndex = 0; pageIndex < counters.pages.length; pageIndex++) {
+      counters.pages[pageIndex] = input.readBoolean() ? PackedInts.readFrom(input) : null;
+    }
+    return counters;
   }
 
   PagedCounters copy() {

@@ -10,12 +10,15 @@ import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.border.ScanScheduler.Job;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
  * The work that no request waits for: it caches the window, keeps a standby copy's counts current,
- * tightens bounds before they reach the quota, and drops unused plans. Confined to the event loop.
+ * tightens bounds before they reach the quota, writes checkpoints and drops unused plans. Confined
+ * to the event loop.
  */
 final class PlanMaintenance {
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(30);
@@ -26,17 +29,22 @@ final class PlanMaintenance {
   /** A standby copy counts the batches of this interval together. */
   private static final Duration ADVANCE_INTERVAL = Duration.ofSeconds(10);
 
+  private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofSeconds(30);
+
+  /** A checkpoint is replaced once the baskets changed since are this fraction of the window. */
+  private static final double MAX_CHECKPOINT_LAG = 0.004;
+
   private final NodeRuntime runtime;
-  private final ScanScheduler scheduler;
+  private final SharedResources shared;
   private final Window window;
   private final PlanRegistry registry;
   private CompletableFuture<?> windowUpdate = completedFuture(true);
   private long cachedSequence;
 
   PlanMaintenance(
-      NodeRuntime runtime, ScanScheduler scheduler, Window window, PlanRegistry registry) {
+      NodeRuntime runtime, SharedResources shared, Window window, PlanRegistry registry) {
     this.runtime = runtime;
-    this.scheduler = scheduler;
+    this.shared = shared;
     this.window = window;
     this.registry = registry;
   }
@@ -71,7 +79,7 @@ final class PlanMaintenance {
   private void updateWindow(long sequence) {
     if (windowUpdate.isDone() && sequence != cachedSequence) {
       cachedSequence = sequence;
-      Job job = scheduler.createJob(runtime, true);
+      Job job = shared.scheduler.createJob(runtime, true);
       // A batch that fails to load is read again by the scan that needs it.
       windowUpdate =
           supplyAsync(() -> window.evictExpired(sequence), runtime.workers())
@@ -95,11 +103,28 @@ final class PlanMaintenance {
               counts == null
                   ? buildCounts(slot, committed, job)
                   : advanceCounts(slot, counts, committed, job));
+    } else if (counts != null && isCheckpointDue(slot, counts.getPosition(), now)) {
+      slot.checkpointPosition = counts.getPosition();
+      slot.checkpointNanos = now;
+      startJob(slot, job -> writeCheckpoint(slot, job));
     }
   }
 
+  private boolean isCheckpointDue(PlanSlot slot, SitePosition position, long nowNanos) {
+    return position.getBasketCount() >= shared.minCheckpointBaskets
+        && nowNanos - slot.checkpointNanos > MIN_CHECKPOINT_INTERVAL.toNanos()
+        && LocalCounts.countChangedBaskets(slot.checkpointPosition, position)
+            > MAX_CHECKPOINT_LAG * position.getBasketCount();
+  }
+
+  private CompletableFuture<?> writeCheckpoint(PlanSlot slot, Job job) {
+    List<Long> versions = registry.listSlots().stream().map(other -> other.version).toList();
+    return runOnFork(
+        slot, job, (fork, _) -> new CheckpointStore(runtime.disk()).saveCounts(fork, versions));
+  }
+
   private void startJob(PlanSlot slot, Function<Job, CompletableFuture<?>> operation) {
-    Job job = scheduler.createJob(runtime, true);
+    Job job = shared.scheduler.createJob(runtime, true);
     slot.maintenanceJob = job;
     var _ =
         operation
@@ -134,16 +159,24 @@ final class PlanMaintenance {
             advanced -> advanced ? completedFuture(true) : tightenBounds(slot, target, job));
   }
 
-  /** Scans with a fork, so that refreshes continue on the current counts meanwhile. */
   private CompletableFuture<Boolean> tightenBounds(PlanSlot slot, SitePosition target, Job job) {
-    return registry
-        .forkCounts(slot)
-        .thenCompose(fork ->
-            job.submitScan(context -> {
-              fork.orElseThrow().tightenBounds(target, context);
-              return fork.orElseThrow();
-            }))
+    return runOnFork(slot, job, (fork, context) -> fork.tightenBounds(target, context))
         .thenComposeAsync(counts -> registry.installCounts(slot, counts), runtime.loop())
         .thenApply(_ -> true);
+  }
+
+  /**
+   * Applies {@code action} to a fork, so that refreshes continue on the slot's counts meanwhile.
+   */
+  private CompletableFuture<LocalCounts> runOnFork(
+      PlanSlot slot, Job job, BiConsumer<LocalCounts, ScanContext> action) {
+    return registry
+        .forkCounts(slot)
+        .thenApply(Optional::orElseThrow)
+        .thenCompose(fork ->
+            job.submitScan(context -> {
+              action.accept(fork, context);
+              return fork;
+            }));
   }
 }

@@ -231,7 +231,11 @@ final class PlanRegistry {
         return fork.get();
       }
       LocalCounts counts = new LocalCounts(plan, window, budget, metrics);
-      counts.recount(position, context);
+      if (new CheckpointStore(runtime.disk()).restoreCounts(counts)) {
+        counts.moveTo(position, true, context);
+      } else {
+        counts.recount(position, context);
+      }
       return counts;
     });
   }

@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
@@ -32,6 +33,11 @@ final class PlanSlot {
   /** Until this time, background maintenance neither builds the counts nor advances them. */
   long holdUntilNanos;
 
+  /** The position of the last checkpoint, and when it was written or the slot was created. */
+  SitePosition checkpointPosition = SitePosition.ORIGIN;
+
+  long checkpointNanos;
+
   boolean active;
   boolean everActive;
 
@@ -51,6 +57,7 @@ final class PlanSlot {
     this.version = version;
     this.reference = reference;
     this.loop = loop;
+    this.checkpointNanos = loop.nanoTime();
     this.holdUntilNanos = loop.nanoTime() + HOLD_AFTER_CREATION.toNanos();
   }
 

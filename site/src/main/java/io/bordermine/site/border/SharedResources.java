@@ -4,7 +4,20 @@ import io.bordermine.counting.ItemDictionary;
 
 /** What all site copies of one process share: item names, decoded plans and the scan queue. */
 public final class SharedResources {
+  /** A smaller window is recounted in a fraction of a second. */
+  private static final long DEFAULT_MIN_CHECKPOINT_BASKETS = 250_000;
+
   final ItemDictionary dictionary = new ItemDictionary();
   final PlanCache plans = new PlanCache();
   final ScanScheduler scheduler = new ScanScheduler();
+  final long minCheckpointBaskets;
+
+  public SharedResources() {
+    this(DEFAULT_MIN_CHECKPOINT_BASKETS);
+  }
+
+  /** Lets copies write checkpoints from a window of {@code minCheckpointBaskets} baskets on. */
+  public SharedResources(long minCheckpointBaskets) {
+    this.minCheckpointBaskets = minCheckpointBaskets;
+  }
 }

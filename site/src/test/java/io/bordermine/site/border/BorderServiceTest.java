@@ -17,6 +17,8 @@ import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SampleTask;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.border.TestCoordinator.Step;
 import java.io.IOException;
 import java.time.Duration;
@@ -196,6 +198,16 @@ class BorderServiceTest {
     assertEquals(
         Positions.encode(log.getHead()),
         coordinator.heartbeats.getLast().getCopies(0).getCommitted());
+  }
+
+  @Test
+  void assignmentAndCoordinatorTimeReachTheLog() {
+    SiteAssignment assignment = SiteAssignment.newBuilder().setEpoch(8).build();
+    coordinator.sendMessage(DownstreamMessage.newBuilder().setAssignment(assignment));
+    coordinator.sendActivePlans(List.of());
+    coordinator.simulation.runFor(Duration.ofSeconds(1));
+    assertEquals(assignment, log.assignment);
+    assertEquals(SimulatedNode.START_TIME.toEpochMilli(), log.coordinatorTimeMillis);
   }
 
   private Request.Builder createProbe(SitePosition published) {

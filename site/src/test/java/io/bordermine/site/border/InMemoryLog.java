@@ -28,7 +28,7 @@ final class InMemoryLog implements CommittedLog {
   private final List<Operation> operations = new ArrayList<>();
   private final Map<Long, List<Set<String>>> batches = new HashMap<>();
   private final Set<Long> reclaimedBatches = new HashSet<>();
-  private final List<Runnable> listeners = new ArrayList<>();
+  private Runnable listener = () -> {};
   private boolean serving = true;
 
   SitePosition insertBatch(List<Set<String>> baskets) {
@@ -49,7 +49,7 @@ final class InMemoryLog implements CommittedLog {
             previous.insertedBaskets() + insertedCount,
             previous.expiredBaskets() + expiredCount);
     operations.add(new Operation(position, insertSequence, insertedCount + expiredCount));
-    listeners.forEach(Runnable::run);
+    listener.run();
     return position;
   }
 
@@ -67,7 +67,7 @@ final class InMemoryLog implements CommittedLog {
 
   void setServing(boolean newServing) {
     serving = newServing;
-    listeners.forEach(Runnable::run);
+    listener.run();
   }
 
   SitePosition getHead() {
@@ -102,9 +102,10 @@ final class InMemoryLog implements CommittedLog {
         serving ? getHead() : null, operations.size(), EPOCH, serving ? "" : "recovering");
   }
 
+  /** Replaces the listener, which belongs to a crashed process. */
   @Override
-  public void addListener(Runnable listener) {
-    listeners.add(listener);
+  public void addListener(Runnable newListener) {
+    listener = newListener;
   }
 
   @Override

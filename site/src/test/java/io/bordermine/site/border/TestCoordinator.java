@@ -83,7 +83,7 @@ final class TestCoordinator implements Connection.Handler {
     meters = new SimpleMeterRegistry();
     var parents = new Uplink.Parents(List.of(new Address("coordinator", 1, Uplink.SERVICE)), true);
     var settings =
-        new BorderService.Settings(SITE, "node-1", parents, budgetBytes, new SharedResources());
+        new BorderService.Settings(SITE, "node-1", parents, budgetBytes, new SharedResources(0));
     new BorderService(siteNode.start(), settings, log, meters).start();
     simulation.waitUntil(() -> !Objects.equals(connection, previous), TIMEOUT);
   }

@@ -1,0 +1,192 @@
+package io.bordermine.site.border;
+
+import static java.util.Collections.nCopies;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** When a copy scans its window. The budget is small, so that all 435 pairs are implicit. */
+class BorderMaintenanceTest {
+  private static final double QUOTA_SUPPORT = 0.1;
+  private static final int ITEM_COUNT = 30;
+  private static final int BATCH_COUNT = 100;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final TestCoordinator coordinator = new TestCoordinator(1, 2048);
+  private final InMemoryLog log = coordinator.log;
+  private final PlanDelta items =
+      new PlanDelta(
+          QUOTA_SUPPORT,
+          IntStream.range(0, ITEM_COUNT).mapToObj(item -> "i" + item).toList(),
+          new long[0],
+          IntStream.rangeClosed(1, ITEM_COUNT).toArray());
+
+  BorderMaintenanceTest() {
+    IntStream.range(0, BATCH_COUNT).forEach(_ -> log.insertBatch(createBatch()));
+  }
+
+  @Test
+  void warmRefreshesScanNoWindow() {
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    for (int round = 0; round < 3 * BATCH_COUNT; round++) {
+      assertRefreshWithoutScan(plan, log.getHead(), slideWindow());
+      runMaintenance(List.of(plan), 2);
+    }
+    long scanCount = coordinator.getScanCount();
+    assertTrue(scanCount > 1 && scanCount < 15, "background scans: " + scanCount);
+  }
+
+  @Test
+  void shrinkingWindowIsRecountedInTheBackground() {
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    for (int sequence = 1; sequence < BATCH_COUNT * 3 / 4; sequence++) {
+      assertRefreshWithoutScan(plan, log.getHead(), log.expireBatch(sequence));
+      runMaintenance(List.of(plan), 2);
+    }
+  }
+
+  @Test
+  void flashSaleCountsOnlyItsCandidates() {
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    SitePosition before = log.getHead();
+    SitePosition sale = log.insertBatch(nCopies(200, Set.of("i3", "i10", "i20", "i29")));
+    coordinator.assertRefresh(plan, before, sale);
+    assertEquals(before.getBasketCount(), getScannedBaskets("recount"));
+    assertEquals(sale.getBasketCount(), getScannedBaskets("suspects"));
+    assertRefreshWithoutScan(plan, sale, log.expireBatch(sale.sequence()));
+  }
+
+  @Test
+  void pollOfAnExplicitCandidateScansNothing() {
+    log.insertBatch(nCopies(200, Set.of("i0", "i1")));
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    coordinator.assertExpansion(plan, createPoll());
+    assertEquals(1, coordinator.getScanCount());
+  }
+
+  @Test
+  void standbyFollowsTheLogAndThePlan() {
+    log.insertBatch(nCopies(200, Set.of("i0", "i1")));
+    Plan plan = coordinator.extendPlan(Plan.EMPTY, items).plan();
+    runMaintenance(List.of(plan), 10);
+    Plan grown = coordinator.extendPlan(plan, createPoll()).plan();
+    runMaintenance(List.of(grown), 10);
+    SitePosition from = slideWindow();
+    SitePosition to = slideWindow();
+    runMaintenance(List.of(grown), 20);
+    assertEquals(40, coordinator.getCounter("bordermine.border.updated.baskets"));
+    coordinator.assertRefresh(grown, from, to);
+    assertEquals(1, coordinator.getScanCount());
+  }
+
+  @Test
+  void plansSurviveSilenceAndAreDroppedWhenUnlisted() {
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    runMaintenance(List.of(plan), 2);
+    coordinator.simulation.runFor(Duration.ofMinutes(5));
+    runMaintenance(List.of(), 10);
+    assertRefreshWithoutScan(plan, log.getHead(), slideWindow());
+    runMaintenance(List.of(), 40);
+    assertEquals(0, coordinator.meters.get("bordermine.border.memory.bytes").gauge().value());
+  }
+
+  @Test
+  void expiredBatchesLeaveMemory() {
+    runMaintenance(List.of(), 2);
+    assertTrue(getWindowBytes() > 0);
+    log.listLiveBatches(log.getHead()).forEach(log::expireBatch);
+    runMaintenance(List.of(), 2);
+    assertEquals(0, getWindowBytes());
+  }
+
+  @Test
+  void restartContinuesFromTheCheckpoint() {
+    Plan plan = writeCheckpoint();
+    SitePosition from = slideWindow();
+    coordinator.restartSite();
+    assertRefreshWithoutScan(plan, from, slideWindow());
+  }
+
+  @Test
+  void checkpointOfAnotherHistoryIsIgnored() {
+    Plan plan = writeCheckpoint();
+    SitePosition from = log.replaceLastBatch(createBatch());
+    coordinator.restartSite();
+    coordinator.assertRefresh(plan, from, log.expireBatch(from.sequence()));
+    assertEquals(1, coordinator.getScanCount());
+  }
+
+  @Test
+  void corruptCheckpointIsIgnored() {
+    Plan plan = writeCheckpoint();
+    coordinator.siteNode.getDisk().corruptRandomFile();
+    coordinator.restartSite();
+    coordinator.assertRefresh(plan, log.getHead(), slideWindow());
+    assertEquals(1, coordinator.getScanCount());
+  }
+
+  @Test
+  void checkpointOfAReplacedPlanIsDeleted() throws IOException {
+    Plan grown = coordinator.assertExpansion(writeCheckpoint(), createPoll());
+    runMaintenance(List.of(grown), 40);
+    assertEquals(
+        List.of("border-%016x".formatted(grown.getVersion())),
+        coordinator.siteNode.getDisk().mount().listFiles());
+  }
+
+  private Plan writeCheckpoint() {
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    runMaintenance(List.of(plan), 40);
+    return plan;
+  }
+
+  /** Returns the delta that tracks the pair of the first two items. */
+  private static PlanDelta createPoll() {
+    return new PlanDelta(QUOTA_SUPPORT, List.of(), new long[] {Plan.createKey(2, 0)}, new int[0]);
+  }
+
+  private void assertRefreshWithoutScan(Plan plan, SitePosition from, SitePosition to) {
+    long scanCount = coordinator.getScanCount();
+    coordinator.assertRefresh(plan, from, to);
+    assertEquals(scanCount, coordinator.getScanCount());
+  }
+
+  private void runMaintenance(List<Plan> activePlans, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      coordinator.sendActivePlans(activePlans);
+      coordinator.simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private SitePosition slideWindow() {
+    log.insertBatch(createBatch());
+    return log.expireBatch(log.listLiveBatches(log.getHead()).getFirst());
+  }
+
+  private List<Set<String>> createBatch() {
+    return Stream.generate(() ->
+            random.ints(3, 0, ITEM_COUNT).mapToObj(item -> "i" + item).collect(Collectors.toSet()))
+        .limit(10)
+        .toList();
+  }
+
+  private long getScannedBaskets(String cause) {
+    return coordinator.getCounter("bordermine.window.scanned.baskets", "cause", cause);
+  }
+
+  private double getWindowBytes() {
+    return coordinator.meters.get("bordermine.window.memory.bytes").gauge().value();
+  }
+}
