@@ -3,6 +3,7 @@ package io.bordermine.formats;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,11 +79,10 @@ final class FormatDetector {
           break;
         }
         long skippedLines = headerRows == null ? row.lineNumber() : headerRows;
-        int numberedCount = TableLayout.findNumberedColumns(row.cells()).length;
-        // Items can be named item1 and item2 too, but those recur.
-        if (numberedCount > 1 && new HeaderCheck(rows).isIsolated(index)) {
+        int[] numberedColumns = TableLayout.findNumberedColumns(row.cells());
+        if (numberedColumns.length > 1 && !hasSimilarCell(rows, row, numberedColumns[0])) {
           boolean onlyItems =
-              numberedCount == row.getValues().size()
+              numberedColumns.length == row.getValues().size()
                   && !row.cells().getFirst().isEmpty()
                   && settings.columns().isEmpty();
           return new FileLayout(
@@ -98,6 +98,16 @@ final class FormatDetector {
       }
     }
     return null;
+  }
+
+  /** Items can be named item1 and item2 too, but then other rows have such names. */
+  private static boolean hasSimilarCell(List<TextRow> rows, TextRow header, int column) {
+    Pattern similar =
+        Pattern.compile(Pattern.quote(header.cells().get(column).replaceAll("\\d+$", "")) + "\\d+");
+    return rows.stream()
+        .filter(row -> !row.equals(header))
+        .flatMap(row -> row.cells().stream())
+        .anyMatch(similar.asMatchPredicate());
   }
 
   /** Takes the first of the widest rows as the header, so that an error can list its columns. */
@@ -129,19 +139,20 @@ final class FormatDetector {
       }
       return true;
     }
+    boolean hasFimiExtension = extension.equals("dat") || extension.equals("fimi");
     if (separators.isEmpty() || separators.equals(List.of('\t'))) {
       if (sample.getFirstLine().startsWith("\"")) {
         throw createFormatError("the file has quoted text");
       }
       if (!separators.isEmpty()
+          && !hasFimiExtension
           && hasSpacesInCells('\t')
           && !sample.splitWords().stream().allMatch(HeaderCheck::isNumeric)) {
         throw createFormatError("the file has both tabs and spaces between words");
       }
       return false;
     }
-    if (List.of("dat", "fimi").contains(extension)
-        || sample.getLineFraction(getLikelySeparator()) < 0.5) {
+    if (hasFimiExtension || sample.getLineFraction(getLikelySeparator()) < 0.5) {
       throw createFormatError(
           "some lines contain the CSV separator " + describeSeparator(getLikelySeparator()));
     }

@@ -20,12 +20,21 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file. */
 final class ParquetTable implements Closeable {
   private static final byte[] SIGNATURE = "PAR1".getBytes(UTF_8);
+
+  /** The library logs its start-up to standard error. The field keeps the level from being lost. */
+  private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOGGER.setLevel(Level.WARNING);
+  }
 
   private final ParquetFileReader reader;
 

@@ -1,0 +1,204 @@
+package io.bordermine.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class BordermineClientTest {
+  private static final String APPROXIMATE = "{\"status\":\"approximate\",\"resultId\":\"a\"}\n";
+  private static final String EXACT = "{\"status\":\"exact\",\"resultId\":\"e\",\"newField\":1}\n";
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void repeatsWriteWithUnknownOutcome() throws IOException {
+    URI url =
+        startServer(
+            HttpExchange::close,
+            createReply(503, formatError("REPLICA_UNAVAILABLE")),
+            createReply(502, "<html>"),
+            createReply(200, "{\"sequence\":7,\"basketCount\":1,\"duplicate\":true}"));
+    try (BordermineClient client = createClient(url)) {
+      assertEquals(
+          new WriteReply(7, 1, true),
+          client.insertBatch(
+              "s", "a b/c", LocalDate.of(2024, 3, 1), RequestBody.ofText("tea".getBytes(UTF_8))));
+    }
+    assertEquals(
+        Collections.nCopies(4, "/v1/sites/s/batches/a%20b%2Fc?date=2024-03-01 Bearer token tea"),
+        requests);
+  }
+
+  @Test
+  void doesNotRepeatPermanentError() throws IOException {
+    URI url =
+        startServer(
+            createReply(404, formatError("NOT_FOUND")),
+            createReply(200, APPROXIMATE + formatError("SITE_UNREACHABLE")));
+    try (BordermineClient client = createClient(url)) {
+      assertEquals(
+          ErrorCode.NOT_FOUND,
+          assertThrows(BordermineException.class, () -> client.expireBatch("s", "b")).getCode());
+      BordermineException error =
+          assertThrows(BordermineException.class, () -> client.runQuery(Map.of(), _ -> {}));
+      assertEquals(ErrorCode.SITE_UNREACHABLE, error.getCode());
+      assertEquals(List.of("s"), error.getSites());
+    }
+    assertEquals(2, requests.size());
+  }
+
+  @Test
+  void reportsLastErrorAfterRetryTimeout() throws IOException {
+    try (BordermineClient client =
+        createClient(startServer(createReply(503, formatError("REPLICA_UNAVAILABLE"))))) {
+      BordermineClient limited = client.withRetryTimeout(Duration.ofMillis(100));
+      assertEquals(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          assertThrows(BordermineException.class, () -> limited.expireBatch("s", "b")).getCode());
+    }
+  }
+
+  @Test
+  void queryFailsOverAndThenUsesRedirectTarget() throws IOException {
+    URI leader =
+        startServer(
+            createReply(200, EXACT),
+            createReply(
+                200,
+                "{\"items\":[\"tea\"],\"count\":5000000000}\n{\"items\":[\"jam\",\"tea\"],\"count\":2}\n"));
+    URI broken = startServer(createReply(200, APPROXIMATE + "{\"status\":\"ex"));
+    URI follower =
+        startServer(exchange -> {
+          exchange.getResponseHeaders().add("Location", leader + "/v1/queries");
+          createReply(307, "").handle(exchange);
+        });
+    List<String> resultIds = new ArrayList<>();
+    try (BordermineClient client = createClient(broken, follower, leader)) {
+      ItemsetTable table =
+          client.readResult(
+              client
+                  .runQuery(Map.of("minCount", 2), answer -> resultIds.add(answer.resultId()))
+                  .resultId());
+      assertEquals(List.of("jam", "tea"), table.getItems(1));
+      assertArrayEquals(new long[] {5_000_000_000L, 2}, table.counts());
+    }
+    assertEquals(List.of("a", "e"), resultIds);
+    assertEquals(4, requests.size());
+    assertTrue(requests.stream().allMatch(request -> request.contains("Bearer token")));
+  }
+
+  @Test
+  void queryFailsOverFromPausedNode() throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        BordermineClient client =
+            createClient(
+                URI.create("http://127.0.0.1:" + paused.getLocalPort()),
+                startServer(createReply(200, EXACT)))) {
+      assertTrue(client.runQuery(Map.of("minCount", 2), _ -> {}).isExact());
+    }
+  }
+
+  @Test
+  void watchResumesAndConvertsSnapshotToChange() throws IOException {
+    String snapshot =
+        "{\"status\":\"snapshot\",\"resumeToken\":\"%s\",\"added\":[{\"items\":[\"tea\"]},{\"items\":[\"%s\"]}],\"removed\":[]}\n";
+    URI url =
+        startServer(
+            createReply(200, snapshot.formatted("t1", "jam") + formatError("UNAVAILABLE")),
+            createReply(
+                200,
+                "{\"status\":\"heartbeat\"}\n"
+                    + snapshot.formatted("t2", "rye")
+                    + formatError("RESULT_TOO_LARGE")));
+    List<String> lines = new ArrayList<>();
+    try (BordermineClient client = createClient(url)) {
+      ItemsetWatch watch =
+          new ItemsetWatch(
+              client,
+              Map.of(),
+              line ->
+                  lines.add(
+                      line.path("status").asString()
+                          + line.path("added").findValues("items")
+                          + line.path("removed").findValues("items")));
+      assertEquals(
+          ErrorCode.RESULT_TOO_LARGE,
+          assertThrows(BordermineException.class, watch::followChanges).getCode());
+    }
+    assertEquals(
+        List.of("snapshot[[\"tea\"], [\"jam\"]][]", "change[[\"rye\"]][[\"jam\"]]"), lines);
+    assertTrue(requests.get(1).contains("\"resumeToken\":\"t1\""));
+  }
+
+  /** Starts a server that uses each handler once, and the last one from then on. */
+  private URI startServer(HttpHandler... handlers) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    AtomicInteger requestCount = new AtomicInteger();
+    server.createContext(
+        "/v1/",
+        exchange -> {
+          requests.add(
+              exchange.getRequestURI()
+                  + " "
+                  + exchange.getRequestHeaders().getFirst("Authorization")
+                  + " "
+                  + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          handlers[Math.min(requestCount.getAndIncrement(), handlers.length - 1)].handle(exchange);
+        });
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private static HttpHandler createReply(int status, String body) {
+    return exchange -> {
+      try (exchange) {
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write(body.getBytes(UTF_8));
+      }
+    };
+  }
+
+  private static String formatError(String code) {
+    return "{\"error\":{\"code\":\"" + code + "\",\"message\":\"m\",\"sites\":[\"s\"]}}\n";
+  }
+
+  private static BordermineClient createClient(URI... urls) {
+    return new BordermineClient(
+        new ClientSettings(
+            List.of(urls), Map.of("s", urls[0]), "token", null, Duration.ofSeconds(30)));
+  }
+}

@@ -1,0 +1,273 @@
+package io.bordermine.formats;
+
+import static io.bordermine.formats.TestFiles.assertRejected;
+import static io.bordermine.formats.TestFiles.compressBytes;
+import static io.bordermine.formats.TestFiles.createSettings;
+import static io.bordermine.formats.TestFiles.formatChunks;
+import static io.bordermine.formats.TestFiles.readBaskets;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.analysis.ItemCatalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class BasketReaderTest {
+  private static final String EXPECTED = "[[jam, tea], [tea], [jam, rye, tea]]";
+  private static final String RECEIPT_ROWS = "1,tea\n3,rye\n1,jam\n2,tea\n3,jam\n3,tea\n3,tea\n";
+
+  @TempDir Path directory;
+
+  static Stream<Arguments> getEquivalentFiles() {
+    return Stream.of(
+        Arguments.of("a.dat", "tea jam \n\ntea\ttea\r\njam rye tea"),
+        Arguments.of("a.csv", "tea,jam\ntea\njam,rye,tea\n"),
+        Arguments.of("a", "tea,jam\ntea\njam,rye,tea\n"),
+        Arguments.of("a.CSV", "\uFEFFtea; jam;\r\n;;\r\ntea;;\r\n\"jam\"; \"rye\" ;tea"),
+        Arguments.of("a.tsv", "tea\tjam\t\rtea\t\t\rjam\trye\ttea\r"),
+        Arguments.of("a.csv", "sep=|\ntea|jam\ntea\njam|rye|tea\n"),
+        Arguments.of("a.csv", "Item 1,Item 2,Item 3\ntea,jam,\ntea,,\njam,rye,tea\n"),
+        Arguments.of("a.csv", ",item_0,item_1,item_2\n0,tea,jam\n1,tea\n2,jam,rye,tea\n"),
+        Arguments.of("a.csv", "Transaction,Item\n" + RECEIPT_ROWS),
+        Arguments.of(
+            "a.txt", "Sales, March\n\nORDER_ID ;Product Name\n" + RECEIPT_ROWS.replace(',', ';')),
+        Arguments.of("a.dat", "basket\titem\n" + RECEIPT_ROWS.replace(',', '\t')),
+        Arguments.of("a.csv", "tid,sku\n1,tea\n,\ntid,sku\n4,\n" + RECEIPT_ROWS + "Total,8\n"),
+        Arguments.of("a", "[\"tea\",\"jam\"]\n\n[]\n[\"tea\"]\r\n[\"jam\",\"rye\",\"tea\"]"),
+        Arguments.of(
+            "a.jsonl",
+            "{\"items\":[\"tea\",\"jam\"],\"x\":{}}\n{\"items\":[\"tea\"]}\n{\"items\":[\"jam\",\"rye\",\"tea\"]}"),
+        Arguments.of(
+            "a.jsonl",
+            RECEIPT_ROWS.replaceAll("(\\d),(\\w+)", "{\"item\":\"$2\",\"basketId\":$1}")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getEquivalentFiles")
+  void detectsLayoutWithAndWithoutGzip(String name, String text) throws IOException {
+    assertEquals(EXPECTED, readBaskets(writeFile(name, text), InputSettings.DEFAULT).toString());
+    Path compressed =
+        Files.write(directory.resolve(name + ".gz"), compressBytes(text.getBytes(UTF_8)));
+    assertEquals(EXPECTED, readBaskets(compressed, InputSettings.DEFAULT).toString());
+  }
+
+  static Stream<Arguments> getRejectedFiles() {
+    return Stream.of(
+        Arguments.of("a.dat", "1,2\n2\n3,1,2\n", "--input-format"),
+        Arguments.of("a.txt", "tea\n".repeat(100_000) + "tea,jam\n", "--input-format"),
+        Arguments.of("a.txt", "green tea\tjam\nrye\n", "--input-format"),
+        Arguments.of("a.csv", "1 2\n2 3 4\n", "--input-format"),
+        Arguments.of("a.csv", "milk 1,5%;jam\nmilk 1,5%\nrye;jam\n", "--separator"),
+        Arguments.of("a.csv", "Items\ntea,jam\ntea\n", "--header-rows 1"),
+        Arguments.of("a.csv", "first,second,third\ntea,jam\ntea\nrye,jam,tea\n", "--header-rows 1"),
+        Arguments.of("a.csv", "March sales\n\ntea,jam\noil\nrye,jam,tea\n", "--header-rows 1"),
+        Arguments.of("a.csv", "0,1,2\n1,2,\n2,,\n0,7,1\n", "--header-rows 1"),
+        Arguments.of("a.dat", "@CONVERTED\n@ITEM=1=tea\n1 2\n2\n1 3\n", "--header-rows 2"),
+        Arguments.of("a.txt", "basket item\n1 tea\n1 jam\n", "--header-rows 1"),
+        Arguments.of("a.csv", RECEIPT_ROWS, "--basket-column"),
+        Arguments.of("a.csv", "Bon,Artikel\n" + RECEIPT_ROWS, "--basket-column"),
+        Arguments.of("a.csv", "order,product_id,product_name\n1,7,tea\n", "--item-column"),
+        Arguments.of("a.csv", "tid,items\n1,\"tea,jam\"\n", "--item-separator"),
+        Arguments.of("a.csv", "tid,item\n1,tea\n,jam\n", "line 3: the basket column"),
+        Arguments.of("a.csv", "tid,item\n1,tea\n#N/A,jam\n", "line 3: the basket column"),
+        Arguments.of("a.csv", "tid,item\n1,tea, green\n", "line 2: the row has 3 cells"),
+        Arguments.of("a.csv", "tid,item\n1,4.01E+12\n", "exponent notation"),
+        Arguments.of("a.csv", "tid,item\n1,tea\n1,\"jam\n2,rye\n", "line 3: malformed CSV"),
+        Arguments.of(
+            "a.csv", "tea,jam\r\ntea\r\n".repeat(50_000) + "\"jam\n", "line 100001: malformed CSV"),
+        Arguments.of(
+            "a.csv", "tid,item,date\n1,tea,2024-02-30\n", "line 2: '2024-02-30' is not a date"),
+        Arguments.of("a.csv", "tid,item,date\n1,tea,01/02/2024\n", "--date-order"),
+        Arguments.of("a.csv", "tid,item,date\n1,tea,13/02/2024\n2,tea,02/13/2024\n", "line 3"),
+        Arguments.of("a.jsonl", "[\"tea\"]\n[\"jam\"\n[\"rye\"]\n", "line 2"),
+        Arguments.of("a.jsonl", "{\"items\":[\"tea\"]}\n{\"Items\":[\"jam\"]}\n", "line 2"),
+        Arguments.of("a.json", "[[\"tea\"],[\"jam\"]]", "nested"));
+  }
+
+  @ParameterizedTest(name = "{index}: {2}")
+  @MethodSource("getRejectedFiles")
+  void rejectsAmbiguousOrMalformedFile(String name, String text, String expectedMessage)
+      throws IOException {
+    Path file = writeFile(name, text);
+    assertRejected(expectedMessage, () -> formatChunks(file, InputSettings.DEFAULT));
+  }
+
+  @Test
+  void optionsResolveAmbiguity() throws IOException {
+    Path titled = writeFile("a.csv", "Items\ntea,jam\n");
+    assertEquals("[[jam, tea]]", readBaskets(titled, createSettings(null, 1)).toString());
+    assertEquals("[[Items], [jam, tea]]", readBaskets(titled, createSettings(null, 0)).toString());
+    assertEquals(
+        "[[tea,jam]]", readBaskets(titled, createSettings(InputFormat.FIMI, 1)).toString());
+    var numbered =
+        new InputSettings(
+            null, null, 0, Map.of(ColumnRole.BASKET, "1", ColumnRole.ITEM, "2"), null, null);
+    assertEquals(EXPECTED, readBaskets(writeFile("a.csv", RECEIPT_ROWS), numbered).toString());
+    var named =
+        new InputSettings(
+            null,
+            null,
+            null,
+            Map.of(ColumnRole.BASKET, "bon", ColumnRole.ITEM, "ARTIKEL"),
+            null,
+            null);
+    assertEquals(
+        EXPECTED,
+        readBaskets(writeFile("a.csv", "Bon,Artikel\n" + RECEIPT_ROWS), named).toString());
+    assertRejected(
+        "the columns are [Bon, Ware]",
+        () -> readBaskets(writeFile("a.csv", "Bon,Ware\n" + RECEIPT_ROWS), named));
+    var lists = new InputSettings(null, null, null, Map.of(), ',', null);
+    assertEquals(
+        "[[jam, tea]]",
+        readBaskets(writeFile("a.csv", "tid,items\n1,\"tea, jam\"\n"), lists).toString());
+  }
+
+  @Test
+  void paddingCellIsNoItemButNanIs() throws IOException {
+    Path file =
+        writeFile(
+            "a.csv", "green tea,rye loaf,nan,oil\ngreen tea,,,\nnan,green tea,,\nrye loaf,,,\n");
+    assertEquals(
+        "[[green tea, nan, oil, rye loaf], [green tea], [green tea, nan], [rye loaf]]",
+        readBaskets(file, InputSettings.DEFAULT).toString());
+  }
+
+  @Test
+  void itemsNamedLikeColumnsAreNoHeader() throws IOException {
+    Path file = writeFile("a.csv", "item1,item2\nitem3\nitem4,item3\n");
+    assertEquals(3, readBaskets(file, InputSettings.DEFAULT).size());
+  }
+
+  @Test
+  void receiptNumbersRestartForEachSiteAndDate() throws IOException {
+    Path file =
+        writeFile(
+            "a.csv",
+            "Store,Date,Receipt,Item\nb,01/02/2024,1,tea\na,13/02/2024,1,jam\na,01/02/2024,1,rye\nb,01/02/2024,1,oil\n");
+    assertEquals(
+        "a 2024-02-01: [[rye]]\nb 2024-02-01: [[oil, tea]]\na 2024-02-13: [[jam]]",
+        formatChunks(file, InputSettings.DEFAULT));
+    var ignored =
+        new InputSettings(
+            null, null, null, Map.of(ColumnRole.SITE, "none", ColumnRole.DATE, "none"), null, null);
+    assertEquals("null null: [[jam, oil, rye, tea]]", formatChunks(file, ignored));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2024-03-14",
+        "2024-03-14T23:59:01+09:00",
+        "2024/3/14 9:05",
+        "20240314",
+        "14.03.2024",
+        "14/03/24",
+        "3/14/2024 9:05 PM",
+        "14-Mar-2024",
+        "14 March 2024",
+        "Mar 14, 2024",
+        "45365",
+        "45365.75"
+      })
+  void parsesDateSpelling(String date) throws IOException {
+    Path file = writeFile("a.csv", "tid;item;date\n1;tea;" + date);
+    assertEquals("null 2024-03-14: [[tea]]", formatChunks(file, InputSettings.DEFAULT));
+  }
+
+  @Test
+  void dateOrderIsNeededOnlyWhereDatesAreUsed() throws IOException {
+    Path file = writeFile("a.csv", "tid,item,date\n1,tea,01/02/2024\n1,jam,02/01/2024\n");
+    assertEquals(2, readBaskets(file, InputSettings.DEFAULT).size());
+    var settings = new InputSettings(null, null, null, Map.of(), null, InputSettings.DateOrder.MDY);
+    assertEquals(
+        "null 2024-01-02: [[tea]]\nnull 2024-02-01: [[jam]]", formatChunks(file, settings));
+  }
+
+  @Test
+  void rejectsUnreadableBytes() throws IOException {
+    Path file = directory.resolve("a.csv");
+    assertRejected("cannot open", () -> readBaskets(file, InputSettings.DEFAULT));
+    for (String prefix :
+        List.of("", "tea,jam\ntea\n".repeat(9000), "tid,item\n" + RECEIPT_ROWS.repeat(9000))) {
+      Files.writeString(file, prefix + "1,café\n2,tea\n", ISO_8859_1);
+      assertRejected("UTF-8", () -> readBaskets(file, InputSettings.DEFAULT));
+    }
+    for (String text : List.of("tea,jam\ntea\n", "tid,item\n1,tea\n", "[\"tea\"]\n")) {
+      byte[] compressed = compressBytes(text.repeat(50_000).getBytes(UTF_8));
+      Files.write(file, Arrays.copyOf(compressed, compressed.length - 20));
+      assertRejected("Unexpected end", () -> readBaskets(file, InputSettings.DEFAULT));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"receipts-snappy.parquet", "receipts-zstd.parquet"})
+  void readsParquetReceipts(String name) {
+    assertEquals(
+        "north 2024-03-01: [[4011, 4046]]\nsouth 2024-03-01: [[4011]]",
+        formatChunks(Path.of("src/test/resources", name), InputSettings.DEFAULT));
+  }
+
+  @Test
+  void readsParquetListsFromStream() throws IOException {
+    Path file =
+        Files.write(
+            directory.resolve("a.gz"),
+            compressBytes(Files.readAllBytes(Path.of("src/test/resources/lists.parquet"))));
+    assertEquals("[[jam, tea], [tea]]", readBaskets(file, InputSettings.DEFAULT).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[secret]",
+        "[\"secret\"",
+        "[\"secret\",1]",
+        "[\"secret\",null]",
+        "[\"secret\",\"\"]",
+        "{\"secret\":1}",
+        "secret",
+        "[\"secret\\ud800\"]",
+        "[\"secret\"][\"a\"]",
+        "[[\"secret\"]]"
+      })
+  void bodyErrorNamesLineButNoItem(String line) {
+    byte[] body = ("[\"tea\"]\n\n" + line + "\n[\"jam\"]\n").getBytes(UTF_8);
+    String message =
+        String.valueOf(
+            assertThrows(BordermineException.class, () -> JsonLinesParser.parse(body))
+                .getMessage());
+    assertTrue(message.startsWith("line 3: ") && !message.contains("secret"), message);
+  }
+
+  @Test
+  void readsCatalog() throws IOException {
+    Path file = writeFile("a.csv", "Catalog\nCategory;CODE;Name\nFruit;04011;Bananas, ripe\n;7\n");
+    assertEquals(
+        List.of(
+            new ItemCatalog.Item("04011", "Bananas, ripe", "Fruit"),
+            new ItemCatalog.Item("7", null, null)),
+        CatalogReader.readItems(file));
+    assertRejected(
+        "no header", () -> CatalogReader.readItems(writeFile("a.csv", "4011,Bananas\n")));
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+}

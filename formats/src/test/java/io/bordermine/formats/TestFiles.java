@@ -1,0 +1,75 @@
+package io.bordermine.formats;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.ScanContext;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.function.Executable;
+
+/** Reads files into a form that is easy to compare. */
+final class TestFiles {
+  private TestFiles() {}
+
+  static InputSettings createSettings(@Nullable InputFormat format, @Nullable Integer headerRows) {
+    return new InputSettings(format, null, headerRows, Map.of(), null, null);
+  }
+
+  static List<Set<String>> readBaskets(Path file, InputSettings settings) {
+    List<Set<String>> baskets = new ArrayList<>();
+    new BasketReader(file, settings, ScanContext.SEQUENTIAL)
+        .readBaskets(batch -> baskets.addAll(decodeBaskets(batch)));
+    return baskets;
+  }
+
+  /** Returns text such as {@code north 2024-03-01: [[jam, tea], [rye]]}, one line a chunk. */
+  static String formatChunks(Path file, InputSettings settings) {
+    StringJoiner text = new StringJoiner("\n");
+    new BasketReader(file, settings, ScanContext.SEQUENTIAL)
+        .readChunks(chunk ->
+            text.add(chunk.site() + " " + chunk.date() + ": " + decodeBaskets(chunk.baskets())));
+    return text.toString();
+  }
+
+  static List<Set<String>> decodeBaskets(BasketBatch batch) {
+    List<Set<String>> baskets = new ArrayList<>();
+    for (int basket = 0; basket < batch.getBasketCount(); basket++) {
+      baskets.add(
+          Arrays.stream(batch.items(), batch.offsets()[basket], batch.offsets()[basket + 1])
+              .mapToObj(code -> batch.itemNames()[code])
+              .collect(Collectors.toCollection(TreeSet::new)));
+    }
+    return baskets;
+  }
+
+  static byte[] compressBytes(byte[] content) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(content);
+    }
+    return bytes.toByteArray();
+  }
+
+  static void assertRejected(String expectedText, Executable action) {
+    BordermineException error = assertThrows(BordermineException.class, action);
+    assertEquals(ErrorCode.INVALID_ARGUMENT, error.getCode());
+    assertTrue(String.valueOf(error.getMessage()).contains(expectedText), error.getMessage());
+  }
+}
