@@ -8,6 +8,7 @@ import io.bordermine.cli.client.StatusCommand;
 import io.bordermine.cli.client.WatchCommand;
 import io.bordermine.cli.ingest.ExpireCommand;
 import io.bordermine.cli.ingest.IngestCommand;
+import io.bordermine.cli.mine.MineCommand;
 import io.bordermine.cli.workload.GenerateCommand;
 import io.bordermine.core.BordermineException;
 import picocli.CommandLine;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       WatchCommand.class,
       StatusCommand.class,
       CatalogCommand.class,
+      MineCommand.class,
       CommandLine.HelpCommand.class,
       GenerateCommand.class,
     })

@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,8 +13,8 @@ import java.util.List;
 /** Builds a {@link BasketBatch}. A repeated item counts once, and an empty basket is dropped. */
 public final class BasketBatchBuilder {
   private final List<String> names = new ArrayList<>();
-  private final Object2IntOpenHashMap<String> codesByName = new Object2IntOpenHashMap<>();
-  private final ByteStringMap codesByBytes = new ByteStringMap();
+  private final BatchLimits limits;
+  private ByteStringIndex codes = new ByteStringIndex();
 
   /** For each code, the 1-based number of the last basket that contains it. */
   private int[] lastBaskets = new int[64];
@@ -26,9 +24,27 @@ public final class BasketBatchBuilder {
   private int basketCount;
   private int itemCount;
 
-  /** Adds an item to the current basket. */
+  public BasketBatchBuilder() {
+    this(BatchLimits.NONE);
+  }
+
+  /** Creates a builder whose methods throw {@code LIMIT_EXCEEDED} beyond {@code limits}. */
+  public BasketBatchBuilder(BatchLimits limits) {
+    this.limits = limits;
+  }
+
+  /**
+   * Adds an item to the current basket.
+   *
+   * @throws BordermineException if the name has an unpaired surrogate
+   */
   public void addItem(String name) {
-    addCode(encodeName(name));
+    byte[] bytes = name.getBytes(UTF_8);
+    int code = encodeItem(bytes, 0, bytes.length);
+    if (!names.get(code).equals(name)) {
+      throw createEncodingError();
+    }
+    addCode(code);
   }
 
   /**
@@ -37,14 +53,16 @@ public final class BasketBatchBuilder {
    * @throws BordermineException if the bytes are not valid UTF-8
    */
   public void addItem(byte[] bytes, int offset, int length) {
-    int code = codesByBytes.get(bytes, offset, length);
-    addCode(code >= 0 ? code : encodeBytes(bytes, offset, length));
+    addCode(encodeItem(bytes, offset, length));
   }
 
   /** Completes the current basket, unless it is empty. */
   public void endBasket() {
     if (itemCount > offsets[basketCount]) {
-      offsets = IntArrays.grow(offsets, basketCount + 2);
+      limits.checkBasket(itemCount - offsets[basketCount]);
+      if (basketCount + 1 == offsets.length) {
+        offsets = IntArrays.grow(offsets, basketCount + 2);
+      }
       offsets[++basketCount] = itemCount;
     }
   }
@@ -59,13 +77,20 @@ public final class BasketBatchBuilder {
     return itemCount;
   }
 
-  /** Completes the current basket and returns all baskets. */
+  /** Completes the current basket, returns all baskets and empties the builder. */
   public BasketBatch build() {
     endBasket();
-    return new BasketBatch(
-        names.toArray(new String[0]),
-        Arrays.copyOf(offsets, basketCount + 1),
-        Arrays.copyOf(items, itemCount));
+    BasketBatch batch =
+        new BasketBatch(
+            names.toArray(new String[0]),
+            Arrays.copyOf(offsets, basketCount + 1),
+            Arrays.copyOf(items, itemCount));
+    Arrays.fill(lastBaskets, 0, names.size(), 0);
+    names.clear();
+    codes = new ByteStringIndex();
+    basketCount = 0;
+    itemCount = 0;
+    return batch;
   }
 
   private void addCode(int code) {
@@ -77,24 +102,26 @@ public final class BasketBatchBuilder {
     lastBaskets[code] = basketCount + 1;
   }
 
-  private int encodeBytes(byte[] bytes, int offset, int length) {
-    try {
-      int code =
-          encodeName(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString());
-      codesByBytes.put(bytes, offset, length, code);
-      return code;
-    } catch (CharacterCodingException e) {
-      throw new BordermineException(ErrorCode.INVALID_ARGUMENT, "an item is not valid UTF-8");
-    }
+  private int encodeItem(byte[] bytes, int offset, int length) {
+    int code = codes.findKey(bytes, offset, length);
+    return code >= 0 ? code : addName(bytes, offset, length);
   }
 
-  private int encodeName(String name) {
-    int code = codesByName.getOrDefault(name, names.size());
-    if (code == names.size()) {
-      codesByName.put(name, code);
-      names.add(name);
-      lastBaskets = IntArrays.grow(lastBaskets, names.size());
+  private int addName(byte[] bytes, int offset, int length) {
+    limits.checkNewItem(length, names.size() + 1);
+    String name = new String(bytes, offset, length, UTF_8);
+    // Malformed bytes decode to U+FFFD, which may also be a part of a valid name.
+    if (name.indexOf(0xFFFD) >= 0
+        && !UTF_8.encode(name).equals(ByteBuffer.wrap(bytes, offset, length))) {
+      throw createEncodingError();
     }
-    return code;
+    codes.addKey(bytes, offset, length);
+    names.add(name);
+    lastBaskets = IntArrays.grow(lastBaskets, names.size());
+    return names.size() - 1;
+  }
+
+  private static BordermineException createEncodingError() {
+    return new BordermineException(ErrorCode.INVALID_ARGUMENT, "an item is not valid UTF-8");
   }
 }

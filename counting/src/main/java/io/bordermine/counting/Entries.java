@@ -1,5 +1,7 @@
 package io.bordermine.counting;
 
+import java.util.Arrays;
+
 /**
  * Loops over <em>entries</em>: baskets in one array, each preceded by a separator of value 0.
  *
@@ -17,6 +19,13 @@ final class Entries {
     for (int index = 0; index < size; index++) {
       counts[entries[index]]++;
     }
+  }
+
+  /** Returns a mapping for {@link #mapEntries} that keeps only the separators. */
+  static int[] createMapping(int size) {
+    int[] mapping = new int[size];
+    Arrays.fill(mapping, 1, size, -1);
+    return mapping;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.bordermine.counting;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Assigns each item name a permanent code, from 1. Segments of one scan share a dictionary. */
@@ -35,6 +36,11 @@ public final class ItemDictionary {
   /** Returns the code of {@code name}, or 0 if it has none. */
   public synchronized int findCode(String name) {
     return codes.getInt(name);
+  }
+
+  /** Returns the names of {@code codes} after the first, which is the separator. */
+  String[] getNames(int[] codes) {
+    return Arrays.stream(codes, 1, codes.length).mapToObj(this::getName).toArray(String[]::new);
   }
 
   public synchronized String getName(int code) {

@@ -19,8 +19,7 @@ public final class ItemsetLookup {
   private long[] words = new long[0];
 
   private ItemsetLookup(ItemDictionary dictionary, List<? extends List<String>> itemsets) {
-    columnsByCode = new int[dictionary.size() + 1];
-    Arrays.fill(columnsByCode, SEPARATOR + 1, columnsByCode.length, -1);
+    columnsByCode = Entries.createMapping(dictionary.size() + 1);
     itemsetColumns = new int[itemsets.size()][];
     counts = new long[itemsets.size()];
     int nextColumn = EMPTY_COLUMN + 1;

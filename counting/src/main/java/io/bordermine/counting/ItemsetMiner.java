@@ -20,28 +20,32 @@ public final class ItemsetMiner {
       long minCount,
       long maxItemsets,
       ScanContext context) {
+    return mine(segments, dictionary, minCount, Integer.MAX_VALUE, maxItemsets, context);
+  }
+
+  /** Returns the frequent itemsets of at most {@code maxLength} items. */
+  public static ItemsetTree mine(
+      List<Segment> segments,
+      ItemDictionary dictionary,
+      long minCount,
+      int maxLength,
+      long maxItemsets,
+      ScanContext context) {
     if (minCount < 1) {
       throw new IllegalArgumentException("minCount must be at least 1, but is " + minCount);
     }
-    OutputLimit limit =
-        new OutputLimit(
-            maxItemsets,
-            () ->
-                "the result at minCount %d exceeds the limit of %d itemsets"
-                    .formatted(minCount, maxItemsets));
+    OutputLimit limit = OutputLimit.forItemsets("frequent", minCount, maxItemsets);
     Scan scan = new Scan(segments, dictionary, context);
     int[] itemCounts = scan.countItems();
     int[] codes = rankItems(itemCounts, minCount);
     limit.checkTotal(codes.length - 1);
-    String[] names = new String[codes.length - 1];
     Extensions items = new Extensions();
     for (int rank = 1; rank < codes.length; rank++) {
-      names[rank - 1] = dictionary.getName(codes[rank]);
-      items.add(rank, rank);
+      items.add(rank, maxLength > 1 ? rank : Extensions.NOT_VISITED);
     }
     List<ThresholdGuide> guides =
         scan.searchItemsets(
-            items, codes, () -> new ThresholdGuide(codes.length, (int) minCount, limit));
+            items, codes, () -> new ThresholdGuide(codes.length, (int) minCount, maxLength, limit));
 
     int size = codes.length;
     for (ThresholdGuide guide : guides) {
@@ -64,11 +68,11 @@ public final class ItemsetMiner {
         parents[node++] = parent < codes.length ? parent : parent + shift;
       }
     }
-    return new ItemsetTree(names, parents, ranks, counts);
+    return new ItemsetTree(dictionary.getNames(codes), parents, ranks, counts);
   }
 
   /** Returns the separator, then the codes of the frequent items by descending count. */
-  private static int[] rankItems(int[] itemCounts, long minCount) {
+  static int[] rankItems(int[] itemCounts, long minCount) {
     long[] keys = new long[itemCounts.length];
     int size = 1;
     for (int code = 1; code < itemCounts.length; code++) {

@@ -63,13 +63,7 @@ public final class ItemsetTree {
 
   /** Returns the itemsets by descending count, and shorter ones first among equal counts. */
   public ItemsetTable toTable() {
-    String[] sortedNames = itemNames.clone();
-    Arrays.sort(sortedNames, ItemsetTable.ITEM_ORDER);
-    int[] tableIds = new int[itemNames.length];
-    Arrays.setAll(
-        tableIds,
-        item -> Arrays.binarySearch(sortedNames, itemNames[item], ItemsetTable.ITEM_ORDER));
-
+    TableItems tableItems = new TableItems(itemNames);
     int[] lengths = new int[parents.length];
     CountList nodesByCount = new CountList();
     for (int node = 1; node < parents.length; node++) {
@@ -89,9 +83,13 @@ public final class ItemsetTree {
     int[] rowItems = new int[offsets[nodes.length]];
     for (int node = 1; node < parents.length; node++) {
       insertItem(
-          rowItems, starts[parents[node]], starts[node], lengths[node] - 1, tableIds[items[node]]);
+          rowItems,
+          starts[parents[node]],
+          starts[node],
+          lengths[node] - 1,
+          tableItems.getId(items[node] + 1));
     }
-    return new ItemsetTable(sortedNames, offsets, rowItems, rowCounts, null);
+    return new ItemsetTable(tableItems.getNames(), offsets, rowItems, rowCounts, null);
   }
 
   /** Copies {@code length} ascending items from {@code source} to {@code target}, adding one. */

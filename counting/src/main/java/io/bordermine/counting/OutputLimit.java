@@ -19,6 +19,14 @@ final class OutputLimit {
     this.message = message;
   }
 
+  static OutputLimit forItemsets(String kind, long minCount, long limit) {
+    return new OutputLimit(
+        limit,
+        () ->
+            "the %s itemsets at minCount %d exceed the limit of %d"
+                .formatted(kind, minCount, limit));
+  }
+
   /** Records that one thread's output has grown by one element, to {@code threadSize}. */
   void recordElement(int threadSize) {
     if (threadSize % STEP == 0) {

@@ -2,8 +2,6 @@ package io.bordermine.counting;
 
 import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
@@ -42,21 +40,13 @@ public final class Segment {
     for (int first = 0, end = 0; first < batch.getBasketCount(); first = end) {
       int entryCount = 0;
       for (; end < batch.getBasketCount() && entryCount < PAGE_ENTRY_COUNT; end++) {
-        entryCount += 1 + checkBasketLength(offsets[end + 1] - offsets[end]);
+        BatchLimits.NONE.checkBasket(offsets[end + 1] - offsets[end]);
+        entryCount += 1 + offsets[end + 1] - offsets[end];
       }
       encodeBaskets(batch, first, end, codes, buffer.reserveEntries(entryCount));
       segment.addPage(buffer, entryCount, end - first);
     }
     return segment;
-  }
-
-  private static int checkBasketLength(int length) {
-    if (length > MAX_BASKET_LENGTH) {
-      throw new BordermineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "a basket has %d items, but the limit is %d".formatted(length, MAX_BASKET_LENGTH));
-    }
-    return length;
   }
 
   /** Marks the separators first, so that no loop depends on a basket's length. */

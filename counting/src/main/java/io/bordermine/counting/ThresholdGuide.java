@@ -14,9 +14,11 @@ final class ThresholdGuide implements SearchGuide {
 
   private final int firstNode;
   private final int minCount;
+  private final int maxLength;
   private final OutputLimit limit;
 
-  ThresholdGuide(int firstNode, int minCount, OutputLimit limit) {
+  ThresholdGuide(int firstNode, int minCount, int maxLength, OutputLimit limit) {
+    this.maxLength = maxLength;
     this.firstNode = firstNode;
     this.minCount = minCount;
     this.limit = limit;
@@ -44,5 +46,12 @@ final class ThresholdGuide implements SearchGuide {
       row[rank] = 0;
       limit.recordElement(counts.size());
     }
+    if (extensions.size > 1 && getLength(node) + 1 >= maxLength) {
+      extensions.size = 0;
+    }
+  }
+
+  private int getLength(int node) {
+    return node < firstNode ? 1 : 1 + getLength(parents.getInt(node - firstNode));
   }
 }

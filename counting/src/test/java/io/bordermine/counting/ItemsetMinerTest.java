@@ -10,6 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.FrequentItemsets;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,6 +58,26 @@ class ItemsetMinerTest {
     }
     expected.put(Set.of(), (long) baskets.basketCount);
     assertEquals(expected, actual);
+  }
+
+  @Property(tries = 60, seed = "5")
+  void closedMinerMatchesFilteredResult(@ForAll long seed, @ForAll boolean maximalOnly) {
+    Random random = new Random(seed);
+    TestBaskets baskets = TestBaskets.createRandom(random);
+    int minCount = 4 + random.nextInt(6);
+    ItemsetTable expected =
+        new FrequentItemsets(
+                mineBaskets(baskets, minCount, SEQUENTIAL).toTable(), baskets.basketCount, minCount)
+            .selectAll()
+            .filter(
+                ItemsetFilter.ofKind(maximalOnly ? ItemsetKind.MAXIMAL : ItemsetKind.CLOSED),
+                ItemCatalog.EMPTY)
+            .toTable();
+    ItemsetTable actual =
+        ClosedItemsetMiner.mine(
+            baskets.segments, baskets.dictionary, minCount, maximalOnly, MAX_ITEMSETS);
+    assertEquals(TestBaskets.toMap(expected), TestBaskets.toMap(actual));
+    assertArrayEquals(expected.counts(), actual.counts());
   }
 
   @ParameterizedTest

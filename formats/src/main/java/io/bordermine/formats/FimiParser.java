@@ -3,11 +3,13 @@ package io.bordermine.formats;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
-import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.ScanContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /**
@@ -15,37 +17,56 @@ import java.util.function.Consumer;
  * with LF, CRLF or CR, and a leading byte order mark is ignored.
  */
 public final class FimiParser {
-  private static final int CHUNK_BYTES = 16 << 20;
+  static final String SEPARATORS = " \t";
+  static final int CHUNK_BYTES = 16 << 20;
+
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
-  static final String SEPARATORS = " \t";
+  private final InputStream input;
+  private final Consumer<BasketBatch> consumer;
 
-  private final int firstSeparator;
-  private final int secondSeparator;
-  private long lineNumber;
+  // The remaining fields are guarded by this.
 
-  private FimiParser(String separators, long firstLineNumber) {
-    firstSeparator = separators.charAt(0);
-    secondSeparator = separators.charAt(separators.length() - 1);
-    lineNumber = firstLineNumber;
+  /** Completes when all chunks read so far are consumed, or with the first failure among them. */
+  private CompletableFuture<Long> nextLineNumber;
+
+  private byte[] partialLine;
+  private boolean finished;
+
+  private FimiParser(InputStream input, long firstLineNumber, Consumer<BasketBatch> consumer)
+      throws IOException {
+    this.input = input;
+    this.consumer = consumer;
+    this.nextLineNumber = CompletableFuture.completedFuture(firstLineNumber);
+    byte[] head = input.readNBytes(BYTE_ORDER_MARK.length);
+    this.partialLine = Arrays.copyOfRange(head, findTextStart(head), head.length);
+  }
+
+  /** Parses a whole text without limits. */
+  public static BasketBatch parse(byte[] text) {
+    return parse(text, BatchLimits.NONE);
   }
 
   /**
    * Parses a whole text.
    *
-   * @throws BordermineException naming the line, if the text is not valid UTF-8
+   * @throws BordermineException naming the line that is not valid UTF-8 or exceeds {@code limits}
    */
-  public static BasketBatch parse(byte[] text) {
-    return new FimiParser(SEPARATORS, 1).parseChunk(text, text.length);
+  public static BasketBatch parse(byte[] text, BatchLimits limits) {
+    return new TextTokenizer(SEPARATORS, limits)
+        .parseLines(text, findTextStart(text), text.length, () -> 1);
   }
 
-  /** Parses a stream and passes its baskets to {@code consumer} in order, in several batches. */
+  /**
+   * Parses a stream and passes its baskets to {@code consumer} in order, in several batches. The
+   * calls do not overlap, but come from any thread of {@code context}.
+   */
   public static void parse(InputStream input, ScanContext context, Consumer<BasketBatch> consumer)
       throws IOException {
     parse(input, SEPARATORS, 1, context, consumer);
   }
 
-  /** Parses a stream with one or two ASCII {@code separators}, and returns the next line number. */
+  /** Parses a stream with ASCII {@code separators}, and returns the next line number. */
   static long parse(
       InputStream input,
       String separators,
@@ -53,50 +74,75 @@ public final class FimiParser {
       ScanContext context,
       Consumer<BasketBatch> consumer)
       throws IOException {
-    FimiParser parser = new FimiParser(separators, firstLineNumber);
-    byte[] chunk = new byte[CHUNK_BYTES];
-    int size = input.readNBytes(chunk, 0, CHUNK_BYTES);
-    while (size == CHUNK_BYTES) {
-      int end = size - 1;
-      while (end > 0 && chunk[end - 1] != '\n' && (chunk[end - 1] != '\r' || chunk[end] == '\n')) {
-        end--;
+    FimiParser parser = new FimiParser(input, firstLineNumber, consumer);
+    context.runLoop(
+        context.parallelism(),
+        () -> new TextTokenizer(separators, BatchLimits.NONE),
+        (tokenizer, _) -> parser.parseChunks(tokenizer));
+    try {
+      return parser.nextLineNumber.join();
+    } catch (CompletionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw e;
       }
-      if (end == 0) {
-        throw new BordermineException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "line %d exceeds the limit of %d bytes".formatted(parser.lineNumber, CHUNK_BYTES));
-      }
-      consumer.accept(parser.parseChunk(chunk, end));
-      size -= end;
-      System.arraycopy(chunk, end, chunk, 0, size);
-      size += input.readNBytes(chunk, size, CHUNK_BYTES - size);
     }
-    consumer.accept(parser.parseChunk(chunk, size));
-    return parser.lineNumber;
   }
 
-  private BasketBatch parseChunk(byte[] text, int end) {
-    BasketBatchBuilder builder = new BasketBatchBuilder();
-    boolean hasMark =
-        lineNumber == 1 && end >= 3 && Arrays.equals(text, 0, 3, BYTE_ORDER_MARK, 0, 3);
-    try {
-      for (int start = hasMark ? 3 : 0, index = start; index <= end; index++) {
-        int next = index < end ? text[index] : firstSeparator;
-        boolean endsLine = next == '\n' || next == '\r';
-        if (endsLine || next == firstSeparator || next == secondSeparator) {
-          if (index > start) {
-            builder.addItem(text, start, index - start);
+  private static int findTextStart(byte[] text) {
+    int length = BYTE_ORDER_MARK.length;
+    return Arrays.equals(Arrays.copyOf(text, length), BYTE_ORDER_MARK) ? length : 0;
+  }
+
+  /** Reads and consumes chunks in turn with the other threads, and parses them concurrently. */
+  private void parseChunks(TextTokenizer tokenizer) {
+    byte[] chunk = new byte[0];
+    while (true) {
+      CompletableFuture<Long> endLineNumber = new CompletableFuture<>();
+      try {
+        CompletableFuture<Long> startLineNumber;
+        int size;
+        synchronized (this) {
+          if (finished) {
+            return;
           }
-          start = index + 1;
-          if (endsLine) {
-            builder.endBasket();
-            lineNumber += next == '\n' && index > 0 && text[index - 1] == '\r' ? 0 : 1;
-          }
+          startLineNumber = nextLineNumber;
+          nextLineNumber = endLineNumber;
+          chunk = chunk.length == 0 ? new byte[CHUNK_BYTES] : chunk;
+          size = readLines(chunk, startLineNumber);
         }
+        BasketBatch batch = tokenizer.parseLines(chunk, 0, size, startLineNumber::join);
+        long lineNumber = startLineNumber.join();
+        consumer.accept(batch);
+        endLineNumber.complete(lineNumber + tokenizer.getLineEndCount());
+      } catch (IOException | RuntimeException | Error e) {
+        endLineNumber.completeExceptionally(e);
+        return;
       }
-    } catch (BordermineException e) {
-      throw new BordermineException(e.getCode(), "line " + lineNumber + ": " + e.getMessage());
     }
-    return builder.build();
+  }
+
+  /** Fills {@code chunk} with whole lines and returns their size. */
+  private int readLines(byte[] chunk, CompletableFuture<Long> lineNumber) throws IOException {
+    int size = partialLine.length;
+    System.arraycopy(partialLine, 0, chunk, 0, size);
+    size += input.readNBytes(chunk, size, CHUNK_BYTES - size);
+    finished = size < CHUNK_BYTES;
+    if (finished) {
+      return size;
+    }
+    int end = size - 1;
+    while (end > 0 && chunk[end - 1] != '\n' && (chunk[end - 1] != '\r' || chunk[end] == '\n')) {
+      end--;
+    }
+    if (end == 0) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "line %d exceeds the limit of %d bytes".formatted(lineNumber.join(), CHUNK_BYTES));
+    }
+    partialLine = Arrays.copyOfRange(chunk, end, size);
+    return end;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.BatchLimits;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -32,13 +33,18 @@ public final class JsonLinesParser {
     this.integersAllowed = integersAllowed;
   }
 
+  /** Parses a request body without limits. */
+  public static BasketBatch parse(byte[] text) {
+    return parse(text, BatchLimits.NONE);
+  }
+
   /**
    * Parses a request body with one array of strings a line.
    *
    * @throws BordermineException naming the first malformed line
    */
-  public static BasketBatch parse(byte[] text) {
-    BasketBatchBuilder builder = new BasketBatchBuilder();
+  public static BasketBatch parse(byte[] text, BatchLimits limits) {
+    BasketBatchBuilder builder = new BasketBatchBuilder(limits);
     readLines(
         new ByteArrayInputStream(text),
         false,

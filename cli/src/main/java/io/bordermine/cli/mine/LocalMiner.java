@@ -1,0 +1,87 @@
+package io.bordermine.cli.mine;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.analysis.FrequentItemsets;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetKind;
+import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.ClosedItemsetMiner;
+import io.bordermine.counting.ItemDictionary;
+import io.bordermine.counting.ItemsetMiner;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.Segment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Holds baskets in memory and selects their frequent itemsets. */
+final class LocalMiner {
+  private final ItemDictionary dictionary = new ItemDictionary();
+  private final List<Segment> segments = new ArrayList<>();
+  private final int maxItemsets;
+  private final ScanContext context;
+
+  LocalMiner(int maxItemsets, ScanContext context) {
+    this.maxItemsets = maxItemsets;
+    this.context = context;
+  }
+
+  void addBatch(BasketBatch batch) {
+    segments.add(Segment.encode(batch, dictionary));
+  }
+
+  /**
+   * Returns the frequent itemsets that match {@code filter}.
+   *
+   * @param subsetsRequired whether the selection's source must have all subsets, as rules need
+   */
+  ItemsetSelection selectItemsets(
+      Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
+    long basketCount = Segment.countBaskets(segments);
+    long minCount = threshold.getMinCount(basketCount);
+    ItemsetKind kind = filter.kind();
+    // Whether an itemset is closed or maximal depends on longer ones.
+    int maxLength = kind == ItemsetKind.ALL ? filter.maxLength() : Integer.MAX_VALUE;
+    ItemsetTable table;
+    ItemsetFilter remainingFilter = filter;
+    try {
+      table =
+          ItemsetMiner.mine(segments, dictionary, minCount, maxLength, maxItemsets, context)
+              .toTable();
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
+        throw e;
+      }
+      if (kind == ItemsetKind.ALL || subsetsRequired) {
+        throw new BordermineException(
+            e.getCode(),
+            e.getMessage()
+                + "; raise the threshold or --max-itemsets, or pass --max-length"
+                + (subsetsRequired ? "" : " or --kind closed"));
+      }
+      table =
+          ClosedItemsetMiner.mine(
+              segments, dictionary, minCount, kind == ItemsetKind.MAXIMAL, maxItemsets);
+      remainingFilter = removeKind(filter);
+    }
+    return new FrequentItemsets(table, basketCount, minCount)
+        .selectAll()
+        .filter(remainingFilter, ItemCatalog.EMPTY);
+  }
+
+  private static ItemsetFilter removeKind(ItemsetFilter filter) {
+    return new ItemsetFilter(
+        ItemsetKind.ALL,
+        filter.minLength(),
+        filter.maxLength(),
+        filter.include(),
+        filter.exclude(),
+        filter.includeCategories(),
+        filter.excludeCategories(),
+        filter.search());
+  }
+}

@@ -1,0 +1,2 @@
+/** The {@code mine} command, which mines files in one process. */
+package io.bordermine.cli.mine;

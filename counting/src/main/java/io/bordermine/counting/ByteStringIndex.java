@@ -1,0 +1,128 @@
+package io.bordermine.counting;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Numbers byte strings in insertion order. A key of up to 15 bytes is packed with its length into
+ * two words, so its lookup compares no bytes. A longer key is represented by a hash.
+ */
+final class ByteStringIndex {
+  private static final int MAX_PACKED_LENGTH = 15;
+
+  /** A low load factor makes the first probe predictable. */
+  private static final int SLOTS_PER_KEY = 4;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long[] LOW_MASKS = new long[MAX_PACKED_LENGTH + 1];
+  private static final long[] HIGH_MASKS = new long[MAX_PACKED_LENGTH + 1];
+
+  // Random multipliers keep any fixed input from colliding. No result depends on them.
+  private static final long LOW_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
+  private static final long HIGH_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
+
+  static {
+    for (int length = 0; length <= MAX_PACKED_LENGTH; length++) {
+      LOW_MASKS[length] = length < 8 ? (1L << 8 * length) - 1 : -1;
+      HIGH_MASKS[length] = length < 8 ? 0 : (1L << 8 * (length - 8)) - 1;
+    }
+  }
+
+  /** The bytes of each key that is too long to pack. */
+  private byte[][] longKeys = new byte[64][];
+
+  /** The two words of each key. */
+  private long[] words = new long[2 * longKeys.length];
+
+  /** An open-addressing table of index + 1; 0 marks a free slot. */
+  private int[] slots = new int[SLOTS_PER_KEY * longKeys.length];
+
+  private int size;
+
+  /** Returns the index of the key, or -1. */
+  int findKey(byte[] bytes, int offset, int length) {
+    long low = packLow(bytes, offset, length);
+    long high = packHigh(bytes, offset, length);
+    for (int slot = hashWords(low, high); ; slot++) {
+      int index = slots[slot & (slots.length - 1)] - 1;
+      if (index < 0) {
+        return index;
+      }
+      if (((words[2 * index] ^ low) | (words[2 * index + 1] ^ high)) == 0
+          && (length <= MAX_PACKED_LENGTH
+              || Arrays.equals(longKeys[index], 0, length, bytes, offset, offset + length))) {
+        return index;
+      }
+    }
+  }
+
+  /** Adds an absent key. */
+  void addKey(byte[] bytes, int offset, int length) {
+    if (size == longKeys.length) {
+      longKeys = Arrays.copyOf(longKeys, 2 * size);
+      words = Arrays.copyOf(words, 2 * longKeys.length);
+      slots = new int[SLOTS_PER_KEY * longKeys.length];
+      for (int index = 0; index < size; index++) {
+        assignSlot(index);
+      }
+    }
+    if (length > MAX_PACKED_LENGTH) {
+      longKeys[size] = Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+    words[2 * size] = packLow(bytes, offset, length);
+    words[2 * size + 1] = packHigh(bytes, offset, length);
+    assignSlot(size++);
+  }
+
+  private void assignSlot(int index) {
+    int slot = hashWords(words[2 * index], words[2 * index + 1]);
+    while (slots[slot & (slots.length - 1)] != 0) {
+      slot++;
+    }
+    slots[slot & (slots.length - 1)] = index + 1;
+  }
+
+  private static int hashWords(long low, long high) {
+    return (int) mixWord(low + high * HIGH_MULTIPLIER);
+  }
+
+  private static long mixWord(long word) {
+    long product = word * LOW_MULTIPLIER;
+    return Long.rotateLeft((product ^ product >>> 32) * HIGH_MULTIPLIER, 32);
+  }
+
+  private static long packLow(byte[] bytes, int offset, int length) {
+    return length <= MAX_PACKED_LENGTH
+        ? readWord(bytes, offset) & LOW_MASKS[length]
+        : hashLongKey(bytes, offset, offset + length - 8);
+  }
+
+  private static long packHigh(byte[] bytes, int offset, int length) {
+    return length <= MAX_PACKED_LENGTH
+        ? (readWord(bytes, offset + 8) & HIGH_MASKS[length]) | (long) length << 56
+        : -length;
+  }
+
+  private static long hashLongKey(byte[] bytes, int start, int lastWordOffset) {
+    long hash = mixWord(readWord(bytes, lastWordOffset));
+    for (int offset = start; offset < lastWordOffset; offset += 8) {
+      hash = mixWord(hash + readWord(bytes, offset));
+    }
+    return hash;
+  }
+
+  private static long readWord(byte[] bytes, int offset) {
+    if (offset <= bytes.length - 8) {
+      return (long) WORDS.get(bytes, offset);
+    }
+    long word = 0;
+    for (int index = bytes.length - 1; index >= offset; index--) {
+      word = word << 8 | (bytes[index] & 0xFF);
+    }
+    return word;
+  }
+}

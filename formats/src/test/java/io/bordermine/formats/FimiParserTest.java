@@ -1,0 +1,103 @@
+package io.bordermine.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BatchLimits;
+import io.bordermine.counting.ScanContext;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FimiParserTest {
+  private static final List<String> FRAGMENTS =
+      List.of("0", "4011", "1234567", "é", "🍵", "\uFFFD", "\0", " ", "\t", "\n", "\r");
+
+  @Property(tries = 200, seed = "4")
+  void matchesRegularExpressionSplit(@ForAll long seed) {
+    Random random = new Random(seed);
+    String text =
+        String.join(
+            "",
+            random
+                .ints(random.nextInt(3000), 0, FRAGMENTS.size())
+                .mapToObj(FRAGMENTS::get)
+                .toList());
+    List<List<String>> expected =
+        text.lines()
+            .map(line ->
+                Arrays.stream(line.split("[ \t]"))
+                    .filter(item -> !item.isEmpty())
+                    .distinct()
+                    .toList())
+            .filter(basket -> !basket.isEmpty())
+            .toList();
+    String prefix = random.nextBoolean() ? "\uFEFF" : "";
+    assertEquals(expected, listBaskets(FimiParser.parse((prefix + text).getBytes(UTF_8))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 7, 8, 9, 10})
+  void preservesLinesAcrossChunks(int bytesBeforeBoundary) throws IOException {
+    String text =
+        "oil\n"
+            + " ".repeat(FimiParser.CHUNK_BYTES - 4 - bytesBeforeBoundary - 1)
+            + "\ntea jam\r\nrye";
+    assertEquals(List.of(List.of("oil"), List.of("tea", "jam"), List.of("rye")), parseStream(text));
+    assertError("line 4: an item is not valid UTF-8", () -> parseStream(text + "é"));
+  }
+
+  @Test
+  void namesLineThatExceedsLimit() {
+    BatchLimits limits = new BatchLimits(3, 2, 4);
+    assertError(
+        "line 2: the number of bytes in an item is 4, but the limit is 3",
+        () -> FimiParser.parse("tea\nmilk".getBytes(UTF_8), limits));
+    assertError(
+        "line 2: the number of items in a basket is 3, but the limit is 2",
+        () -> FimiParser.parse("a b a\na b c\n".getBytes(UTF_8), limits));
+    assertError(
+        "line 3: the number of distinct items in a batch is 5, but the limit is 4",
+        () -> FimiParser.parse("a b\nc d\ne".getBytes(UTF_8), limits));
+    assertError(
+        "line 2 exceeds the limit of 16777216 bytes",
+        () -> parseStream("tea\n" + "x".repeat(FimiParser.CHUNK_BYTES)));
+  }
+
+  private static void assertError(String expectedMessage, Executable action) {
+    assertEquals(expectedMessage, assertThrows(BordermineException.class, action).getMessage());
+  }
+
+  private static List<List<String>> parseStream(String text) throws IOException {
+    List<List<String>> baskets = new ArrayList<>();
+    FimiParser.parse(
+        new ByteArrayInputStream(text.getBytes(ISO_8859_1)),
+        new ScanContext(ForkJoinPool.commonPool(), 3, () -> false),
+        batch -> baskets.addAll(listBaskets(batch)));
+    return baskets;
+  }
+
+  private static List<List<String>> listBaskets(BasketBatch batch) {
+    return IntStream.range(0, batch.getBasketCount())
+        .mapToObj(basket ->
+            Arrays.stream(batch.items(), batch.offsets()[basket], batch.offsets()[basket + 1])
+                .mapToObj(code -> batch.itemNames()[code])
+                .toList())
+        .toList();
+  }
+}
