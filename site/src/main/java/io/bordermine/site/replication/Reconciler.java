@@ -15,6 +15,7 @@ final class Reconciler {
   private final LogIndex index;
   private final RecordTransfer transfers;
   private long fetchSequence;
+  private long resentCount;
   private boolean reconciled;
 
   Reconciler(Copy copy) {
@@ -30,6 +31,8 @@ final class Reconciler {
     Transfer received = reply.getTransfer();
     boolean linked = transfers.applyTransfer(received);
     RecordId replicaTail = getTail(reply);
+    RecordId replicaCommitted =
+        new RecordId(reply.getCommittedSequence(), reply.getCommittedHash());
     long pushSequence = 0;
     if (index.containsRecord(replicaTail)) {
       index.advanceCommitted(replicaTail);
@@ -37,11 +40,16 @@ final class Reconciler {
       pushSequence = replicaTail.sequence() + 1;
       if (!reconciled && replicaTail.sequence() == index.getTail().sequence()) {
         requireRecord(index.getCommitted());
-        requireRecord(new RecordId(reply.getCommittedSequence(), reply.getCommittedHash()));
+        requireRecord(replicaCommitted);
         reconciled = true;
       }
     } else if (reconciled) {
       throw new IOException("the replica confirmed unknown sequence " + replicaTail.sequence());
+    } else if (index.containsRecord(replicaCommitted)) {
+      // Corruption has exposed a superseded frame on the replica, at an unknown sequence.
+      Transfer resent = transfers.readTransfer(received, resentCount + 1);
+      resentCount += resent.getRecordsCount();
+      return ReplicationRequest.newBuilder().setTransfer(resent);
     } else {
       transfers.checkReplaceable(replicaTail);
       long nextSequence = findFetchSequence(linked, received.getRecordsCount());

@@ -149,6 +149,20 @@ class RecoveryTest {
   }
 
   @Test
+  void tornFrameThatCorruptionExposesIsSupersededAgain() throws IOException {
+    site.runSeconds(1);
+    site.simulation.getNetwork().cutLink("replica", "primary");
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("torn"));
+    replica.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET));
+    primary.restartWith(SimulatedDisk::wipe);
+    site.simulation.getNetwork().clearFaults();
+    site.waitUntilWritable();
+    List<String> batchIds = insertBatches(3);
+    replica.restartWith(disk -> disk.corruptFile("000000000002.log", FIRST_HEADER_OFFSET));
+    assertBothLogs(batchIds);
+  }
+
+  @Test
   void recordThatBothCopiesLostStopsTheSite() {
     insertBatches(10);
     primary.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_HEADER_OFFSET));
