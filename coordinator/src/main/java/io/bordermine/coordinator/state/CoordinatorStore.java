@@ -55,6 +55,17 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     return new CoordinatorStore(runtime, new LocalStateLog(runtime, id), initialSites);
   }
 
+  /**
+   * Starts one of three coordinators, blocking the caller while it reads its disk. Ratis has its
+   * own threads and files, so this store does not run in the simulation.
+   *
+   * @param runtime needs an event loop without long tasks, because Raft heartbeats pass through it
+   */
+  public static CoordinatorStore openReplicated(
+      NodeRuntime runtime, RaftSettings settings, List<SiteNodes> initialSites) throws IOException {
+    return new CoordinatorStore(runtime, new RaftStateLog(runtime, settings), initialSites);
+  }
+
   @Override
   public void subscribe(Executor executor, Listener listener) {
     Subscription subscription = new Subscription(executor, listener);

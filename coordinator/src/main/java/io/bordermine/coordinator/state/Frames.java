@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
 final class Frames {
   static final int HEADER_BYTES = 12;
 
-  /** Bounds the native buffer that the JDK allocates for one operation on a heap buffer. */
+  /** The most that is written between two syncs, so that the state log's own syncs stay short. */
   static final int CHUNK_BYTES = 4 << 20;
 
   private static final int FORMAT_VERSION = 1;
@@ -49,16 +49,9 @@ final class Frames {
       return Optional.empty();
     }
     byte[] payload = new byte[length];
-    for (int start = 0; start < length; start += CHUNK_BYTES) {
-      file.read(offset + HEADER_BYTES + start, wrapChunk(payload, start));
-    }
-    return verifyPayload(header.flip(), payload);
-  }
-
-  private static Optional<byte[]> verifyPayload(ByteBuffer header, byte[] payload)
-      throws UnsupportedFormatException {
+    file.read(offset + HEADER_BYTES, ByteBuffer.wrap(payload));
     int version = header.getInt(4);
-    if (!header.equals(createHeader(version, payload))) {
+    if (!header.flip().equals(createHeader(version, payload))) {
       return Optional.empty();
     }
     if (version != FORMAT_VERSION) {
@@ -73,9 +66,10 @@ final class Frames {
     try (Disk.File file = disk.open(temporaryName)) {
       file.truncate(0);
       file.write(0, createHeader(FORMAT_VERSION, payload));
-      // One sync of a whole checkpoint would stall the state log's syncs on the same device.
       for (int start = 0; start <= payload.length; start += CHUNK_BYTES) {
-        file.write((long) HEADER_BYTES + start, wrapChunk(payload, start));
+        file.write(
+            (long) HEADER_BYTES + start,
+            ByteBuffer.wrap(payload, start, Math.min(CHUNK_BYTES, payload.length - start)));
         file.sync();
       }
     } catch (IOException e) {
@@ -84,10 +78,6 @@ final class Frames {
     }
     disk.rename(temporaryName, name);
     disk.syncDirectory();
-  }
-
-  private static ByteBuffer wrapChunk(byte[] payload, int start) {
-    return ByteBuffer.wrap(payload, start, Math.min(CHUNK_BYTES, payload.length - start));
   }
 
   private static ByteBuffer createHeader(int version, byte[] payload) {

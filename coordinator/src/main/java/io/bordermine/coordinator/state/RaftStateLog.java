@@ -1,0 +1,213 @@
+package io.bordermine.coordinator.state;
+
+import io.bordermine.coordinator.state.wire.PeerReply;
+import io.bordermine.coordinator.state.wire.PeerRequest;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.NodeRuntime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state log of three coordinators. It polls the peers and restarts Ratis after a failure. */
+final class RaftStateLog implements StateLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftStateLog.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final long MIN_FREE_BYTES = 16 << 20;
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().name("raft-", 0).daemon().factory();
+
+  private final NodeRuntime runtime;
+  private final RaftSettings settings;
+  private final CheckpointTransfer checkpoints;
+  private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(4, THREADS);
+  private final List<Cancellable> resources = new ArrayList<>();
+  private volatile Optional<RaftNode> node = Optional.empty();
+  private volatile String failure = "the Raft server is starting";
+  private volatile @Nullable RoleListener listener;
+  private Optional<RaftNode.Leadership> reportedLeadership = Optional.empty();
+
+  RaftStateLog(NodeRuntime runtime, RaftSettings settings) throws IOException {
+    this.runtime = runtime;
+    this.settings = settings;
+    checkpoints = new CheckpointTransfer(runtime, settings);
+    ensureNodeRunning();
+  }
+
+  @Override
+  public void start(RoleListener listener) {
+    this.listener = listener;
+    resources.add(
+        PeerChannel.serveRequests(
+            runtime, Executors.newCachedThreadPool(THREADS), this::handleRequest));
+    for (NodeEndpoint peer : settings.peers()) {
+      PeerChannel channel = new PeerChannel(runtime, peer, POLL_TIMEOUT);
+      resources.add(channel::close);
+      repeatTask(
+          "poll " + peer.getId(), POLL_INTERVAL, () -> getNode().pollPeer(peer.getId(), channel));
+    }
+    repeatTask("run the Raft server", MAINTENANCE_INTERVAL, this::ensureNodeRunning);
+    repeatTask(
+        "copy the leader's checkpoint",
+        MAINTENANCE_INTERVAL,
+        () -> checkpoints.copyFrom(getLeaderId().orElse("")));
+  }
+
+  /** Runs {@code task} periodically, and logs the first of consecutive failures. */
+  private void repeatTask(String description, Duration interval, Tasks.IoAction task) {
+    AtomicBoolean failing = new AtomicBoolean();
+    Runnable attempt =
+        () -> {
+          try {
+            task.run();
+            failing.set(false);
+          } catch (IOException | RuntimeException e) {
+            if (!failing.getAndSet(true) && !scheduler.isShutdown()) {
+              LOGGER.warn("Cannot {}: {}", description, e.toString());
+            }
+          }
+        };
+    var _ =
+        scheduler.scheduleWithFixedDelay(attempt, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void ensureNodeRunning() throws IOException {
+    if (node.filter(RaftNode::hasFailed).isPresent()) {
+      stopNode("the Raft server has failed and is restarting");
+    }
+    if (node.isEmpty()) {
+      startNode();
+    }
+    reportRole();
+  }
+
+  private void startNode() throws IOException {
+    Path directory = Files.createDirectories(settings.directory());
+    // Checked first, so that a full disk is never taken for a corrupt one.
+    if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES) {
+      failure = "the disk of " + directory + " has fewer than " + MIN_FREE_BYTES + " free bytes";
+      return;
+    }
+    try {
+      node = Optional.of(new RaftNode(runtime, settings, this::reportRole));
+    } catch (IOException | RuntimeException e) {
+      if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+          .anyMatch(cause ->
+              cause instanceof Frames.UnsupportedFormatException
+                  || cause instanceof AccessDeniedException)) {
+        throw e;
+      }
+      Path target = directory.resolveSibling(directory.getFileName() + ".corrupt");
+      LOGGER.error(
+          "Cannot read {}; moving it to {} and recovering from the peers", directory, target, e);
+      FileUtils.deleteFully(target);
+      Files.move(directory, target);
+    }
+  }
+
+  private void stopNode(String reason) throws IOException {
+    Optional<RaftNode> stopped = node;
+    failure = reason;
+    node = Optional.empty();
+    reportRole();
+    if (stopped.isPresent()) {
+      stopped.get().close();
+    }
+  }
+
+  private void reportRole() {
+    runtime
+        .loop()
+        .execute(() -> {
+          RoleListener recipient = listener;
+          Optional<RaftNode.Leadership> leadership = node.flatMap(RaftNode::findLeadership);
+          if (recipient == null || leadership.equals(reportedLeadership)) {
+            return;
+          }
+          reportedLeadership.ifPresent(ended -> {
+            LOGGER.info("Leadership of {} in term {} has ended", settings.id(), ended.term());
+            recipient.onFollowing();
+          });
+          reportedLeadership = leadership;
+          leadership.ifPresent(current -> {
+            boolean possiblyStale = current.node().isPossiblyStale(current.term());
+            LOGGER.info(
+                "{} leads in term {} (possiblyStale={})",
+                settings.id(),
+                current.term(),
+                possiblyStale);
+            recipient.onLeading(current.term(), possiblyStale);
+          });
+        });
+  }
+
+  private PeerReply.Builder handleRequest(PeerRequest request) throws IOException {
+    return request.hasCheckpoint()
+        ? PeerReply.newBuilder().setPayload(checkpoints.readChunk(request.getCheckpoint()))
+        : getNode().handleRequest(request);
+  }
+
+  private RaftNode getNode() throws IOException {
+    return node.orElseThrow(() -> new IOException(failure));
+  }
+
+  @Override
+  public ClusterState getState() {
+    return node.map(RaftNode::getState).orElse(ClusterState.EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<Void> appendChange(StateChange change) {
+    try {
+      return getNode().appendChange(change);
+    } catch (IOException | RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public Optional<String> getLeaderId() {
+    return node.flatMap(RaftNode::getLeaderId);
+  }
+
+  @Override
+  public Optional<String> findProblem() {
+    return node.map(RaftNode::findProblem).orElse(Optional.of(failure));
+  }
+
+  @Override
+  public void close() {
+    // An interrupt would close the file channels of a starting server, which looks like corruption.
+    scheduler.shutdown();
+    resources.forEach(Cancellable::cancel);
+    try {
+      checkpoints.close();
+      scheduler.close();
+      stopNode("the coordinator has stopped");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package io.bordermine.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.bordermine.coordinator.state.wire.PeerReply;
+import io.bordermine.coordinator.state.wire.PeerRequest;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.NodeRuntime;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Carries the messages of Ratis over the node port, and passes each through the recovery gate. A
+ * request is checked before and after its execution, because a promise may be given meanwhile.
+ */
+final class RaftTransport implements RaftServerRpc, ServerFactory {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PEER_CHECK_INTERVAL = Duration.ofMillis(20);
+
+  private final RecoveryGate gate;
+  private final Map<String, PeerChannel> channels = new HashMap<>();
+  private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+  private final AtomicLong verifiedVoteTerm = new AtomicLong();
+  private volatile boolean closed;
+
+  RaftTransport(NodeRuntime runtime, List<NodeEndpoint> peers, RecoveryGate gate) {
+    this.gate = gate;
+    peers.forEach(peer -> channels.put(peer.getId(), new PeerChannel(runtime, peer, CALL_TIMEOUT)));
+  }
+
+  /** Returns whether a peer that knew its log to be complete voted for this one in {@code term}. */
+  boolean hasVerifiedVote(long term) {
+    return verifiedVoteTerm.get() == term;
+  }
+
+  /** Keeps this leader from stepping down while a live follower waits for a slow disk. */
+  void recordFollowerContact(String peerId) {
+    LogAppender appender = appenders.get(peerId);
+    if (appender != null) {
+      appender.getFollower().updateLastRpcResponseTime();
+    }
+  }
+
+  /** Executes a peer's Raft request on {@code server} and returns the encoded reply. */
+  ByteString handleRequest(RaftServer server, PeerRequest request) throws IOException {
+    return switch (request.getBodyCase()) {
+      case REQUEST_VOTE -> {
+        var vote = RequestVoteRequestProto.parseFrom(request.getRequestVote().toByteArray());
+        yield executeRequest(
+            vote.getServerRequest(),
+            () -> allowsVote(vote) ? server.requestVote(vote) : rejectVote(vote));
+      }
+      case APPEND_ENTRIES -> {
+        var append = AppendEntriesRequestProto.parseFrom(request.getAppendEntries().toByteArray());
+        requireAllowedLeader(append.getLeaderTerm());
+        yield executeRequest(append.getServerRequest(), () -> server.appendEntries(append));
+      }
+      case INSTALL_SNAPSHOT -> {
+        var install =
+            InstallSnapshotRequestProto.parseFrom(request.getInstallSnapshot().toByteArray());
+        requireAllowedLeader(install.getLeaderTerm());
+        yield executeRequest(install.getServerRequest(), () -> server.installSnapshot(install));
+      }
+      default -> throw new IOException("unsupported request type " + request.getBodyCase());
+    };
+  }
+
+  private ByteString executeRequest(RaftRpcRequestProto header, Tasks.IoTask<MessageLite> task)
+      throws IOException {
+    String peerId = header.getRequestorId().toStringUtf8();
+    requireAllowedPeer(peerId);
+    MessageLite reply = task.run();
+    requireAllowedPeer(peerId);
+    return encodeMessage(reply);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    String peerId = getRecipient(request.getServerRequest());
+    // A candidate votes for itself, so its own fence applies too.
+    if (!gate.allowsPeer(peerId) || !allowsVote(request)) {
+      return rejectVote(request);
+    }
+    PeerReply reply =
+        callPeer(peerId, PeerRequest.newBuilder().setRequestVote(encodeMessage(request)));
+    var vote = RequestVoteReplyProto.parseFrom(reply.getPayload().toByteArray());
+    if (!request.getPreVote() && vote.getServerReply().getSuccess() && reply.getVerified()) {
+      verifiedVoteTerm.accumulateAndGet(request.getCandidateTerm(), Math::max);
+    }
+    // Ratis ignores a voter that reports an empty log, so it would elect nobody after the loss of
+    // two disks. The voter's fence already covers that case.
+    return vote.toBuilder().clearLastEntry().build();
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        callFollower(
+            request.getServerRequest(),
+            PeerRequest.newBuilder().setAppendEntries(encodeMessage(request))));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callFollower(
+            request.getServerRequest(),
+            PeerRequest.newBuilder().setInstallSnapshot(encodeMessage(request))));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("coordinators do not transfer leadership");
+  }
+
+  /** Waits for an absent follower, because Ratis would retry and log without a delay. */
+  private byte[] callFollower(RaftRpcRequestProto header, PeerRequest.Builder request)
+      throws IOException {
+    String peerId = getRecipient(header);
+    try {
+      while (!closed && !isAvailable(peerId)) {
+        Thread.sleep(PEER_CHECK_INTERVAL);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("replication to " + peerId + " has stopped");
+    }
+    return callPeer(peerId, request).getPayload().toByteArray();
+  }
+
+  private boolean isAvailable(String peerId) {
+    return gate.allowsPeer(peerId)
+        && gate.findStatus(peerId).filter(status -> !status.getRecovering()).isPresent();
+  }
+
+  private PeerReply callPeer(String peerId, PeerRequest.Builder request) throws IOException {
+    if (closed) {
+      throw new InterruptedIOException("the Raft server has stopped");
+    }
+    PeerReply reply = requireNonNull(channels.get(peerId)).call(request);
+    requireAllowedPeer(peerId);
+    return reply;
+  }
+
+  private boolean allowsVote(RequestVoteRequestProto request) {
+    // A pre-vote carries the term before the election.
+    long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+    var lastEntry = request.getCandidateLastEntry();
+    return gate.allowsCandidate(
+        RecoveryGate.createPosition(term, lastEntry.getTerm(), lastEntry.getIndex()));
+  }
+
+  /** The rejection's term raises the candidate's, so that its next election is above the fence. */
+  private RequestVoteReplyProto rejectVote(RequestVoteRequestProto request) {
+    RaftRpcRequestProto header = request.getServerRequest();
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(
+            RaftRpcReplyProto.newBuilder()
+                .setRequestorId(header.getRequestorId())
+                .setReplyId(header.getReplyId())
+                .setRaftGroupId(header.getRaftGroupId()))
+        .setTerm(gate.getFenceTerm())
+        .build();
+  }
+
+  private void requireAllowedPeer(String peerId) throws IOException {
+    if (!gate.allowsPeer(peerId)) {
+      throw new IOException("Raft messages of " + peerId + " are refused until recovery completes");
+    }
+  }
+
+  private void requireAllowedLeader(long term) throws IOException {
+    if (!gate.allowsLeader(term)) {
+      throw new IOException(
+          "leader term " + term + " does not pass fence term " + gate.getFenceTerm());
+    }
+  }
+
+  private static String getRecipient(RaftRpcRequestProto header) {
+    return header.getReplyId().toStringUtf8();
+  }
+
+  private static ByteString encodeMessage(MessageLite message) {
+    return UnsafeByteOperations.unsafeWrap(message.toByteArray());
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
+    appenders.put(follower.getId().toString(), appender);
+    return appender;
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new NodeRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved("node-port", 0);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId serverId, Exception e, boolean reconnect) {}
+
+  @Override
+  public void close() {
+    closed = true;
+    channels.values().forEach(PeerChannel::close);
+  }
+}

@@ -1,0 +1,180 @@
+package io.bordermine.coordinator.state;
+
+import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.ClusterStateStore.LeaderState;
+import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import io.bordermine.core.Cut;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplicatedStoreTest {
+  /** Longer than an election takes. */
+  private static final Duration ELECTION_WINDOW = Duration.ofMillis(2500);
+
+  @TempDir Path directory;
+
+  private static LeaderState waitForState(RaftGroupFixture group) throws InterruptedException {
+    List<LeaderState> found = new ArrayList<>();
+    waitUntil(() -> group.findLeader().flatMap(Member::findState).map(found::add).isPresent());
+    return found.getFirst();
+  }
+
+  @Test
+  void isolatedLeaderConfirmsNothingAndItsSuccessorHasAllState() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      byte[] catalog = new byte[CoordinatorStore.MAX_CATALOG_BYTES];
+      byte[] checkpoint = new byte[2 * Frames.CHUNK_BYTES + 1];
+      new Random(1).nextBytes(catalog);
+      new Random(2).nextBytes(checkpoint);
+      Member leader = group.waitForLeader();
+      leader.getStore().saveCatalog(catalog).join();
+      leader.getStore().saveCheckpoint(checkpoint).join();
+      Cut cut = group.publishNextCut();
+      for (Member follower : group.getOthers(leader)) {
+        waitUntil(() -> follower.getStore().loadCheckpoint().join().isPresent());
+        waitUntil(() -> follower.getStore().getState().getPublishedCut().equals(cut));
+      }
+
+      leader.isolated = true;
+      assertFalse(leader.tryPublish(cut), "an unchanged cut also needs a majority");
+
+      LeaderState state = waitForState(group);
+      assertEquals(cut, state.published());
+      assertFalse(state.possiblyStale());
+      CoordinatorStore successor = group.waitForLeader().getStore();
+      assertArrayEquals(catalog, successor.getCatalog());
+      assertArrayEquals(checkpoint, successor.loadCheckpoint().join().orElseThrow());
+      leader.isolated = false;
+      waitUntil(() -> leader.getStore().getLeaderId().equals(successor.getLeaderId()));
+    }
+  }
+
+  @Test
+  void oldDiskAndLaggingFollowerElectNoLeader() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.publishNextCut();
+      Member restored = group.getOthers(group.waitForLeader()).getFirst();
+      restored.stop();
+      Path backup = restored.backUpDisk();
+      restored.start();
+      group.waitUntilReady();
+      Member holder = group.getOthers(restored).getFirst();
+      Member lagging = group.getOthers(restored).getLast();
+      lagging.isolated = true;
+      Cut cut = group.publishNextCut();
+
+      holder.isolated = true;
+      restored.stop();
+      restored.restoreDisk(backup);
+      restored.start();
+      lagging.isolated = false;
+      Thread.sleep(ELECTION_WINDOW.multipliedBy(2));
+      assertEquals(Optional.empty(), group.findLeader());
+      assertEquals(
+          Optional.of(
+              "this coordinator has restarted and waits for coordinators [" + holder.id + "]"),
+          restored.getStore().findProblem());
+
+      holder.isolated = false;
+      assertEquals(cut, waitForState(group).published());
+      group.waitUntilReady();
+      assertEquals(cut, restored.getStore().getState().getPublishedCut());
+    }
+  }
+
+  @Test
+  void oneIntactDiskRestoresAllThreeCoordinators() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      Cut cut = group.publishNextCut();
+      List<Member> followers = group.getOthers(group.waitForLeader());
+      group.members.forEach(Member::stop);
+      for (Member follower : followers) {
+        follower.wipeDisk();
+        follower.start();
+      }
+      Thread.sleep(ELECTION_WINDOW);
+      assertEquals(Optional.empty(), group.findLeader());
+      for (Member member : group.members) {
+        if (!followers.contains(member)) {
+          member.start();
+        }
+      }
+      LeaderState state = waitForState(group);
+      assertEquals(cut, state.published());
+      assertTrue(state.possiblyStale());
+    }
+  }
+
+  @Test
+  void survivorsRestartInTurnWithEmptyDisksWhileOneCoordinatorIsDead() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member dead = group.waitForLeader();
+      dead.stop();
+      for (Member survivor : group.getOthers(dead)) {
+        Cut cut = group.publishNextCut();
+        // The survivors exchange promises within a few polls.
+        Thread.sleep(ELECTION_WINDOW);
+        survivor.stop();
+        survivor.wipeDisk();
+        survivor.start();
+        waitUntil(survivor.getStore()::isReady);
+        assertEquals(cut, survivor.getStore().getState().getPublishedCut());
+      }
+      Cut cut = group.publishNextCut();
+      dead.start();
+      group.waitUntilReady();
+      assertEquals(cut, dead.getStore().getState().getPublishedCut());
+    }
+  }
+
+  @Test
+  void logIsCompactedAndFollowerRecoversFromCorruptionOfEachFileType() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 600)) {
+      for (int i = 0; i < RaftSettings.SNAPSHOT_INTERVAL_ENTRIES + 10; i++) {
+        group.publishNextCut();
+      }
+      for (String prefix : List.of("log_inprogress", "snapshot", "raft-meta")) {
+        Cut cut = group.publishNextCut();
+        Member follower = group.getOthers(group.waitForLeader()).getFirst();
+        follower.stop();
+        List<Path> files = findFiles(follower, prefix);
+        assertFalse(files.isEmpty(), prefix);
+        for (Path file : files) {
+          byte[] bytes = Files.readAllBytes(file);
+          bytes[bytes.length / 2] ^= 1;
+          Files.write(file, bytes);
+        }
+        follower.start();
+        waitUntil(follower.getStore()::isReady);
+        assertEquals(cut, follower.getStore().getState().getPublishedCut());
+      }
+      for (Member member : group.members) {
+        member.stop();
+        assertEquals(List.of(), findFiles(member, "log_0-"));
+      }
+    }
+  }
+
+  private static List<Path> findFiles(Member member, String prefix) throws IOException {
+    return member.listFiles().stream()
+        .filter(file -> file.getFileName().toString().startsWith(prefix))
+        .toList();
+  }
+}
