@@ -85,6 +85,10 @@ final class PeerChannel implements AutoCloseable {
     }
   }
 
+  synchronized boolean hasCallInFlight() {
+    return session != null && !session.calls.isEmpty();
+  }
+
   private synchronized Session registerCall(long callId, CompletableFuture<PeerReply> result) {
     if (session == null) {
       session = new Session();

@@ -52,11 +52,9 @@ final class RaftNode implements Closeable {
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
     transport = new RaftTransport(runtime, settings.peers(), gate);
     stateMachine = new RaftStateMachine(onRoleChange);
+    Path logDirectory = settings.directory().resolve(RaftSettings.GROUP_ID.getUuid().toString(), "current");
     // The stored copy of the group has no checksum, and the group never changes.
-    Files.deleteIfExists(
-        settings
-            .directory()
-            .resolve(RaftSettings.GROUP_ID.getUuid().toString(), "current", "raft-meta.conf"));
+    Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(settings.id()))
@@ -77,6 +75,19 @@ final class RaftNode implements Closeable {
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
+    }
+    if (getLastEntry().getIndex() < getSnapshotEntry().getIndex()) {
+      // Ratis cannot append to such a log. The next instance starts from the snapshot alone.
+      server.close();
+      deleteLogSegments(logDirectory);
+    }
+  }
+
+  private static void deleteLogSegments(Path logDirectory) throws IOException {
+    try (var segments = Files.newDirectoryStream(logDirectory, "log_*")) {
+      for (Path segment : segments) {
+        Files.delete(segment);
+      }
     }
   }
 

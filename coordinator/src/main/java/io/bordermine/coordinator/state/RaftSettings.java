@@ -59,8 +59,10 @@ public record RaftSettings(String id, List<NodeEndpoint> peers, Path directory) 
     Rpc.setFirstElectionTimeoutMin(properties, toDuration(200));
     Rpc.setFirstElectionTimeoutMax(properties, toDuration(700));
     Rpc.setSleepTime(properties, toDuration(100));
-    // The default of 10 s blocks elections when the former leader has the longest log.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, TimeDuration.ZERO);
+    // The default of 10 s blocks elections when the former leader has the longest log. This is also
+    // the JVM pause after which a leader steps down, so it cannot be zero.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        properties, TimeDuration.ONE_SECOND);
     // Requests are never repeated.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND);
 

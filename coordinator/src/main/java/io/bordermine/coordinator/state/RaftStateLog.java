@@ -170,7 +170,7 @@ final class RaftStateLog implements StateLog {
   }
 
   private RaftNode getNode() throws IOException {
-    return node.orElseThrow(() -> new IOException(failure));
+    return node.filter(current -> !current.hasFailed()).orElseThrow(() -> new IOException(failure));
   }
 
   @Override
