@@ -46,7 +46,7 @@ public final class Aggregator {
 
   public Aggregator(NodeRuntime runtime, Uplink.Parents coordinators) {
     this.runtime = runtime;
-    this.children = new ChildRegistry(runtime);
+    this.children = new ChildRegistry(runtime, _ -> Optional.empty());
     this.uplink = new Uplink(runtime, coordinators, new ParentListener());
   }
 
@@ -84,6 +84,10 @@ public final class Aggregator {
         }
         case CANCELLED_REQUEST_ID ->
             findRelay(message.getCancelledRequestId()).ifPresent(Relay::cancel);
+        case ASSIGNMENT ->
+            children
+                .getCopies(message.getAssignment().getSite())
+                .forEach(copy -> copy.link().sendAssignment(message.getAssignment()));
         case PLAN_CHAIN -> deliverPlan(message);
         default -> {}
       }

@@ -12,6 +12,7 @@ import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -35,7 +36,9 @@ public final class MiningEngine implements QueryEngine {
     this.settings = settings;
     this.store = store;
     this.metrics = EngineMetrics.register(registry);
-    this.children = new ChildRegistry(runtime);
+    this.children =
+        new ChildRegistry(
+            runtime, site -> session == null ? Optional.empty() : store.findAssignment(site));
   }
 
   /** Starts accepting children and following the leadership. Any thread may call it. */

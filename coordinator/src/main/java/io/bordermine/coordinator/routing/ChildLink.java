@@ -3,6 +3,7 @@ package io.bordermine.coordinator.routing;
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Connection;
 import java.util.Map;
 
@@ -30,6 +31,10 @@ public final class ChildLink {
 
   public void sendCancellation(long requestId) {
     send(DownstreamMessage.newBuilder().setCancelledRequestId(requestId).build().toByteArray());
+  }
+
+  public void sendAssignment(SiteAssignment assignment) {
+    send(DownstreamMessage.newBuilder().setAssignment(assignment).build().toByteArray());
   }
 
   boolean mayReportFor(String site) {

@@ -6,6 +6,7 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.Cancellable;
@@ -17,9 +18,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +35,7 @@ public final class ChildRegistry {
   private final NodeRuntime runtime;
   private final Set<ChildLink> links = new LinkedHashSet<>();
   private final Map<String, SortedMap<String, SiteCopy>> copiesBySite = new LinkedHashMap<>();
+  private final Function<String, Optional<SiteAssignment>> assignments;
   private @Nullable Listener listener;
   private @Nullable Cancellable acceptor;
 
@@ -48,8 +52,11 @@ public final class ChildRegistry {
     void onMissingPlan(ChildLink link, long version);
   }
 
-  public ChildRegistry(NodeRuntime runtime) {
+  /** {@code assignments} returns a site's assignment on the leader, and nothing elsewhere. */
+  public ChildRegistry(
+      NodeRuntime runtime, Function<String, Optional<SiteAssignment>> assignments) {
     this.runtime = runtime;
+    this.assignments = assignments;
   }
 
   public void start() {
@@ -141,6 +148,10 @@ public final class ChildRegistry {
       SiteCopy copy = new SiteCopy(status, link, runtime.loop().nanoTime());
       copies.put(status.getNode(), copy);
       nodesBySite.put(status.getSite(), status.getNode());
+      assignments
+          .apply(status.getSite())
+          .filter(assignment -> !status.hasCommitted() || status.getEpoch() < assignment.getEpoch())
+          .ifPresent(link::sendAssignment);
       if (listener != null
           && (previous == null || !sameLink || !previous.status().equals(status))) {
         listener.onCopyChanged(copy);

@@ -10,6 +10,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -52,7 +53,8 @@ final class RaftNode implements Closeable {
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
     transport = new RaftTransport(runtime, settings.peers(), gate);
     stateMachine = new RaftStateMachine(onRoleChange);
-    Path logDirectory = settings.directory().resolve(RaftSettings.GROUP_ID.getUuid().toString(), "current");
+    Path logDirectory =
+        settings.directory().resolve(RaftSettings.GROUP_ID.getUuid().toString(), "current");
     // The stored copy of the group has no checksum, and the group never changes.
     Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
     server =
