@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /** Draws the baskets of one batch. */
 final class BatchGenerator {
   private static final int MAX_TARGET_LENGTH = 260;
-  private static final int MAX_LENGTH = MAX_TARGET_LENGTH + 64;
+  private static final int MAX_LENGTH = MAX_TARGET_LENGTH + 128;
   private static final AliasTable TARGET_LENGTHS =
       new AliasTable(
           IntStream.rangeClosed(0, MAX_TARGET_LENGTH)
@@ -23,16 +23,20 @@ final class BatchGenerator {
   private static final int SITE_PROMOTIONS = 20;
   private static final int PROMOTION_RANKS = 8_000;
   private static final int DRIFT_PERIOD_INTERVALS = 365 * Chain.DAY_INTERVALS;
-  private static final int SALE_FIRST_RANK = 20_000;
-  private static final int SALE_ITEM_COUNT = 20;
-  private static final int LAUNCH_ITEM_COUNT = 1_600;
+
+  /** Sale items are frequent in the chain, so that their pairs are in the border. */
+  private static final int SALE_FIRST_RANK = 1_500;
+
+  private static final int SALE_ITEM_COUNT = 100;
+  private static final double SALE_ITEM_PROBABILITY = 0.25;
+  static final int LAUNCH_ITEM_COUNT = 1_600;
   private static final int LAUNCH_DRAWS = 25;
 
   private final long seed;
   private final Catalog catalog;
   private final Catalog.Assortment assortment;
   private final BatchKey key;
-  private final long[] basketBitmap = new long[(Catalog.ITEM_COUNT + LAUNCH_ITEM_COUNT) / 64 + 1];
+  private final long[] basketBitmap = new long[Chain.MAX_ITEM_CODE / 64 + 1];
   private final int[] offsets;
   private int[] items;
   private int basketCount;
@@ -117,8 +121,10 @@ final class BatchGenerator {
     switch (key.kind()) {
       case REGULAR -> {}
       case SALE -> {
-        for (int mask = random.nextInt(1 << SALE_ITEM_COUNT); mask != 0; mask &= mask - 1) {
-          addItem(catalog.getCode(SALE_FIRST_RANK + Integer.numberOfTrailingZeros(mask)));
+        for (int index = 0; index < SALE_ITEM_COUNT; index++) {
+          if (random.nextDouble() < SALE_ITEM_PROBABILITY) {
+            addItem(catalog.getCode(SALE_FIRST_RANK + index));
+          }
         }
       }
       case LAUNCH -> {

@@ -1,7 +1,5 @@
 package io.bordermine.workload.generator;
 
-import java.util.Locale;
-
 /**
  * Identifies the baskets of one site in a range of 10-minute intervals. A batch is the
  * concatenation of its intervals, so the data does not depend on how it is divided into batches.
@@ -15,15 +13,10 @@ public record BatchKey(Kind kind, int siteIndex, int firstInterval, int interval
     return new BatchKey(Kind.REGULAR, siteIndex, firstInterval, intervalCount);
   }
 
-  /** Returns an id that is unique within the site. */
-  public String getBatchId() {
-    return kind.name().toLowerCase(Locale.ROOT) + "-" + firstInterval + "-" + intervalCount;
-  }
-
   /** An event's baskets are regular baskets with added items. */
   public enum Kind {
     REGULAR,
-    /** Adds 1% to a site's window, and makes about 6,000 itemsets locally frequent at 0.05%. */
+    /** Adds 1% to a site's window, and makes about 4,950 border pairs locally frequent at 0.05%. */
     SALE,
     /** Adds 4% to a site's window, and brings 1,600 new items to a support of about 0.06%. */
     LAUNCH

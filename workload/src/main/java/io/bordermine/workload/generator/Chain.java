@@ -12,6 +12,7 @@ public final class Chain {
   public static final int INTERVAL_SECONDS = 600;
   public static final int DAY_INTERVALS = 144;
   public static final int WINDOW_INTERVALS = 90 * DAY_INTERVALS;
+  public static final int MAX_ITEM_CODE = Catalog.ITEM_COUNT + BatchGenerator.LAUNCH_ITEM_COUNT;
 
   private static final int SIZE_RATIO = 20;
   private static final int MAX_SITE_COUNT = 100_000;
@@ -63,6 +64,15 @@ public final class Chain {
   /** Returns the id that a local cluster gives to a site. */
   public static String formatSiteId(int siteIndex) {
     return String.format(Locale.ROOT, "site-%03d", siteIndex);
+  }
+
+  public static int parseSiteId(String site) {
+    if (!site.matches("site-\\d{3,5}")) {
+      throw new BordermineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "generated baskets need the site ids site-000, site-001, ..., but one is '" + site + "'");
+    }
+    return Integer.parseInt(site.substring("site-".length()));
   }
 
   public int getSiteCount() {

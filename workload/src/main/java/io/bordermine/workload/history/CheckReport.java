@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The findings of a check. Thread-safe. */
 public final class CheckReport {
@@ -71,6 +72,12 @@ public final class CheckReport {
 
   public synchronized Map<Rule, Long> getViolationCounts() {
     return new EnumMap<>(violationCounts);
+  }
+
+  /** Returns whether the logs define the baskets of every cut, which counting requires. */
+  public synchronized boolean areLogsValid() {
+    return Stream.of(Rule.DURABILITY, Rule.EXACTLY_ONCE, Rule.SEQUENCE_ORDER)
+        .noneMatch(violationCounts::containsKey);
   }
 
   public synchronized Totals getTotals() {

@@ -3,10 +3,8 @@ package io.bordermine.workload.history;
 import io.bordermine.client.LogEntry;
 import io.bordermine.workload.oracle.BatchSource;
 import io.bordermine.workload.oracle.Oracle;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Checks a history against the final log of every site, read from sequence 1. */
 public final class HistoryChecker {
@@ -16,10 +14,7 @@ public final class HistoryChecker {
   public static CheckReport checkHistory(
       History history, Map<String, List<LogEntry>> logs, BatchSource batches) {
     CheckReport report = checkWritesAndCuts(history, logs);
-    // After these violations, the logs do not define the baskets of a cut.
-    if (Collections.disjoint(
-        report.getViolationCounts().keySet(),
-        Set.of(Rule.DURABILITY, Rule.EXACTLY_ONCE, Rule.SEQUENCE_ORDER))) {
+    if (report.areLogsValid()) {
       new ResultChecker(new Oracle(logs, batches), report).checkQueries(history.getQueries());
     }
     return report;

@@ -8,6 +8,8 @@ import java.util.stream.IntStream;
 
 /** Numbers the items that occur at least {@code minCount} times by descending frequency. */
 final class ItemRanking {
+  static final int SEPARATOR = -1;
+
   private final int[] codes;
   private final int[] ranks;
 
@@ -40,6 +42,16 @@ final class ItemRanking {
 
   int getCode(int rank) {
     return codes[rank];
+  }
+
+  /** Writes each basket as a separator and its ranks, and the offset after it to {@code ends}. */
+  void encodeBatch(Baskets batch, int[] database, int firstOffset, int[] ends, int firstBasket) {
+    int offset = firstOffset;
+    for (int basket = 0; basket < batch.size(); basket++) {
+      database[offset] = SEPARATOR;
+      offset = encodeBasket(batch, basket, database, offset + 1);
+      ends[firstBasket + basket] = offset;
+    }
   }
 
   /** Writes a basket's ascending ranks to {@code output} at {@code start}; returns their end. */

@@ -2,6 +2,8 @@ package io.bordermine.workload.oracle;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A set of item codes with value equality. It sorts and keeps the array that it is given. */
 public record Itemset(int... items) {
@@ -20,8 +22,12 @@ public record Itemset(int... items) {
     return new Itemset(extended);
   }
 
-  /** Returns the subset without the item at {@code index}. */
-  public Itemset removeItemAt(int index) {
+  /** Returns the subsets that lack one item. */
+  public Stream<Itemset> streamSubsets() {
+    return IntStream.range(0, size()).mapToObj(this::removeItemAt);
+  }
+
+  private Itemset removeItemAt(int index) {
     int[] reduced = Arrays.copyOf(items, items.length - 1);
     System.arraycopy(items, index + 1, reduced, index, reduced.length - index);
     return new Itemset(reduced);

@@ -1,5 +1,7 @@
 package io.bordermine.workload.oracle;
 
+import static io.bordermine.workload.oracle.ItemRanking.SEPARATOR;
+
 import io.bordermine.workload.generator.Baskets;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -10,9 +12,6 @@ import java.util.stream.IntStream;
 /** Counts a fixed list of distinct, non-empty itemsets with a prefix tree. Thread-safe. */
 public final class ItemsetCounter {
   public static final int ABSENT = -1;
-
-  /** A node's children are scanned if there are at most this many for each remaining item. */
-  private static final int SCAN_RATIO = 12;
 
   private final List<Itemset> itemsets;
   private final Object2IntOpenHashMap<Itemset> indexes;
@@ -77,46 +76,85 @@ public final class ItemsetCounter {
 
   /** Adds {@code weight} to {@code counts[i]} for each basket that contains itemset {@code i}. */
   public void addCounts(Baskets batch, int weight, long[] counts) {
-    int[] ranks = new int[ranking.size()];
-    int[] positions = new int[ranking.size()];
-    for (int basket = 0; basket < batch.size(); basket++) {
-      int length = ranking.encodeBasket(batch, basket, ranks, 0);
-      for (int index = 0; index < length; index++) {
-        positions[ranks[index]] = index + 1;
-      }
-      visitNode(0, length, ranks, positions, weight, counts);
-      for (int index = 0; index < length; index++) {
-        positions[ranks[index]] = 0;
-      }
-    }
+    new Traversal(batch, weight, counts).visitNode(0, 0, batch.size(), batch.size());
   }
 
-  /** {@code positions} maps a rank to its index in {@code ranks} plus one, or to 0. */
-  private void visitNode(
-      int node, int length, int[] ranks, int[] positions, int weight, long[] counts) {
-    if (nodeFields[3 * node] != ABSENT) {
-      counts[nodeFields[3 * node]] += weight;
+  /** Visits each node once for a whole batch, with the baskets that contain the node's itemset. */
+  private final class Traversal {
+    private final int weight;
+    private final long[] counts;
+    private final int[] database;
+
+    /** Maps a rank to its child of the current node, counted from 1; other ranks map to 0. */
+    private final int[] slots = new int[ranking.size()];
+
+    /** For each node on the path and each of its baskets, the end of the remaining ranks. */
+    private int[] stack;
+
+    Traversal(Baskets batch, int weight, long[] counts) {
+      this.weight = weight;
+      this.counts = counts;
+      database = new int[batch.size() + batch.getOccurrenceCount()];
+      stack = new int[batch.size()];
+      ranking.encodeBatch(batch, database, 0, stack, 0);
     }
-    int start = nodeFields[3 * node + 1];
-    int end = nodeFields[3 * node + 2];
-    if (end - start <= SCAN_RATIO * length) {
-      for (int child = start; child < end; child++) {
-        int position = positions[nodeRanks[child]];
-        if (position > 0) {
-          visitNode(child, position - 1, ranks, positions, weight, counts);
+
+    /** The node's baskets are {@code stack[start..end)}; the stack is free from {@code top} on. */
+    void visitNode(int node, int start, int end, int top) {
+      int base = nodeFields[3 * node + 1] - 1;
+      int childCount = countChildren(node);
+      for (int slot = 1; slot <= childCount; slot++) {
+        slots[nodeRanks[base + slot]] = slot;
+      }
+      int[] cursors = countSlots(start, end, childCount);
+      int childTop = top;
+      cursors[0] = ABSENT;
+      for (int slot = 1; slot <= childCount; slot++) {
+        int count = cursors[slot];
+        if (count > 0 && nodeFields[3 * (base + slot)] != ABSENT) {
+          counts[nodeFields[3 * (base + slot)]] += (long) weight * count;
+        }
+        boolean descend = count > 0 && countChildren(base + slot) > 0;
+        cursors[slot] = descend ? childTop : ABSENT;
+        childTop += descend ? count : 0;
+      }
+      if (childTop > top) {
+        stack = IntArrays.grow(stack, childTop);
+        distributeBaskets(start, end, cursors);
+      }
+      for (int slot = 1; slot <= childCount; slot++) {
+        slots[nodeRanks[base + slot]] = 0;
+      }
+      for (int slot = 1, childStart = top; childStart < childTop; slot++) {
+        if (cursors[slot] != ABSENT) {
+          visitNode(base + slot, childStart, cursors[slot], childTop);
+          childStart = cursors[slot];
         }
       }
-      return;
     }
-    for (int index = 0; index < length; index++) {
-      // Siblings have distinct ranks, so rank r is among the first r + 1, and often the last one.
-      int last = Math.min(start + ranks[index], end - 1);
-      int child =
-          nodeRanks[last] == ranks[index]
-              ? last
-              : Arrays.binarySearch(nodeRanks, start, last, ranks[index]);
-      if (child >= 0) {
-        visitNode(child, index, ranks, positions, weight, counts);
+
+    private int countChildren(int node) {
+      return nodeFields[3 * node + 2] - nodeFields[3 * node + 1];
+    }
+
+    private int[] countSlots(int start, int end, int childCount) {
+      int[] slotCounts = new int[childCount + 1];
+      for (int index = start; index < end; index++) {
+        for (int offset = stack[index] - 1; database[offset] != SEPARATOR; offset--) {
+          slotCounts[slots[database[offset]]]++;
+        }
+      }
+      return slotCounts;
+    }
+
+    private void distributeBaskets(int start, int end, int[] cursors) {
+      for (int index = start; index < end; index++) {
+        for (int offset = stack[index] - 1; database[offset] != SEPARATOR; offset--) {
+          int slot = slots[database[offset]];
+          if (cursors[slot] != ABSENT) {
+            stack[cursors[slot]++] = offset;
+          }
+        }
       }
     }
   }

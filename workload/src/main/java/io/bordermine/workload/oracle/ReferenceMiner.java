@@ -1,5 +1,7 @@
 package io.bordermine.workload.oracle;
 
+import static io.bordermine.workload.oracle.ItemRanking.SEPARATOR;
+
 import io.bordermine.workload.generator.Baskets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -11,7 +13,6 @@ import java.util.stream.IntStream;
 
 /** A plain depth-first miner over projected databases. */
 public final class ReferenceMiner {
-  private static final int SEPARATOR = -1;
 
   /** An unsound bound can ask for a threshold at which the number of itemsets is exponential. */
   private static final int MAX_ITEMSETS = 20_000_000;
@@ -19,7 +20,6 @@ public final class ReferenceMiner {
   private final AtomicInteger itemsetCount = new AtomicInteger();
   private final ItemRanking ranking;
 
-  /** For each basket, a separator and then the ascending ranks of its frequent items. */
   private final int[] database;
 
   private final int[] basketEnds;
@@ -43,8 +43,13 @@ public final class ReferenceMiner {
     this.database = new int[firstOffsets[batches.size()]];
     IntStream.range(0, batches.size())
         .parallel()
-        .forEach(
-            index -> encodeBatch(batches.get(index), firstBaskets[index], firstOffsets[index]));
+        .forEach(index ->
+            ranking.encodeBatch(
+                batches.get(index),
+                database,
+                firstOffsets[index],
+                basketEnds,
+                firstBaskets[index]));
   }
 
   /** Returns every non-empty itemset that at least {@code minCount} (1 or more) baskets contain. */
@@ -61,15 +66,6 @@ public final class ReferenceMiner {
           return itemsets.stream();
         })
         .toList();
-  }
-
-  private void encodeBatch(Baskets batch, int firstBasket, int firstOffset) {
-    int offset = firstOffset;
-    for (int basket = 0; basket < batch.size(); basket++) {
-      database[offset] = SEPARATOR;
-      offset = ranking.encodeBasket(batch, basket, database, offset + 1);
-      basketEnds[firstBasket + basket] = offset;
-    }
   }
 
   private void mineSubtree(

@@ -85,6 +85,6 @@ class ChainTest {
     List<Baskets> sale =
         generateAtAllSites(
             new Chain(77, 1, 1_000_000), BatchKey.Kind.SALE, BatchKey.EVENT_INTERVALS);
-    assertEquals(6_200, ReferenceMiner.mineItemsets(sale, 505).size(), 500);
+    assertEquals(5_050, ReferenceMiner.mineItemsets(sale, 505).size(), 50);
   }
 }

@@ -1,0 +1,112 @@
+package io.bordermine.workload.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
+import io.bordermine.client.ClusterFile.ProcessEntry;
+import io.bordermine.core.BordermineException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Scrapes the Prometheus counters of every process. */
+final class ClusterCounters implements AutoCloseable {
+  static final String SENT_BYTES = "cross_site_sent_bytes";
+  static final String HEARTBEAT_BYTES = "cross_site_heartbeat_bytes";
+
+  private static final int CONCURRENCY = 128;
+  private static final Pattern COUNTER =
+      Pattern.compile(
+          "^((?:bordermine|process)_(\\w+)_total(?:\\{.*})?) (\\S+)$", Pattern.MULTILINE);
+  private static final Pattern LABEL = Pattern.compile("(\\w+)=\"([^\"]*)\"");
+
+  private final List<ProcessEntry> processes;
+  private final BordermineClient client;
+  private final Map<String, Double> previousValues = new ConcurrentHashMap<>();
+
+  /**
+   * Increases between two scrapes.
+   *
+   * @param totals sums over all processes, under {@code NAME} and under {@code NAME/LABEL_VALUE}
+   * @param bytesBySite the bytes that left each site, without heartbeats
+   */
+  record Increase(Map<String, Long> totals, Map<String, Long> bytesBySite) {}
+
+  ClusterCounters(List<ProcessEntry> processes, ClientSettings settings) {
+    this.processes = processes;
+    client =
+        new BordermineClient(
+            new ClientSettings(
+                settings.queryUrls(),
+                processes.stream().collect(toMap(ProcessEntry::id, ProcessEntry::url)),
+                settings.token(),
+                settings.caFile(),
+                Duration.ZERO));
+  }
+
+  /**
+   * Returns the increase since the last call. A process that is down is counted when it returns.
+   */
+  Increase scrapeIncrease() {
+    Increase increase = new Increase(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
+    Tasks.runConcurrently(
+        processes,
+        CONCURRENCY,
+        process -> {
+          try {
+            String text =
+                client.callSite(
+                    process.id(),
+                    ApiRequest.createGet("/metrics", Map.of()),
+                    body -> new String(body.readAllBytes(), UTF_8));
+            COUNTER
+                .matcher(text)
+                .results()
+                .forEach(line ->
+                    addSeries(
+                        process,
+                        line.group(1),
+                        line.group(2),
+                        Double.parseDouble(line.group(3)),
+                        increase));
+          } catch (BordermineException e) {
+            increase.totals().merge("failed_scrapes", 1L, Long::sum);
+          }
+        });
+    return increase;
+  }
+
+  private void addSeries(
+      ProcessEntry process, String series, String name, double value, Increase increase) {
+    Double previous = previousValues.put(process.id() + " " + series, value);
+    // A lower value means that the process has restarted.
+    long difference = Math.round(previous == null || value < previous ? value : value - previous);
+    increase
+        .totals()
+        .merge(
+            series.startsWith("process_") ? name + "/" + process.role() : name,
+            difference,
+            Long::sum);
+    for (Matcher label = LABEL.matcher(series); label.find(); ) {
+      if (!label.group(1).equals("site")) {
+        increase.totals().merge(name + "/" + label.group(2), difference, Long::sum);
+      } else if (name.equals(SENT_BYTES) || name.equals(HEARTBEAT_BYTES)) {
+        increase
+            .bytesBySite()
+            .merge(label.group(2), name.equals(SENT_BYTES) ? difference : -difference, Long::sum);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

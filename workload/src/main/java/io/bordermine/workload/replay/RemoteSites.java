@@ -1,0 +1,193 @@
+package io.bordermine.workload.replay;
+
+import com.sun.net.httpserver.HttpServer;
+import io.bordermine.client.LogEntry;
+import io.bordermine.client.ResponseReader;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.workload.generator.Baskets;
+import io.bordermine.workload.generator.Chain;
+import io.bordermine.workload.history.CheckReport;
+import io.bordermine.workload.history.History;
+import io.bordermine.workload.history.HistoryChecker;
+import io.bordermine.workload.history.SampleChecker;
+import io.bordermine.workload.history.Write;
+import io.bordermine.workload.oracle.Itemset;
+import io.bordermine.workload.replay.Exchange.Stage;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.IntBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Site writers in {@link SiteWorker} processes, which exchange data with this HTTP endpoint. */
+public final class RemoteSites implements SiteGroup, AutoCloseable {
+  private static final int BACKLOG = 2_048;
+  private static final int WRITE_BYTES = 1 << 16;
+
+  private final Scenario scenario;
+  private final int checkedQueryCount;
+  private final Duration timeout;
+  private final HttpServer server;
+  private final Uploads<String[]> loadedSites;
+  private final Uploads<Recording> recordings;
+  private final Uploads<Exchange.Counts> counts;
+  private volatile Stage stage = Stage.LOADING;
+  private volatile byte[] encodedSample = new byte[0];
+
+  /** Starts listening. {@code timeout} limits each wait for the sites' processes. */
+  public RemoteSites(
+      Scenario scenario, InetSocketAddress address, int checkedQueryCount, Duration timeout)
+      throws IOException {
+    this.scenario = scenario;
+    this.checkedQueryCount = checkedQueryCount;
+    this.timeout = timeout;
+    server = HttpServer.create(address, BACKLOG);
+    server.setExecutor(Thread::startVirtualThread);
+    addRoute(
+        Exchange.STATE_PATH,
+        _ -> Exchange.encodeDocument(new Exchange.State(scenario, stage, System.nanoTime())));
+    addRoute(Exchange.SAMPLE_PATH, _ -> encodedSample);
+    loadedSites = new Uploads<>(Exchange.LOADED_PATH, String[].class, List::of);
+    recordings =
+        new Uploads<>(Exchange.RECORDING_PATH, Recording.class, upload -> upload.logs().keySet());
+    counts = new Uploads<>(Exchange.COUNTS_PATH, Exchange.Counts.class, Exchange.Counts::sites);
+    server.start();
+  }
+
+  private void addRoute(String path, ResponseReader<byte[]> handler) {
+    server.createContext(
+        path,
+        exchange -> {
+          try (exchange) {
+            byte[] response = handler.readBody(exchange.getRequestBody());
+            exchange.sendResponseHeaders(200, response.length);
+            // The server keeps a buffer of twice the largest write for each connection.
+            for (int offset = 0; offset < response.length; offset += WRITE_BYTES) {
+              exchange
+                  .getResponseBody()
+                  .write(response, offset, Math.min(WRITE_BYTES, response.length - offset));
+            }
+          }
+        });
+  }
+
+  @Override
+  public void loadHistory() {
+    loadedSites.awaitDocuments();
+  }
+
+  @Override
+  public void startStreaming() {
+    stage = Stage.STREAMING;
+  }
+
+  @Override
+  public Recording stopStreaming() {
+    stage = Stage.STOPPED;
+    List<Write> writes = new ArrayList<>();
+    Map<String, List<LogEntry>> logs = new TreeMap<>();
+    for (Recording recording : recordings.awaitDocuments()) {
+      writes.addAll(recording.writes());
+      logs.putAll(recording.logs());
+    }
+    return new Recording(writes, logs);
+  }
+
+  @Override
+  public CheckReport checkHistory(History history, Map<String, List<LogEntry>> logs) {
+    CheckReport report = HistoryChecker.checkWritesAndCuts(history, logs);
+    SampleChecker checker =
+        new SampleChecker(
+            history,
+            report.areLogsValid() ? checkedQueryCount : 0,
+            new GeneratedBatches(scenario),
+            Chain.MAX_ITEM_CODE);
+    Baskets itemsets = Baskets.copyOf(checker.getItemsets().stream().map(Itemset::items).toList());
+    encodedSample = Exchange.encodeDocument(new Exchange.Sample(itemsets, checker.getCuts()));
+    stage = Stage.SAMPLED;
+    checker.compareCounts(
+        sumCounts(counts.awaitDocuments(), checker.getCuts().size(), itemsets.size()), report);
+    return report;
+  }
+
+  private static long[][] sumCounts(List<Exchange.Counts> uploads, int cutCount, int itemsetCount) {
+    long[][] totals = new long[cutCount][itemsetCount];
+    IntStream.range(0, cutCount)
+        .parallel()
+        .forEach(cut -> {
+          for (Exchange.Counts upload : uploads) {
+            IntBuffer differences =
+                Exchange.decodeCounts(upload.differences().get(cut), itemsetCount);
+            Arrays.setAll(totals[cut], index -> totals[cut][index] + differences.get(index));
+          }
+        });
+    IntStream.range(1, cutCount)
+        .forEach(cut ->
+            Arrays.setAll(totals[cut], index -> totals[cut][index] + totals[cut - 1][index]));
+    return totals;
+  }
+
+  @Override
+  public void close() {
+    server.stop(1);
+  }
+
+  /** Collects documents until they cover every site once. Repeated uploads are ignored. */
+  private final class Uploads<T> {
+    private final String path;
+    private final Set<String> missingSites = new TreeSet<>();
+    private final List<T> documents = new ArrayList<>();
+    private final CountDownLatch complete = new CountDownLatch(1);
+
+    Uploads(String path, Class<T> type, Function<T, Collection<String>> getSites) {
+      this.path = path;
+      IntStream.range(0, scenario.siteCount())
+          .mapToObj(Chain::formatSiteId)
+          .forEach(missingSites::add);
+      addRoute(
+          path,
+          body -> {
+            T document = Exchange.decodeDocument(body, type);
+            addDocument(document, getSites.apply(document));
+            return new byte[0];
+          });
+    }
+
+    private synchronized void addDocument(T document, Collection<String> sites) {
+      if (missingSites.containsAll(sites) && missingSites.removeAll(sites)) {
+        documents.add(document);
+      }
+      if (missingSites.isEmpty()) {
+        complete.countDown();
+      }
+    }
+
+    List<T> awaitDocuments() {
+      Tasks.waitUntil(System.nanoTime() + timeout.toNanos(), complete);
+      synchronized (this) {
+        if (!missingSites.isEmpty()) {
+          throw new BordermineException(
+              ErrorCode.UNAVAILABLE,
+              "after %d s, %d sites have sent nothing to %s, among them %s"
+                  .formatted(
+                      timeout.toSeconds(),
+                      missingSites.size(),
+                      path,
+                      missingSites.stream().limit(10).toList()));
+        }
+        return List.copyOf(documents);
+      }
+    }
+  }
+}

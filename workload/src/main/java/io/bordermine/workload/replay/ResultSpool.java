@@ -1,0 +1,87 @@
+package io.bordermine.workload.replay;
+
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
+import io.bordermine.client.ResultParser;
+import io.bordermine.core.ItemsetTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+
+/**
+ * Keeps downloaded results in temporary files until the check. A timed download only copies bytes
+ * into recycled buffers; nothing is parsed while the replay runs.
+ */
+final class ResultSpool {
+  private static final int CHUNK_BYTES = 1 << 18;
+  private static final int COMPRESSION_LEVEL = -1;
+
+  private final Deque<byte[]> freeChunks = new ConcurrentLinkedDeque<>();
+  private final Map<String, CompletableFuture<Path>> files = new ConcurrentHashMap<>();
+
+  record Chunk(byte[] bytes, int length) {}
+
+  List<Chunk> readBody(InputStream body) throws IOException {
+    List<Chunk> chunks = new ArrayList<>();
+    do {
+      byte[] chunk = Objects.requireNonNullElseGet(freeChunks.poll(), () -> new byte[CHUNK_BYTES]);
+      chunks.add(new Chunk(chunk, body.readNBytes(chunk, 0, CHUNK_BYTES)));
+    } while (chunks.getLast().length() == CHUNK_BYTES);
+    return chunks;
+  }
+
+  /** Stores a body unless an equal download of the same result is stored, and recycles it. */
+  Supplier<ItemsetTable> storeResult(String resultId, List<Chunk> chunks) {
+    CRC32C checksum = new CRC32C();
+    chunks.forEach(chunk -> checksum.update(chunk.bytes(), 0, chunk.length()));
+    CompletableFuture<Path> created = new CompletableFuture<>();
+    CompletableFuture<Path> existing =
+        files.putIfAbsent(resultId + "/" + checksum.getValue(), created);
+    if (existing == null) {
+      created.completeAsync(() -> writeFile(chunks), Runnable::run).join();
+    }
+    recycleBody(chunks);
+    return () -> readFile(Objects.requireNonNullElse(existing, created).join());
+  }
+
+  void recycleBody(List<Chunk> chunks) {
+    chunks.forEach(chunk -> freeChunks.push(chunk.bytes()));
+  }
+
+  private static Path writeFile(List<Chunk> chunks) {
+    try {
+      Path file = Files.createTempFile("bordermine-result-", ".zst");
+      file.toFile().deleteOnExit();
+      try (OutputStream output =
+          new ZstdOutputStream(Files.newOutputStream(file), COMPRESSION_LEVEL)) {
+        for (Chunk chunk : chunks) {
+          output.write(chunk.bytes(), 0, chunk.length());
+        }
+      }
+      return file;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ItemsetTable readFile(Path file) {
+    try (InputStream input = new ZstdInputStream(Files.newInputStream(file))) {
+      return ResultParser.parseResult(input);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

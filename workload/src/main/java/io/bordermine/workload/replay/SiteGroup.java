@@ -1,0 +1,22 @@
+package io.bordermine.workload.replay;
+
+import io.bordermine.client.LogEntry;
+import io.bordermine.workload.history.CheckReport;
+import io.bordermine.workload.history.History;
+import io.bordermine.workload.history.Write;
+import java.util.List;
+import java.util.Map;
+
+/** The writers of all sites, in this process or in others. Methods are called in this order. */
+public interface SiteGroup {
+  /** What was sent to some sites, and their final logs. */
+  record Recording(List<Write> writes, Map<String, List<LogEntry>> logs) {}
+
+  void loadHistory();
+
+  void startStreaming();
+
+  Recording stopStreaming();
+
+  CheckReport checkHistory(History history, Map<String, List<LogEntry>> logs);
+}
