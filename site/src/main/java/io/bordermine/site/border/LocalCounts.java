@@ -116,19 +116,31 @@ final class LocalCounts {
 
   /**
    * Returns the report at {@code to} minus that at {@code from}, or null if that needs a long move
-   * or a recount and {@code longRunning} is false. A repeated range costs no counting.
+   * or a recount and {@code longRunning} is false. A small result is kept, so that a repeat costs
+   * no counting.
    */
   @Nullable Report refresh(
       SitePosition from, SitePosition to, boolean longRunning, ScanContext context) {
     if (!from.equals(changeOrigin)) {
-      changeOrigin = null;
-      changes = Report.EMPTY;
+      stopRecording();
       if (!moveTo(from, longRunning, context)) {
         return null;
       }
       changeOrigin = from;
     }
-    return moveTo(to, longRunning, context) ? changes : null;
+    if (!moveTo(to, longRunning, context)) {
+      return null;
+    }
+    Report result = changes;
+    if (result.getByteSize() > getByteSize() / 4) {
+      stopRecording();
+    }
+    return result;
+  }
+
+  private void stopRecording() {
+    changeOrigin = null;
+    changes = Report.EMPTY;
   }
 
   /** Makes all excesses exact at {@code target}. Returns false as {@link #refresh} returns null. */

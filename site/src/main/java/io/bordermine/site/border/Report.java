@@ -13,6 +13,10 @@ record Report(SparseVector counts, SparseVector excesses, SparseVector itemExces
   static final Report EMPTY =
       new Report(SparseVector.EMPTY, SparseVector.EMPTY, SparseVector.EMPTY);
 
+  long getByteSize() {
+    return 2L * Long.BYTES * (counts.size() + excesses.size() + itemExcesses.size());
+  }
+
   Report add(Report other) {
     return new Report(
         counts.add(other.counts),

@@ -9,6 +9,8 @@ import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.CommittedLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -32,10 +34,11 @@ final class Window {
   private final BorderMetrics metrics;
   private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
 
-  /** The insert sequences of the batches in the window at {@link #headSequence}. */
-  private final LongSet headBatches = new LongOpenHashSet();
+  /** The insert sequences of the batches in the window at {@link #evictionSequence}. */
+  private final LongSet retainedBatches = new LongOpenHashSet();
 
-  private long headSequence;
+  private final LongList newlyCachedBatches = new LongArrayList();
+  private long evictionSequence;
   private long byteSize;
   private boolean closed;
 
@@ -117,13 +120,20 @@ final class Window {
   }
 
   /**
-   * Frees the batches outside the window at {@code sequence}. Returns those that are not cached.
+   * Frees the batches outside the window at {@code sequence}. Returns those that have entered the
+   * window since the last call.
    */
   synchronized LongSet evictExpired(long sequence) {
-    LongSet batches = listBatches(sequence);
-    evictAllExcept(batches);
-    segments.keySet().longStream().forEach(batches::remove);
-    return batches;
+    Difference difference = computeDifference(evictionSequence, sequence);
+    evictionSequence = sequence;
+    difference.applyTo(retainedBatches);
+    newlyCachedBatches.addAll(difference.removed());
+    newlyCachedBatches
+        .longStream()
+        .filter(batch -> !retainedBatches.contains(batch))
+        .forEach(this::evictSegment);
+    newlyCachedBatches.clear();
+    return difference.added();
   }
 
   synchronized long getByteSize() {
@@ -132,23 +142,21 @@ final class Window {
 
   synchronized void close() {
     closed = true;
-    evictAllExcept(LongSet.of());
+    Arrays.stream(segments.keySet().toLongArray()).forEach(this::evictSegment);
   }
 
-  private void evictAllExcept(LongSet batches) {
-    for (long sequence : segments.keySet().toLongArray()) {
-      if (!batches.contains(sequence)) {
-        Segment segment = segments.remove(sequence);
-        byteSize -= segment.getByteSize();
-        segment.release();
-      }
+  private void evictSegment(long sequence) {
+    Segment segment = segments.remove(sequence);
+    if (segment != null) {
+      byteSize -= segment.getByteSize();
+      segment.release();
     }
   }
 
   private synchronized LongSet listBatches(long sequence) {
-    computeDifference(headSequence, sequence).applyTo(headBatches);
-    headSequence = sequence;
-    return new LongOpenHashSet(headBatches);
+    LongSet batches = new LongOpenHashSet(retainedBatches);
+    computeDifference(evictionSequence, sequence).applyTo(batches);
+    return batches;
   }
 
   private Segment retainSegment(long sequence) {
@@ -173,6 +181,7 @@ final class Window {
     if (!closed && segments.putIfAbsent(sequence, segment) == null) {
       segment.retain();
       byteSize += segment.getByteSize();
+      newlyCachedBatches.add(sequence);
     }
   }
 

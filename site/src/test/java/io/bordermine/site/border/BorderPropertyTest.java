@@ -198,7 +198,7 @@ class BorderPropertyTest {
       List<Long> expected = new ArrayList<>();
       for (Set<String> itemset : List.of(createBasket(), createBasket(), Set.of("absent"))) {
         task.addItemsets(ItemNames.newBuilder().addAllNames(itemset));
-        expected.add(ReferenceReport.countItemset(itemset, log.listBaskets(position)));
+        expected.add(ReferenceReport.createCounter(log.listBaskets(position)).applyAsLong(itemset));
       }
       sendRequest(
           coordinator.createRequest(position, position).setLookup(task),

@@ -5,12 +5,15 @@ import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** The content of a reply, computed by brute force or decoded for comparison. Zeros are omitted. */
@@ -36,16 +39,17 @@ record ReferenceReport(
   static ReferenceReport compute(Plan base, Plan plan, List<Set<String>> baskets) {
     var report = new ReferenceReport(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     long quota = plan.getQuota(baskets.size());
+    ToLongFunction<Collection<String>> counter = createCounter(baskets);
     boolean complete = base.getVersion() == 0;
     for (int index = complete ? 0 : base.size(); index < plan.size(); index++) {
-      addValue(report.counts, (long) index, countItemset(listNames(plan, index), baskets));
+      addValue(report.counts, (long) index, counter.applyAsLong(listNames(plan, index)));
     }
     Set<Long> keys = listCandidates(plan);
     keys.removeAll(listCandidates(base));
     for (long key : keys) {
       List<String> names = listNames(plan, Plan.getKeyParent(key));
       names.add(plan.getItemNames().get(Plan.getKeyItem(key)));
-      addValue(report.excesses, key, Plan.computeExcess(countItemset(names, baskets), quota));
+      addValue(report.excesses, key, Plan.computeExcess(counter.applyAsLong(names), quota));
     }
     if (complete) {
       Map<String, Long> itemCounts = new TreeMap<>();
@@ -94,7 +98,19 @@ record ReferenceReport(
     return names;
   }
 
-  static long countItemset(Collection<String> names, List<Set<String>> baskets) {
-    return baskets.stream().filter(basket -> basket.containsAll(names)).count();
+  /** Returns a function that counts the baskets that contain all of some items. */
+  static ToLongFunction<Collection<String>> createCounter(List<Set<String>> baskets) {
+    Map<String, BitSet> occurrences = new HashMap<>();
+    for (int index = 0; index < baskets.size(); index++) {
+      for (String name : baskets.get(index)) {
+        occurrences.computeIfAbsent(name, _ -> new BitSet()).set(index);
+      }
+    }
+    return names -> {
+      BitSet matches = new BitSet();
+      matches.set(0, baskets.size());
+      names.forEach(name -> matches.and(occurrences.getOrDefault(name, new BitSet())));
+      return matches.cardinality();
+    };
   }
 }
