@@ -11,11 +11,7 @@ public record SiteNodes(
   SiteRecord toRecord(long joinedVersion) {
     return SiteRecord.newBuilder()
         .setAssignment(
-            SiteAssignment.newBuilder()
-                .setSite(site)
-                .setEpoch(1)
-                .setPrimary(primary)
-                .setReplica(replica))
+            SiteAssignment.newBuilder().setSite(site).setPrimary(primary).setReplica(replica))
         .setJoinedVersion(joinedVersion)
         .addAllSpares(spares)
         .build();
