@@ -3,6 +3,7 @@ package io.bordermine.site.ingestion;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.formats.JsonLinesParser;
 import io.bordermine.site.log.EncodedBatch;
@@ -22,12 +23,15 @@ final class BatchReader {
   private static final int MIN_BUFFER_BYTES = 64 << 10;
   private static final int PARSE_TIMEOUT_SECONDS = 10;
 
-  /** Parsing takes up to 16 times the body's size, and may use half the heap. */
-  private static final int HEAP_PER_PARSED_BYTE = 32;
+  // Upper estimates of the heap that parsing and encoding take.
+  private static final long HEAP_PER_BODY_BYTE = 12;
+  private static final long HEAP_PER_DISTINCT_ITEM = 200;
+  private static final int MIN_BODY_BYTES_PER_DISTINCT_ITEM = 4;
 
   private final int maxBodyBytes;
   private final Semaphore bufferedBytes;
-  private final Semaphore parsedBytes;
+  private final Semaphore parserKibibytes;
+  private final BatchLimits limits;
 
   /**
    * A request body. Absent headers are empty strings.
@@ -36,24 +40,35 @@ final class BatchReader {
    */
   record Body(InputStream stream, long contentLength, String contentType, String encoding) {}
 
+  /** Gives an eighth of the heap to bodies and half to parsers, which any accepted body fits. */
   BatchReader(long heapBytes) {
-    int budget = (int) Math.min(heapBytes / HEAP_PER_PARSED_BYTE, 4L * MAX_BODY_BYTES);
-    maxBodyBytes = Math.min(budget, MAX_BODY_BYTES);
-    bufferedBytes = new Semaphore(4 * budget);
-    parsedBytes = new Semaphore(budget);
+    maxBodyBytes = (int) Math.min(heapBytes / 32, MAX_BODY_BYTES);
+    BatchLimits stated = BatchLimits.INGESTION;
+    int maxDistinctItems =
+        (int) Math.min(heapBytes / 8 / HEAP_PER_DISTINCT_ITEM, stated.maxDistinctItems());
+    limits = new BatchLimits(stated.maxItemBytes(), stated.maxBasketItems(), maxDistinctItems);
+    bufferedBytes = new Semaphore((int) Math.min(heapBytes / 8, Integer.MAX_VALUE));
+    parserKibibytes = new Semaphore((int) (heapBytes / 2 / 1024));
+  }
+
+  private int estimateParserKibibytes(int bodyBytes) {
+    int distinctItems =
+        Math.min(bodyBytes / MIN_BODY_BYTES_PER_DISTINCT_ITEM, limits.maxDistinctItems());
+    return (int) ((HEAP_PER_BODY_BYTE * bodyBytes + HEAP_PER_DISTINCT_ITEM * distinctItems) / 1024);
   }
 
   EncodedBatch readBatch(Body body) throws InterruptedException {
     checkSize(body.contentLength);
     try (Buffer buffer = new Buffer()) {
       byte[] content = readContent(body, buffer);
-      if (!parsedBytes.tryAcquire(content.length, PARSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      int kibibytes = estimateParserKibibytes(content.length);
+      if (!parserKibibytes.tryAcquire(kibibytes, PARSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         throw createOverloadedError();
       }
       try {
         return EncodedBatch.of(parseContent(content, body.contentType));
       } finally {
-        parsedBytes.release(content.length);
+        parserKibibytes.release(kibibytes);
       }
     }
   }
@@ -82,13 +97,13 @@ final class BatchReader {
     }
   }
 
-  private static BasketBatch parseContent(byte[] content, String contentType) {
+  private BasketBatch parseContent(byte[] content, String contentType) {
     String mediaType = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
     if (mediaType.equals("text/plain") || content.length == 0) {
-      return FimiParser.parse(content);
+      return FimiParser.parse(content, limits);
     }
     if (mediaType.equals("application/x-ndjson")) {
-      return JsonLinesParser.parse(content);
+      return JsonLinesParser.parse(content, limits);
     }
     throw new BordermineException(
         ErrorCode.INVALID_ARGUMENT,

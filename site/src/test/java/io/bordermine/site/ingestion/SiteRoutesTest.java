@@ -152,6 +152,7 @@ class SiteRoutesTest {
     assertReply(400, "gzip", putGzip(Arrays.copyOf(compressBytes("1 2\n3 4".getBytes(UTF_8)), 15)));
     assertReply(
         413, "limit of " + MAX_BODY_BYTES, putGzip(compressBytes(new byte[MAX_BODY_BYTES + 1])));
+    assertReply(413, "line 2", putText("a", "1\n" + "x".repeat(1025)));
     assertReply(400, "from", sendRequest(primary, "GET", "/log?from=-1"));
     assertReply(400, "no automatic window", sendRequest(primary, "POST", "/clock/confirm"));
     assertReply(200, "\"sequence\":1,", putText("a", "1\n".repeat(MAX_BODY_BYTES / 2)));
