@@ -86,7 +86,7 @@ final class RequestParameters {
     }
   }
 
-  private Optional<JsonNode> findField(String name) {
+  Optional<JsonNode> findField(String name) {
     knownNames.add(name);
     return Optional.ofNullable(fields.get(name)).filter(value -> !value.isNull());
   }

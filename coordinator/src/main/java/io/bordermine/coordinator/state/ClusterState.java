@@ -4,7 +4,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
@@ -56,6 +58,12 @@ final class ClusterState {
 
   Optional<SiteRecord> findSite(String site) {
     return Optional.ofNullable(members.indexes.get(site)).map(members.sites::get);
+  }
+
+  SiteRecord getSite(String site) {
+    return findSite(site)
+        .orElseThrow(() ->
+            new BordermineException(ErrorCode.NOT_FOUND, "site " + site + " is not a member"));
   }
 
   List<MembershipEvent> getEvents() {

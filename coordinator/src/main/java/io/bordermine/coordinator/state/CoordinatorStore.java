@@ -143,6 +143,10 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     log.close();
   }
 
+  EventLoop getLoop() {
+    return loop;
+  }
+
   ClusterState getState() {
     return log.getState();
   }

@@ -1,31 +1,141 @@
 package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
-/** Validates membership changes against {@code state} and turns them into log entries. */
+/**
+ * Validates membership changes against {@code state} and turns them into log entries. A change that
+ * has already been made gives an empty entry, so that a client can repeat a request.
+ */
 record MembershipEditor(ClusterState state, long timeMillis) {
   StateChange.Builder createCluster(List<SiteNodes> sites) {
     if (state.isInitialized()) {
       return StateChange.newBuilder();
     }
-    return createChange("create", "", "created the cluster with " + sites.size() + " sites")
-        .addAllSites(sites.stream().map(site -> site.toRecord(getNextVersion())).toList());
+    return StateChange.newBuilder()
+        .addEvents(createEvent("create", "", "created the cluster with " + sites.size() + " sites"))
+        .addAllSites(sites.stream().map(site -> site.toRecord(getNextVersion(), 0)).toList());
+  }
+
+  StateChange.Builder addSite(SiteNodes nodes) {
+    String site = nodes.site();
+    List<String> ids = nodes.listNodes().stream().map(NodeEndpoint::getId).toList();
+    checkArgument(
+        Set.copyOf(ids).size() == ids.size(), "the node ids " + ids + " are not distinct");
+    Optional<SiteNodes> existing = state.findSite(site).map(SiteNodes::fromRecord);
+    if (existing.isPresent()) {
+      checkArgument(
+          Set.copyOf(existing.get().listNodes()).equals(Set.copyOf(nodes.listNodes())),
+          "site " + site + " is already a member, with other nodes");
+      return StateChange.newBuilder();
+    }
+    SiteRecord record =
+        findRetirement(site)
+            .map(retired -> restoreRoles(nodes, retired))
+            .orElse(nodes.toRecord(getNextVersion(), 0));
+    return updateSite("add", "added", record);
+  }
+
+  /** Other roles would let an outdated or empty node overwrite the retired site's data. */
+  private SiteRecord restoreRoles(SiteNodes nodes, SiteAssignment retired) {
+    List<String> ids = List.of(retired.getPrimary().getId(), retired.getReplica().getId());
+    List<NodeEndpoint> copies = ids.stream().flatMap(id -> nodes.findNode(id).stream()).toList();
+    checkArgument(
+        copies.size() == 2,
+        "site %s was retired with its copies on nodes %s; include both, or use a new site id"
+            .formatted(nodes.site(), ids));
+    return nodes
+        .assignCopies(copies.get(0), copies.get(1))
+        .toRecord(getNextVersion(), retired.getEpoch() + 1);
+  }
+
+  StateChange.Builder retireSite(String site) {
+    if (state.findSite(site).isEmpty() && findRetirement(site).isPresent()) {
+      return StateChange.newBuilder();
+    }
+    SiteAssignment assignment = state.getSite(site).getAssignment();
+    checkArgument(state.getSites().size() > 1, "site " + site + " is the last member");
+    return StateChange.newBuilder()
+        .addEvents(
+            createEvent(
+                    "retire",
+                    site,
+                    site + ": retired at published sequence " + getPublishedSequence(site))
+                .setRetiredAssignment(assignment))
+        .addRetiredSites(site);
+  }
+
+  StateChange.Builder restoreSite(String site, long reportedEpoch) {
+    SiteRecord current = state.getSite(site);
+    long epoch = Math.max(current.getAssignment().getEpoch(), reportedEpoch) + 1;
+    return updateSite(
+        "restore",
+        "restored as a new member, discarding published sequence " + getPublishedSequence(site),
+        SiteNodes.fromRecord(current).toRecord(getNextVersion(), epoch));
+  }
+
+  /**
+   * Starts {@code epoch} with {@code nodes}, which were chosen while the site was {@code observed}.
+   */
+  StateChange.Builder reassignSite(
+      SiteRecord observed, SiteNodes nodes, long epoch, String reason) {
+    if (!state.getSite(nodes.site()).equals(observed)) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "the nodes of site " + nodes.site() + " changed concurrently");
+    }
+    return updateSite("replace", reason, nodes.toRecord(observed.getJoinedVersion(), epoch));
+  }
+
+  static void checkArgument(boolean condition, String message) {
+    if (!condition) {
+      throw new BordermineException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
+
+  private Optional<SiteAssignment> findRetirement(String site) {
+    return state.getEvents().reversed().stream()
+        .filter(event -> event.hasRetiredAssignment() && event.getSite().equals(site))
+        .map(MembershipEvent::getRetiredAssignment)
+        .findFirst();
+  }
+
+  private long getPublishedSequence(String site) {
+    return state.getPublishedCut().getPosition(site).sequence();
   }
 
   private long getNextVersion() {
     return state.getMembership().version() + 1;
   }
 
-  private StateChange.Builder createChange(String type, String site, String description) {
+  private StateChange.Builder updateSite(String type, String summary, SiteRecord record) {
+    SiteAssignment assignment = record.getAssignment();
+    String description =
+        "%s: %s (epoch %d, primary %s, replica %s)"
+            .formatted(
+                assignment.getSite(),
+                summary,
+                assignment.getEpoch(),
+                assignment.getPrimary().getId(),
+                assignment.getReplica().getId());
     return StateChange.newBuilder()
-        .addEvents(
-            MembershipEvent.newBuilder()
-                .setVersion(getNextVersion())
-                .setTimeMillis(timeMillis)
-                .setType(type)
-                .setSite(site)
-                .setDescription(description));
+        .addEvents(createEvent(type, assignment.getSite(), description))
+        .addSites(record);
+  }
+
+  private MembershipEvent.Builder createEvent(String type, String site, String description) {
+    return MembershipEvent.newBuilder()
+        .setVersion(getNextVersion())
+        .setTimeMillis(timeMillis)
+        .setType(type)
+        .setSite(site)
+        .setDescription(description);
   }
 }

@@ -1,0 +1,163 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.SiteRecord;
+import io.bordermine.core.analysis.Parameters;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.server.Access;
+import io.bordermine.server.Routes;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** Serves {@code /v1/membership}. Every reply is the membership after the request, with its log. */
+public record MembershipApi(MembershipService membership, LeaderRouter router) {
+  private static final String SITE_PATH = "/v1/membership/sites/{site}";
+  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,99}");
+
+  private record MembershipJson(long version, List<SiteJson> sites, List<ChangeJson> changes) {}
+
+  private record SiteJson(
+      String site,
+      long joinedVersion,
+      long epoch,
+      NodeJson primary,
+      NodeJson replica,
+      List<NodeJson> spares) {}
+
+  private record NodeJson(String id, String url, int nodePort) {}
+
+  private record ChangeJson(
+      long version, String time, String type, String site, String description) {}
+
+  private interface Operation {
+    CompletableFuture<MembershipService.Snapshot> start(Context context) throws IOException;
+  }
+
+  public void registerRoutes(Routes routes) {
+    routes.get("/v1/membership", Access.ANALYST, createHandler(_ -> membership.readMembership()));
+    routes.put(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::addSite));
+    routes.delete(
+        SITE_PATH,
+        Access.ADMINISTRATOR,
+        createHandler(context -> membership.retireSite(getSite(context))));
+    routes.post(SITE_PATH + "/replace", Access.ADMINISTRATOR, createHandler(this::replaceNode));
+    routes.post(
+        SITE_PATH + "/restore",
+        Access.ADMINISTRATOR,
+        createHandler(context -> membership.restoreSite(getSite(context))));
+  }
+
+  private Handler createHandler(Operation operation) {
+    return router.requireLeader(context -> {
+      MembershipService.Snapshot snapshot =
+          new ClientConnection(context).awaitResult(operation.start(context));
+      context.json(
+          new MembershipJson(
+              snapshot.version(),
+              snapshot.sites().stream().map(MembershipApi::describeSite).toList(),
+              snapshot.events().stream().map(MembershipApi::describeChange).toList()));
+    });
+  }
+
+  private CompletableFuture<MembershipService.Snapshot> addSite(Context context)
+      throws IOException {
+    RequestParameters parameters = RequestParameters.readBody(context);
+    List<NodeEndpoint> nodes = new ArrayList<>();
+    for (JsonNode node : parameters.getRequiredArray("nodes")) {
+      nodes.add(readNode("nodes[" + nodes.size() + "]", node));
+    }
+    parameters.rejectUnknownNames();
+    Parameters.checkRange("the length of nodes", nodes.size(), 2, 16);
+    return membership.addSite(
+        new SiteNodes(
+            getSite(context), nodes.get(0), nodes.get(1), nodes.subList(2, nodes.size())));
+  }
+
+  private CompletableFuture<MembershipService.Snapshot> replaceNode(Context context)
+      throws IOException {
+    RequestParameters parameters = RequestParameters.readBody(context);
+    String node = checkIdentifier("node", parameters.findText("node").orElse(""));
+    NodeEndpoint replacement =
+        parameters.findField("replacement").map(json -> readNode("replacement", json)).orElse(null);
+    parameters.rejectUnknownNames();
+    return membership.replaceNode(getSite(context), node, replacement);
+  }
+
+  private static NodeEndpoint readNode(String name, JsonNode json) {
+    RequestParameters fields = new RequestParameters(name, json);
+    String id = checkIdentifier(name + ".id", fields.findText("id").orElse(""));
+    String url = fields.findText("url").orElse("");
+    long nodePort =
+        fields
+            .findLong("nodePort", 1, 65535)
+            .orElseThrow(() -> Parameters.createError(name + ".nodePort is required"));
+    fields.rejectUnknownNames();
+    return NodeEndpoint.newBuilder()
+        .setId(id)
+        .setUrl(url)
+        .setHost(parseHost(name + ".url", url))
+        .setNodePort((int) nodePort)
+        .build();
+  }
+
+  private static String parseHost(String name, String text) {
+    try {
+      URI url = new URI(text);
+      if (text.matches("https?://" + Pattern.quote(url.getHost() + ":" + url.getPort()))
+          && url.getPort() > 0) {
+        return url.getHost().replaceAll("[\\[\\]]", "");
+      }
+    } catch (URISyntaxException malformed) {
+      // Reported below.
+    }
+    throw Parameters.createError(name + " must have the form http(s)://HOST:PORT");
+  }
+
+  private static String getSite(Context context) {
+    return checkIdentifier("site", context.pathParam("site"));
+  }
+
+  private static String checkIdentifier(String name, String value) {
+    if (!IDENTIFIER.matcher(value).matches()) {
+      throw Parameters.createError(
+          "%s is '%.100s', expected 1 to 100 letters, digits, '-' and '_'".formatted(name, value));
+    }
+    return value;
+  }
+
+  private static SiteJson describeSite(SiteRecord site) {
+    SiteAssignment assignment = site.getAssignment();
+    return new SiteJson(
+        assignment.getSite(),
+        site.getJoinedVersion(),
+        assignment.getEpoch(),
+        describeNode(assignment.getPrimary()),
+        describeNode(assignment.getReplica()),
+        site.getSparesList().stream().map(MembershipApi::describeNode).toList());
+  }
+
+  private static NodeJson describeNode(NodeEndpoint node) {
+    return new NodeJson(node.getId(), node.getUrl(), node.getNodePort());
+  }
+
+  private static ChangeJson describeChange(MembershipEvent event) {
+    return new ChangeJson(
+        event.getVersion(),
+        Instant.ofEpochMilli(event.getTimeMillis()).toString(),
+        event.getType(),
+        event.getSite(),
+        event.getDescription());
+  }
+}

@@ -1,0 +1,139 @@
+package io.bordermine.coordinator.state;
+
+import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.SiteRecord;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the membership for administrators, and replaces dead copies by spares. Methods are
+ * thread-safe and do not block. Each returns the membership after its change is durable, and fails
+ * with {@code UNAVAILABLE} on a follower.
+ */
+public final class MembershipService {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final CoordinatorStore store;
+  private final QueryEngine engine;
+  private volatile long leadershipStartNanos;
+
+  /** The members, ordered by site id, and all changes, ordered by version. */
+  public record Snapshot(long version, List<SiteRecord> sites, List<MembershipEvent> events) {}
+
+  public MembershipService(CoordinatorStore store, QueryEngine engine) {
+    this.loop = store.getLoop();
+    this.store = store;
+    this.engine = engine;
+    leadershipStartNanos = loop.nanoTime();
+  }
+
+  /** Starts the periodic search for dead copies. */
+  public void start() {
+    scheduleCheck();
+  }
+
+  public CompletableFuture<Snapshot> readMembership() {
+    // The empty entry confirms leadership.
+    return changeMembership(_ -> StateChange.newBuilder());
+  }
+
+  public CompletableFuture<Snapshot> addSite(SiteNodes nodes) {
+    return changeMembership(editor -> editor.addSite(nodes));
+  }
+
+  public CompletableFuture<Snapshot> retireSite(String site) {
+    return changeMembership(editor -> editor.retireSite(site));
+  }
+
+  /** Forgets the published position of {@code site}, which joins again as a new member. */
+  public CompletableFuture<Snapshot> restoreSite(String site) {
+    return observeSite(site)
+        .thenCompose(observation ->
+            changeMembership(editor -> editor.restoreSite(site, observation.getHighestEpoch())));
+  }
+
+  /** Replaces {@code nodeId} by {@code replacement}, or by a running spare if that is null. */
+  public CompletableFuture<Snapshot> replaceNode(
+      String site, String nodeId, @Nullable NodeEndpoint replacement) {
+    return observeSite(site)
+        .thenCompose(observation ->
+            observation
+                .planReplacement(nodeId, replacement)
+                .map(this::reassignSite)
+                .orElseGet(this::readMembership));
+  }
+
+  private CompletableFuture<Snapshot> reassignSite(SiteObservation.Reassignment change) {
+    return changeMembership(editor ->
+        editor.reassignSite(change.observed(), change.nodes(), change.epoch(), change.reason()));
+  }
+
+  private CompletableFuture<Snapshot> changeMembership(
+      Function<MembershipEditor, StateChange.Builder> edit) {
+    return store
+        .changeMembership(edit)
+        .thenApply(_ -> {
+          ClusterState state = store.getState();
+          return new Snapshot(state.getMembership().version(), state.getSites(), state.getEvents());
+        });
+  }
+
+  private CompletableFuture<SiteObservation> observeSite(String site) {
+    return engine
+        .getStatus()
+        .thenApply(status ->
+            createObservation(
+                store.getState().getSite(site),
+                status.sites().stream()
+                    .filter(entry -> entry.site().equals(site))
+                    .flatMap(entry -> entry.copies().stream())
+                    .toList()));
+  }
+
+  private SiteObservation createObservation(
+      SiteRecord record, List<EngineStatus.NodeStatus> reports) {
+    return new SiteObservation(
+        record, reports, TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - leadershipStartNanos));
+  }
+
+  private void scheduleCheck() {
+    loop.schedule(
+        CHECK_INTERVAL,
+        () ->
+            Tasks.addCallbacks(
+                engine.getStatus(),
+                loop,
+                this::replaceDeadCopies,
+                _ -> {
+                  leadershipStartNanos = loop.nanoTime();
+                  scheduleCheck();
+                }));
+  }
+
+  /** A change that fails is planned again by the next check. */
+  private void replaceDeadCopies(EngineStatus status) {
+    ClusterState state = store.getState();
+    CompletableFuture<?>[] changes =
+        status.sites().stream()
+            .flatMap(site ->
+                state
+                    .findSite(site.site())
+                    .flatMap(
+                        record -> createObservation(record, site.copies()).planAutomaticChange())
+                    .stream())
+            .map(this::reassignSite)
+            .toArray(CompletableFuture<?>[]::new);
+    Tasks.addCallbacks(
+        CompletableFuture.allOf(changes), loop, _ -> scheduleCheck(), _ -> scheduleCheck());
+  }
+}
