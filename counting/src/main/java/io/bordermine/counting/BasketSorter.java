@@ -1,7 +1,5 @@
 package io.bordermine.counting;
 
-import static io.bordermine.counting.ItemDictionary.SEPARATOR;
-
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -20,12 +18,14 @@ final class BasketSorter {
   private int[] basketStarts = new int[0];
   private int[] visitedTotals = new int[0];
   private int[] sorted = new int[0];
+  private short[] lowHalves = new short[0];
+  private short[] highHalves = new short[0];
 
   BasketSorter(Extensions items, int[] codes, int codeCount, ScanContext context) {
     this.context = context;
-    this.ranks = new int[codeCount];
+    this.ranks = Entries.createMapping(codeCount);
     this.visited = new byte[items.ranks[items.size - 1] + 1];
-    Arrays.fill(ranks, SEPARATOR + 1, codeCount, -1);
+
     for (int index = 0; index < items.size; index++) {
       int rank = items.ranks[index];
       ranks[codes[rank]] = rank;
@@ -34,23 +34,41 @@ final class BasketSorter {
   }
 
   SortedBlock sortPages(List<Segment.Page> pages) {
-    SortedBlock block = new SortedBlock(visited.length);
-    for (int index = 0; index < pages.size(); index++) {
+    int[] counts = new int[visited.length];
+    boolean wide = counts.length > 1 << Short.SIZE;
+    int blockSize = 0;
+    for (Segment.Page page : pages) {
       context.checkCancellation();
-      Segment.Page page = pages.get(index);
       int[] entries = buffer.readPage(page);
       int size = Entries.mapEntries(entries, page.entryCount(), ranks);
-      int sortedSize = sortBaskets(entries, findBaskets(entries, size));
-      block.appendEntries(sorted, sortedSize);
+      size = sortBaskets(entries, findBaskets(entries, size));
+      Entries.addToHistogram(sorted, size, counts);
+      lowHalves = appendHalves(size, 0, lowHalves, blockSize);
+      if (wide) {
+        highHalves = appendHalves(size, Short.SIZE, highHalves, blockSize);
+      }
+      blockSize += size;
     }
-    return block;
+    int length = blockSize + Primitives.PADDING;
+    return new SortedBlock(
+        Arrays.copyOf(lowHalves, length), wide ? Arrays.copyOf(highHalves, length) : null, counts);
+  }
+
+  /** Writes 16 bits of each sorted entry to {@code halves} or to a larger copy, and returns it. */
+  private short[] appendHalves(int size, int shift, short[] halves, int offset) {
+    short[] target =
+        offset + size <= halves.length ? halves : Arrays.copyOf(halves, 2 * offset + size);
+    for (int index = 0; index < size; index++) {
+      target[offset + index] = (short) (sorted[index] >> shift);
+    }
+    return target;
   }
 
   /** Records each basket's start and the visited items before it. Returns the basket count. */
   private int findBaskets(int[] entries, int size) {
     basketStarts = IntArrays.grow(basketStarts, size + 1, 0);
     visitedTotals = IntArrays.grow(visitedTotals, size + 1, 0);
-    sorted = IntArrays.grow(sorted, size, 0);
+    sorted = IntArrays.grow(sorted, size + Primitives.PADDING, 0);
     int basketCount = 0;
     int visitedTotal = 0;
     for (int index = 0; index < size; index++) {
@@ -72,8 +90,7 @@ final class BasketSorter {
       int start = basketStarts[basket];
       int length = basketStarts[basket + 1] - start;
       if (visitedTotals[basket + 1] != visitedTotals[basket] && length > 2) {
-        System.arraycopy(entries, start, sorted, size, length);
-        Arrays.sort(sorted, size + 1, size + length);
+        Primitives.getInstance().sortValues(entries, start, sorted, size, length);
         size += length;
       }
     }

@@ -15,6 +15,14 @@ final class Entries {
     return (entry - 1) >> 31;
   }
 
+  static int countBaskets(int[] entries, int size) {
+    int count = 0;
+    for (int index = 0; index < size; index++) {
+      count += (entries[index] - 1) >>> 31;
+    }
+    return count;
+  }
+
   static void addToHistogram(int[] entries, int size, int[] counts) {
     for (int index = 0; index < size; index++) {
       counts[entries[index]]++;

@@ -21,8 +21,8 @@ final class PageBuffer {
 
   /** Returns the entry array, grown to at least {@code entryCount} with its content preserved. */
   int[] reserveEntries(int entryCount) {
-    if (entries.length < entryCount) {
-      entries = IntArrays.grow(entries, entryCount);
+    if (entries.length < entryCount + Primitives.PADDING) {
+      entries = IntArrays.grow(entries, entryCount + Primitives.PADDING);
       narrowEntries = new short[entries.length];
     }
     return entries;

@@ -7,9 +7,17 @@ final class Projection {
   int[] entries = new int[0];
   int size;
 
-  void append(int[] source, int start, int length) {
-    entries = IntArrays.grow(entries, Math.addExact(size, length));
-    System.arraycopy(source, start, entries, size, length);
+  /** Ensures that {@code entryCount} more entries and the padding fit. */
+  void reserveCapacity(int entryCount) {
+    int capacity = Math.addExact(size, entryCount + Primitives.PADDING);
+    if (capacity > entries.length) {
+      entries = IntArrays.grow(entries, capacity, size);
+    }
+  }
+
+  void appendEntries(int[] source, int start, int length) {
+    reserveCapacity(length);
+    Primitives.getInstance().copyValues(source, start, entries, size, length);
     size += length;
   }
 }

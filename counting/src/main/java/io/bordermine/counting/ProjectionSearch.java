@@ -16,14 +16,15 @@ final class ProjectionSearch<G extends SearchGuide> {
   private final List<Level> levels = new ArrayList<>();
   private final int[] row;
   private final int[] mapping;
+  private final BitmapSearch bitmapSearch;
 
   ProjectionSearch(G guide, Extensions items, ScanContext context) {
     this.guide = guide;
     this.items = items;
     this.context = context;
     this.row = new int[items.ranks[items.size - 1] + 1];
-    this.mapping = new int[row.length];
-    Arrays.fill(mapping, SEPARATOR + 1, mapping.length, -1);
+    this.mapping = Entries.createMapping(row.length);
+    this.bitmapSearch = new BitmapSearch(guide, row, context);
   }
 
   G getGuide() {
@@ -60,23 +61,19 @@ final class ProjectionSearch<G extends SearchGuide> {
       return;
     }
     reduceProjection(projection, extensions);
-    indexOccurrences(level);
-    Projection child = getLevel(depth + 1).projection;
-    for (int index = 1; index < extensions.size; index++) {
-      if (extensions.nodes[index] != Extensions.NOT_VISITED) {
-        child.size = 0;
-        for (int offset = level.ends[index - 1]; offset < level.ends[index]; offset++) {
-          long occurrence = level.occurrences[offset];
-          child.append(projection.entries, (int) (occurrence >>> 32), (int) occurrence);
-        }
-        searchProjection(depth + 1, extensions, index);
-      }
+    int basketCount = Entries.countBaskets(projection.entries, projection.size);
+    context.checkCancellation(basketCount);
+    if (BitmapSearch.isFaster(extensions, basketCount, projection.size)) {
+      bitmapSearch.searchProjection(projection, basketCount, extensions);
+    } else if (basketCount > 0) {
+      searchExtensions(depth);
     }
   }
 
+  /** Keeps only the entries of {@code extensions}, and replaces each by its index plus 1. */
   private void reduceProjection(Projection projection, Extensions extensions) {
     for (int index = 0; index < extensions.size; index++) {
-      mapping[extensions.ranks[index]] = extensions.ranks[index];
+      mapping[extensions.ranks[index]] = index + 1;
     }
     int size = Entries.mapEntries(projection.entries, projection.size, mapping);
     projection.size = Entries.dropShortBaskets(projection.entries, size);
@@ -85,28 +82,14 @@ final class ProjectionSearch<G extends SearchGuide> {
     }
   }
 
-  private void indexOccurrences(Level level) {
-    Extensions extensions = level.extensions;
-    int[] entries = level.projection.entries;
-    int size = level.projection.size;
-    level.occurrences = LongArrays.grow(level.occurrences, size, 0);
-    level.ends = IntArrays.grow(level.ends, extensions.size, 0);
-    Entries.addToHistogram(entries, size, row);
-    int total = row[SEPARATOR];
-    row[SEPARATOR] = 0;
-    for (int index = 0; index < extensions.size; index++) {
-      int count = row[extensions.ranks[index]];
-      row[extensions.ranks[index]] = total;
-      total += count;
-      level.ends[index] = total;
-    }
-    for (int index = 0, start = 0; index < size; index++) {
-      start += (index - start) & Entries.getSeparatorMask(entries[index]);
-      level.occurrences[row[entries[index]]++] = (long) start << 32 | (index - start);
-    }
-    row[SEPARATOR] = 0;
-    for (int index = 0; index < extensions.size; index++) {
-      row[extensions.ranks[index]] = 0;
+  private void searchExtensions(int depth) {
+    Level level = getLevel(depth);
+    level.indexOccurrences();
+    for (int index = 1; index < level.extensions.size; index++) {
+      if (level.extensions.nodes[index] != Extensions.NOT_VISITED) {
+        level.gatherPrefixes(index, getLevel(depth + 1).projection);
+        searchProjection(depth + 1, level.extensions, index);
+      }
     }
   }
 
@@ -123,5 +106,34 @@ final class ProjectionSearch<G extends SearchGuide> {
     final Extensions extensions = new Extensions();
     long[] occurrences = new long[0];
     int[] ends = new int[0];
+
+    /** Lists the occurrences in a reduced projection, and converts its entries back to ranks. */
+    void indexOccurrences() {
+      int[] entries = projection.entries;
+      occurrences = LongArrays.grow(occurrences, projection.size, 0);
+      ends = IntArrays.grow(ends, extensions.size + 1, 0);
+      Arrays.fill(ends, 0, extensions.size + 1, 0);
+      Entries.addToHistogram(entries, projection.size, ends);
+      for (int index = 0, total = 0; index <= extensions.size; index++) {
+        int count = ends[index];
+        ends[index] = total;
+        total += count;
+      }
+      for (int index = 0, start = 0; index < projection.size; index++) {
+        int entry = entries[index];
+        int separatorMask = Entries.getSeparatorMask(entry);
+        start = Math.max(start, index & separatorMask);
+        occurrences[ends[entry]++] = (long) start << 32 | (index - start);
+        entries[index] = extensions.ranks[(entry - 1) & ~separatorMask] & ~separatorMask;
+      }
+    }
+
+    void gatherPrefixes(int index, Projection target) {
+      target.size = 0;
+      for (int offset = ends[index]; offset < ends[index + 1]; offset++) {
+        target.appendEntries(
+            projection.entries, (int) (occurrences[offset] >>> 32), (int) occurrences[offset]);
+      }
+    }
   }
 }

@@ -19,6 +19,8 @@ public record ScanContext(Executor executor, int parallelism, BooleanSupplier ca
   /** Runs on the calling thread and is never cancelled. */
   public static final ScanContext SEQUENTIAL = new ScanContext(Runnable::run, 1, () -> false);
 
+  private static final int MIN_POLLED_BASKETS = 4096;
+
   public ScanContext {
     if (parallelism < 1) {
       throw new IllegalArgumentException("parallelism must be at least 1, but is " + parallelism);
@@ -31,6 +33,13 @@ public record ScanContext(Executor executor, int parallelism, BooleanSupplier ca
    */
   public <S> List<S> runLoop(int count, Supplier<S> stateFactory, ObjIntConsumer<S> body) {
     return new ParallelLoop<>(this, count, stateFactory, body).run();
+  }
+
+  /** Polls only before a step over many baskets, because a poll may read a clock. */
+  void checkCancellation(int basketCount) {
+    if (basketCount >= MIN_POLLED_BASKETS) {
+      checkCancellation();
+    }
   }
 
   void checkCancellation() {

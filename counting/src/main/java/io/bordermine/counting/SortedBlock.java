@@ -1,62 +1,87 @@
 package io.bordermine.counting;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import static io.bordermine.counting.Primitives.LENGTH_BITS;
+import static io.bordermine.counting.Primitives.MAX_RANGE_LENGTH;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A part of a scan's baskets as ascending ranks, with the occurrences of a range of ranks. */
 final class SortedBlock {
+  /** With one more page, an entry's index still fits in the high bits of an occurrence. */
   static final int TARGET_ENTRY_COUNT = 1 << 22;
 
+  private final short[] lowHalves;
+
+  /** Null unless a rank exceeds 16 bits. */
+  private final short @Nullable [] highHalves;
+
   private final int[] counts;
+
+  /** For each indexed rank, the end of its part of {@link #occurrences}. */
   private final int[] ends;
-  private int[] entries = new int[0];
+
+  /** For each occurrence of a rank, the range of the entries before it in its basket. */
   private int[] occurrences = new int[0];
-  private int size;
 
-  SortedBlock(int rankCount) {
-    counts = new int[rankCount];
-    ends = new int[rankCount];
-  }
-
-  void appendEntries(int[] source, int length) {
-    entries = IntArrays.grow(entries, size + length);
-    System.arraycopy(source, 0, entries, size, length);
-    Entries.addToHistogram(source, length, counts);
-    size += length;
+  /** Takes padded arrays of entries and the count of each rank. */
+  SortedBlock(short[] lowHalves, short @Nullable [] highHalves, int[] counts) {
+    this.lowHalves = lowHalves;
+    this.highHalves = highHalves;
+    this.counts = counts;
+    this.ends = new int[counts.length];
   }
 
   int getOccurrenceCount(int rank) {
     return counts[rank];
   }
 
+  /**
+   * Lists the occurrences of the visited {@code items} from {@code start} to before {@code end}.
+   */
   void indexOccurrences(Extensions items, int start, int end) {
-    byte[] steps = new byte[counts.length];
-    java.util.Arrays.fill(ends, 0);
+    // The other ranks keep overwriting occurrence 0, which avoids a branch.
+    Arrays.fill(ends, 0);
     int total = 1;
     for (int index = start; index < end; index++) {
       if (items.nodes[index] != Extensions.NOT_VISITED) {
-        int rank = items.ranks[index];
-        steps[rank] = 1;
-        ends[rank] = total;
-        total += counts[rank];
+        ends[items.ranks[index]] = total;
+        total += counts[items.ranks[index]];
       }
     }
-    occurrences = IntArrays.ensureCapacity(occurrences, total, 0);
-    for (int index = 0; index < size; index++) {
-      int rank = entries[index];
-      occurrences[ends[rank]] = index;
-      ends[rank] += steps[rank];
+    if (occurrences.length < total) {
+      occurrences = new int[total + total / 32];
+    }
+    deliverOccurrences();
+  }
+
+  private void deliverOccurrences() {
+    for (int index = 0, start = 0; index < lowHalves.length - Primitives.PADDING; index++) {
+      int rank = getEntry(index);
+      start = Math.max(start, index & Entries.getSeparatorMask(rank));
+      int end = ends[rank];
+      occurrences[end] = start << LENGTH_BITS | Math.min(index - start, MAX_RANGE_LENGTH);
+      ends[rank] = end + (-end >>> 31);
     }
   }
 
   /** Appends, for each basket that contains {@code rank}, the entries before it. */
   void gatherPrefixes(int rank, Projection target) {
-    for (int index = ends[rank] - counts[rank]; index < ends[rank]; index++) {
-      int end = occurrences[index];
-      int start = end - 1;
-      while (entries[start] != 0) {
-        start--;
+    int end = ends[rank];
+    for (int index = end - counts[rank]; index < end; index++) {
+      if (highHalves == null) {
+        index = Primitives.getInstance().gatherRanges(lowHalves, occurrences, index, end, target);
       }
-      target.append(entries, start, end - start);
+      if (index < end) {
+        for (int offset = occurrences[index] >>> LENGTH_BITS; getEntry(offset) != rank; offset++) {
+          target.reserveCapacity(MAX_RANGE_LENGTH + 1);
+          target.entries[target.size++] = getEntry(offset);
+        }
+      }
     }
+  }
+
+  private int getEntry(int index) {
+    return (lowHalves[index] & 0xFFFF) | (highHalves == null ? 0 : highHalves[index] << 16);
   }
 }
