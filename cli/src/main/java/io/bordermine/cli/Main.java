@@ -9,8 +9,13 @@ import io.bordermine.cli.client.WatchCommand;
 import io.bordermine.cli.ingest.ExpireCommand;
 import io.bordermine.cli.ingest.IngestCommand;
 import io.bordermine.cli.mine.MineCommand;
+import io.bordermine.cli.cluster.ClusterCommand;
+import io.bordermine.cli.node.NodeCommand;
 import io.bordermine.cli.workload.GenerateCommand;
 import io.bordermine.core.BordermineException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -32,6 +37,8 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CatalogCommand.class,
       MineCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
       CommandLine.HelpCommand.class,
       GenerateCommand.class,
     })
@@ -52,6 +59,16 @@ public final class Main {
     if (failure instanceof BordermineException error) {
       command.getErr().println("error: " + error.getCode() + ": " + error.getMessage());
       return error.getCode().getExitStatus();
+    }
+    Exception cause =
+        failure instanceof UncheckedIOException unchecked ? unchecked.getCause() : failure;
+    if (cause instanceof NoSuchFileException missing) {
+      command.getErr().println("error: no such file: " + missing.getFile());
+      return CommandLine.ExitCode.USAGE;
+    }
+    if (cause instanceof IOException) {
+      command.getErr().println("error: " + cause);
+      return CommandLine.ExitCode.SOFTWARE;
     }
     throw failure;
   }

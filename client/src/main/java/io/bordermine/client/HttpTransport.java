@@ -10,16 +10,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one attempt at a request: credentials, redirects and error responses. */
@@ -37,7 +29,7 @@ final class HttpTransport implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
     if (settings.caFile() != null) {
-      builder.sslContext(createSslContext(settings.caFile()));
+      builder.sslContext(ClientTls.createContext(settings.caFile()));
     }
     httpClient = builder.build();
     token = settings.token();
@@ -109,24 +101,5 @@ final class HttpTransport implements AutoCloseable {
         .filter(value -> value.matches("\\d{1,6}"))
         .map(value -> Duration.ofSeconds(Long.parseLong(value)))
         .orElse(Duration.ZERO);
-  }
-
-  private static SSLContext createSslContext(Path caFile) {
-    try (InputStream input = Files.newInputStream(caFile)) {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-      }
-      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-      factory.init(trustStore);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
-    } catch (IOException | GeneralSecurityException e) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT, "cannot read the CA certificate " + caFile + ": " + e);
-    }
   }
 }

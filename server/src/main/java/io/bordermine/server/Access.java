@@ -3,6 +3,8 @@ package io.bordermine.server;
 /** The token that an endpoint requires. An administrator token satisfies every level. */
 public enum Access {
   PUBLIC,
+  /** A monitoring or analyst token. */
+  MONITORING,
   ANALYST,
   /** An ingestion token for the site in the path parameter {@code {site}}. */
   INGESTION,

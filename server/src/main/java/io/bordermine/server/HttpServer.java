@@ -2,57 +2,94 @@ package io.bordermine.server;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.Loopback;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.ExceptionHandler;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson3;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link Routes}, {@code /health/ready} and {@code /metrics} on one port. */
 public final class HttpServer implements AutoCloseable {
   /** Platform threads, because handlers compute and virtual threads are not preempted. */
   private static final int MAX_THREADS = 2000;
 
-  private final Javalin javalin;
+  private static final int ACCEPT_QUEUE_SIZE = 1024;
+  private static final String ROUTE_ATTRIBUTE = "bordermine.route";
+  private static final Duration[] LATENCY_BUCKETS =
+      LongStream.of(10, 50, 200, 1000, 2000, 5000, 30_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
   private final Options options;
+  private final Routes routes = new Routes();
+  private final Javalin javalin;
 
   /**
    * Server settings.
    *
    * @param port 0 selects a free port
+   * @param credentials enable TLS and tokens; without them {@code host} must be a loopback address
+   * @param trustedOrigins the other servers whose pages may call this one
    * @param notReadyReason returns why the process is not ready, or an empty string when it is
    */
   public record Options(
-      String host, int port, PrometheusMeterRegistry metrics, Supplier<String> notReadyReason) {}
-
-  private HttpServer(Options options, Routes routes) {
-    this.options = options;
-    javalin = Javalin.start(config -> configureJavalin(config, options, routes));
+      String clusterId,
+      String host,
+      int port,
+      @Nullable Credentials credentials,
+      List<URI> trustedOrigins,
+      PrometheusMeterRegistry metrics,
+      Supplier<String> notReadyReason) {
+    public Options {
+      if (credentials == null) {
+        Loopback.requireLoopback(host);
+      }
+    }
   }
 
-  public static HttpServer start(Options options, Consumer<Routes> registration) {
-    Routes routes = new Routes();
-    registerProcessRoutes(routes, options);
+  public HttpServer(Options options, Consumer<Routes> registration) {
+    this.options = options;
+    routes.get("/health/ready", Access.PUBLIC, this::serveReadiness);
+    routes.get("/metrics", Access.MONITORING, this::serveMetrics);
+    routes.get("/v1/endpoints", Access.MONITORING, this::serveEndpoints);
     registration.accept(routes);
-    return new HttpServer(options, routes);
+    javalin = Javalin.start(this::configureJavalin);
   }
 
   /** Starts a server without credentials on a free loopback port. */
   public static HttpServer startOnLoopback(Consumer<Routes> registration) {
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    return start(new Options("127.0.0.1", 0, metrics, () -> ""), registration);
+    return new HttpServer(
+        new Options("", "127.0.0.1", 0, null, List.of(), metrics, () -> ""), registration);
   }
 
   /** Returns the base URL, without a trailing slash. */
   public URI getUrl() {
-    return URI.create("http://" + options.host() + ":" + javalin.port());
+    String scheme = options.credentials() == null ? "http" : "https";
+    return URI.create(scheme + "://" + options.host() + ":" + javalin.port());
   }
 
   @Override
@@ -60,27 +97,29 @@ public final class HttpServer implements AutoCloseable {
     javalin.stop();
   }
 
-  private static void registerProcessRoutes(Routes routes, Options options) {
-    routes.get(
-        "/health/ready",
-        Access.PUBLIC,
-        context -> {
-          String reason = options.notReadyReason().get();
-          if (!reason.isEmpty()) {
-            throw new BordermineException(ErrorCode.UNAVAILABLE, reason);
-          }
-          context.json(Map.of("ready", true));
-        });
-    routes.get(
-        "/metrics",
-        Access.ANALYST,
-        context ->
-            context
-                .contentType("text/plain; version=0.0.4; charset=utf-8")
-                .result(options.metrics().scrape()));
+  private void serveReadiness(Context context) {
+    String reason = options.notReadyReason().get();
+    if (!reason.isEmpty()) {
+      throw new BordermineException(ErrorCode.UNAVAILABLE, reason);
+    }
+    context.json(Map.of("ready", true, "clusterId", options.clusterId()));
   }
 
-  private static void configureJavalin(JavalinConfig config, Options options, Routes routes) {
+  private void serveMetrics(Context context) {
+    context
+        .contentType("text/plain; version=0.0.4; charset=utf-8")
+        .result(options.metrics().scrape());
+  }
+
+  private void serveEndpoints(Context context) {
+    record Endpoint(String method, String path, Access access) {}
+    context.json(
+        routes.toList().stream()
+            .map(route -> new Endpoint(route.method().name(), route.path(), route.access()))
+            .toList());
+  }
+
+  private void configureJavalin(JavalinConfig config) {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
     config.startup.startupWatcherEnabled = false;
@@ -89,12 +128,59 @@ public final class HttpServer implements AutoCloseable {
     var threads = new QueuedThreadPool(MAX_THREADS, 4);
     threads.setName("http");
     config.jetty.threadPool = threads;
-    config.jetty.host = options.host();
-    config.jetty.port = options.port();
-    config.routes.exception(Exception.class, ErrorResponses::writeResponse);
-    config.routes.exception(HttpResponseException.class, ErrorResponses::writeResponse);
+    config.jetty.addConnector(this::createConnector);
+    config.requestLogger.http(this::recordLatency);
+    configureRoutes(config.routes);
+  }
+
+  private void configureRoutes(RoutesConfig config) {
+    var guard = new RequestGuard(options.credentials(), options.trustedOrigins());
+    ExceptionHandler<Exception> errorHandler =
+        (failure, context) -> {
+          ErrorResponses.writeResponse(failure, context);
+          guard.addResponseHeaders(context);
+        };
+    config.exception(Exception.class, errorHandler);
+    config.exception(HttpResponseException.class, errorHandler);
+    config.options("*", guard::addResponseHeaders);
     for (Routes.Route route : routes.toList()) {
-      config.routes.addHttpHandler(route.method(), route.path(), route.handler());
+      config.addHttpHandler(
+          route.method(),
+          route.path(),
+          context -> {
+            context.attribute(ROUTE_ATTRIBUTE, route.method() + " " + route.path());
+            guard.checkRequest(context, route.access());
+            guard.addResponseHeaders(context);
+            route.handler().handle(context);
+          });
+    }
+  }
+
+  private ServerConnector createConnector(Server server, HttpConfiguration http) {
+    SslContextFactory.Server tls = null;
+    Credentials credentials = options.credentials();
+    if (credentials != null) {
+      tls = new SslContextFactory.Server();
+      tls.setSslContext(credentials.getSslContext());
+      http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    }
+    // Jetty's header cache would otherwise confuse tokens that differ only in letter case.
+    http.setHeaderCacheCaseSensitive(true);
+    var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+    connector.setHost(options.host());
+    connector.setPort(options.port());
+    connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
+    return connector;
+  }
+
+  private void recordLatency(Context context, Float millis) {
+    String route = context.attribute(ROUTE_ATTRIBUTE);
+    if (route != null) {
+      Timer.builder("bordermine.http.request")
+          .tags("route", route, "status", Integer.toString(context.statusCode()))
+          .serviceLevelObjectives(LATENCY_BUCKETS)
+          .register(options.metrics())
+          .record(Duration.ofNanos((long) (millis * 1e6)));
     }
   }
 }

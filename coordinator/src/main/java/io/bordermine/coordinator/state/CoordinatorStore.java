@@ -3,6 +3,7 @@ package io.bordermine.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
@@ -24,7 +25,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state store of one coordinator, alone or in a group of three. Thread-safe. */
-public final class CoordinatorStore implements ClusterStateStore, AutoCloseable {
+public final class CoordinatorStore implements ClusterStateStore, CatalogStore, AutoCloseable {
   public static final int MAX_CATALOG_BYTES = 4 << 20;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -103,6 +104,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   }
 
   /** Durably replaces the item catalog. Fails with {@code UNAVAILABLE} on a follower. */
+  @Override
   public CompletableFuture<Void> saveCatalog(byte[] catalog) {
     if (catalog.length > MAX_CATALOG_BYTES) {
       return CompletableFuture.failedFuture(
@@ -116,6 +118,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   }
 
   /** Returns the catalog, as the same instance until it changes; empty if there is none. */
+  @Override
   public byte[] getCatalog() {
     return log.getState().getCatalog();
   }

@@ -74,7 +74,8 @@ public final class FileDisk implements Disk {
     syncPath(directory);
   }
 
-  private static void createDirectories(Path path) throws IOException {
+  /** Durably creates the absolute {@code path} and its missing ancestors. */
+  public static void createDirectories(Path path) throws IOException {
     Path parent = path.getParent();
     if (parent != null && !Files.isDirectory(path)) {
       createDirectories(parent);

@@ -22,6 +22,8 @@ public final class ProcessExecutors implements AutoCloseable {
   /** Gives a background thread about a tenth of the CPU share of any other thread. */
   private static final int BACKGROUND_NICENESS = 10;
 
+  private static final int DISK_THREADS_PER_LOOP = 4;
+
   private final List<ThreadEventLoop> loops;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final ExecutorService diskExecutor;
@@ -30,14 +32,14 @@ public final class ProcessExecutors implements AutoCloseable {
   private final int parallelism;
   private final SecureRandom random = new SecureRandom();
 
-  /** Starts threads for {@code nodeCount} nodes, with {@code parallelism} in each worker pool. */
-  public ProcessExecutors(int nodeCount, int parallelism) {
+  /** Starts {@code loopCount} event loops, and {@code parallelism} threads in each worker pool. */
+  public ProcessExecutors(int loopCount, int parallelism) {
     this.parallelism = parallelism;
     loops =
-        IntStream.range(0, Math.clamp(nodeCount, 1, parallelism))
+        IntStream.range(0, loopCount)
             .mapToObj(index -> new ThreadEventLoop("loop-" + index))
             .toList();
-    diskExecutor = startPool(Math.clamp(2L * nodeCount, 4, 32), createThreadFactory("disk-"));
+    diskExecutor = startPool(DISK_THREADS_PER_LOOP * loopCount, createThreadFactory("disk-"));
     workers = startPool(parallelism, createThreadFactory("worker-"));
     ThreadFactory background = createThreadFactory("background-");
     backgroundWorkers =

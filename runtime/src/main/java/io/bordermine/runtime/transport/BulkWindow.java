@@ -12,7 +12,7 @@ final class BulkWindow {
   private static final long INITIAL_WINDOW_BYTES = 64 << 10;
   private static final long MAX_WINDOW_BYTES = 16 << 20;
   private static final long MIN_QUEUE_NANOS = 50_000_000;
-  private static final long MAX_QUEUE_NANOS = 150_000_000;
+  private static final long MAX_QUEUE_NANOS = 200_000_000;
 
   private final ArrayDeque<SentChunk> unacknowledged = new ArrayDeque<>();
   private long windowBytes = INITIAL_WINDOW_BYTES;

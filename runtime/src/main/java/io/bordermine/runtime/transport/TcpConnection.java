@@ -224,6 +224,10 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   }
 
   private void receiveHello(Hello hello) throws IOException, GeneralSecurityException {
+    if (hello.service().isEmpty() == requestedService.isEmpty()) {
+      // TCP can connect a socket to itself when nothing listens on a local ephemeral port.
+      throw new ProtocolException("expected exactly one side to request a service");
+    }
     helloReceived = true;
     security.identifyPeer(hello.revocationCount());
     if (inbox == null) {

@@ -11,6 +11,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -136,6 +137,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
       Address address, EventLoop loop, Connection.Handler handler, @Nullable EmulatedLink link) {
     Channel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    // The ephemeral port of this socket must not block a node that later listens on it.
+    channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     if (link != null) {
       channel.pipeline().addLast(link.createHandler());
     }

@@ -1,0 +1,17 @@
+package io.bordermine.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the {@code cluster} subcommands. */
+@Command(
+    name = "cluster",
+    description = "Starts, stops and configures clusters.",
+    subcommands = {
+      StartCommand.class,
+      StopCommand.class,
+      InitCommand.class,
+      CredentialCommands.IssueToken.class,
+      CredentialCommands.RenewCertificate.class,
+      CredentialCommands.Revoke.class,
+    })
+public final class ClusterCommand {}

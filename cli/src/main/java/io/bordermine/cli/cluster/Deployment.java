@@ -1,0 +1,184 @@
+package io.bordermine.cli.cluster;
+
+import io.bordermine.cli.configuration.ClusterConfiguration;
+import io.bordermine.cli.configuration.ProcessConfiguration;
+import io.bordermine.cli.configuration.Role;
+import io.bordermine.cli.configuration.SiteConfiguration;
+import io.bordermine.cli.configuration.StrictJson;
+import io.bordermine.runtime.security.CertificateAuthority;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.NodeIdentity;
+import io.bordermine.runtime.security.Token;
+import io.bordermine.runtime.system.FileDisk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The directory that {@code cluster init} writes: the authority, the tokens and the bundles. */
+final class Deployment {
+  static final String CREDENTIALS_DIRECTORY = "credentials";
+  private static final String AUTHORITY_DIRECTORY = "authority";
+  private static final String SYSTEMD_UNIT = "bordermine@.service";
+
+  private final Path directory;
+  private final ClusterConfiguration cluster;
+  private final CertificateAuthority authority;
+
+  /** Opens an existing deployment. */
+  Deployment(Path directory) throws IOException, GeneralSecurityException {
+    this.directory = directory;
+    cluster = ClusterConfiguration.readFile(directory.resolve(ClusterConfiguration.FILE_NAME));
+    authority = new CertificateAuthority(directory.resolve(AUTHORITY_DIRECTORY));
+  }
+
+  /** Creates or updates a deployment. Existing credentials are kept. */
+  static void writeDirectory(Path directory, ClusterConfiguration cluster)
+      throws IOException, GeneralSecurityException {
+    Path file = directory.resolve(ClusterConfiguration.FILE_NAME);
+    if (!Files.exists(file)) {
+      CertificateAuthority.create(
+          Files.createDirectories(directory).resolve(AUTHORITY_DIRECTORY), cluster.clusterId());
+    }
+    // Opening the authority first leaves the file unchanged in a directory of another kind.
+    var _ = new CertificateAuthority(directory.resolve(AUTHORITY_DIRECTORY));
+    StrictJson.writeFile(file, cluster);
+    new Deployment(directory).writeDerivedFiles();
+  }
+
+  ClusterConfiguration getCluster() {
+    return cluster;
+  }
+
+  CertificateAuthority getAuthority() {
+    return authority;
+  }
+
+  /** Writes a new token to {@code tokens/NAME.token} and returns that file. */
+  Path issueToken(String name, Token.Role role, String site)
+      throws IOException, GeneralSecurityException {
+    Path file = getTokenFile(name);
+    FileDisk.replaceFile(file, authority.issueToken(name, role, site) + "\n");
+    return file;
+  }
+
+  /** Writes a new key and certificate into the bundle of {@code process} and returns that file. */
+  Path issueCertificate(ProcessConfiguration process) throws IOException, GeneralSecurityException {
+    String host = process.getHost();
+    Path credentials = getBundle(host).resolve(CREDENTIALS_DIRECTORY);
+    authority.issueCertificate(credentials, process.id(), host, createIdentity(cluster, process));
+    return Credentials.getKeyFile(credentials, process.id());
+  }
+
+  /** Copies the revocation list into every bundle and returns one copy. */
+  Path publishRevocations() throws IOException {
+    for (String host : groupProcessesByHost().keySet()) {
+      authority.copyPublicFiles(getBundle(host).resolve(CREDENTIALS_DIRECTORY));
+    }
+    authority.copyPublicFiles(directory.resolve(CREDENTIALS_DIRECTORY));
+    return directory.resolve(CREDENTIALS_DIRECTORY, Credentials.REVOCATIONS_FILE);
+  }
+
+  private void writeDerivedFiles() throws IOException, GeneralSecurityException {
+    authority.copyPublicFiles(directory.resolve(CREDENTIALS_DIRECTORY));
+    for (var host : groupProcessesByHost().entrySet()) {
+      writeBundle(getBundle(host.getKey()), host.getValue());
+    }
+    for (Token.Role role :
+        List.of(Token.Role.ADMINISTRATOR, Token.Role.ANALYST, Token.Role.MONITORING)) {
+      issueTokenIfAbsent(role.toString(), role, "");
+    }
+    for (SiteConfiguration site : cluster.sites()) {
+      issueTokenIfAbsent("ingestion-" + site.id(), Token.Role.INGESTION, site.id());
+    }
+    StrictJson.writeFile(
+        directory.resolve("prometheus-targets.json"),
+        cluster.processes().stream().map(Deployment::createScrapeTarget).toList());
+  }
+
+  private static Map<String, Object> createScrapeTarget(ProcessConfiguration process) {
+    return Map.of(
+        "targets", List.of(process.url().getAuthority()),
+        "labels", Map.of("process", process.id(), "role", process.role()));
+  }
+
+  private void writeBundle(Path bundle, List<ProcessConfiguration> hostProcesses)
+      throws IOException, GeneralSecurityException {
+    ClusterConfiguration view = selectView(hostProcesses);
+    StrictJson.writeFile(bundle.resolve(ClusterConfiguration.FILE_NAME), view);
+    JvmOptions.writeForHost(bundle, view, hostProcesses);
+    try (InputStream unit = Deployment.class.getResourceAsStream(SYSTEMD_UNIT)) {
+      Files.write(bundle.resolve(SYSTEMD_UNIT), unit.readAllBytes());
+    }
+    for (ProcessConfiguration process : view.processes()) {
+      if (!hostProcesses.contains(process)) {
+        // The process may have moved away from this host.
+        Files.deleteIfExists(JvmOptions.getFile(bundle, process.id()));
+      } else if (!hasCertificate(bundle, process.id(), createIdentity(view, process))) {
+        issueCertificate(process);
+      }
+    }
+  }
+
+  private static boolean hasCertificate(Path bundle, String processId, NodeIdentity expected)
+      throws IOException, GeneralSecurityException {
+    Path file = Credentials.getKeyFile(bundle.resolve(CREDENTIALS_DIRECTORY), processId);
+    return Files.exists(file)
+        && NodeIdentity.fromCertificate(Credentials.readCertificate(file)).equals(expected);
+  }
+
+  /** Only coordinators list all sites, so a new site does not change the other sites' bundles. */
+  private ClusterConfiguration selectView(List<ProcessConfiguration> hostProcesses) {
+    if (hostProcesses.stream().anyMatch(process -> process.role() == Role.COORDINATOR)) {
+      return cluster;
+    }
+    Set<String> localIds =
+        hostProcesses.stream().map(ProcessConfiguration::id).collect(Collectors.toSet());
+    List<SiteConfiguration> sites =
+        cluster.sites().stream()
+            .filter(site -> !Collections.disjoint(localIds, site.getProcessIds()))
+            .toList();
+    Set<String> peerIds =
+        sites.stream().flatMap(site -> site.getProcessIds().stream()).collect(Collectors.toSet());
+    return cluster.withTopology(
+        cluster.processes().stream()
+            .filter(process -> process.role() != Role.SITE || peerIds.contains(process.id()))
+            .toList(),
+        sites);
+  }
+
+  private static NodeIdentity createIdentity(
+      ClusterConfiguration cluster, ProcessConfiguration process) {
+    return new NodeIdentity(
+        process.role().toString(),
+        cluster.listHostedSites(process.id()).stream()
+            .map(SiteConfiguration::id)
+            .collect(Collectors.toSet()));
+  }
+
+  private void issueTokenIfAbsent(String name, Token.Role role, String site)
+      throws IOException, GeneralSecurityException {
+    if (!Files.exists(getTokenFile(name))) {
+      issueToken(name, role, site);
+    }
+  }
+
+  private Map<String, List<ProcessConfiguration>> groupProcessesByHost() {
+    return cluster.processes().stream()
+        .collect(Collectors.groupingBy(ProcessConfiguration::getHost));
+  }
+
+  private Path getBundle(String host) {
+    return directory.resolve("hosts", host);
+  }
+
+  private Path getTokenFile(String name) {
+    return directory.resolve("tokens", name + ".token");
+  }
+}

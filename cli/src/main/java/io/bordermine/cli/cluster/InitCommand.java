@@ -1,0 +1,106 @@
+package io.bordermine.cli.cluster;
+
+import io.bordermine.cli.configuration.ClusterConfiguration;
+import io.bordermine.cli.configuration.ClusterSettings;
+import io.bordermine.cli.configuration.Role;
+import io.bordermine.cli.configuration.SiteConfiguration;
+import io.bordermine.runtime.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code cluster init}. */
+@Command(
+    name = "init",
+    description =
+        "Writes a bundle of configuration and credentials for each host. Run it again with a"
+            + " changed host list to add sites or replace hosts; existing credentials are kept.")
+final class InitCommand implements Callable<Integer> {
+  @Mixin private SettingsOptions settingsOptions;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "FILE",
+      required = true,
+      description = "Lines of " + HostList.SYNTAX + ".")
+  private Path hostsFile;
+
+  @Option(
+      names = "--deployment-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The output directory. It holds the authority's key; keep it private.")
+  private Path deploymentDirectory;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      defaultValue = "/var/lib/bordermine",
+      description =
+          "The data directory on each host, absolute or relative to its bundle."
+              + " Default: ${DEFAULT-VALUE}.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      defaultValue = "7400",
+      description = "The first port on each host. Default: ${DEFAULT-VALUE}.")
+  private int basePort;
+
+  @Option(names = "--pack", description = "Run the new site nodes of a host in one process.")
+  private boolean pack;
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException {
+    ClusterConfiguration cluster = createConfiguration(HostList.readFile(hostsFile));
+    Deployment.writeDirectory(deploymentDirectory, cluster);
+    System.err.printf(
+        "Configured %d processes for %d sites. Copy each bundle in %s to its host.%n",
+        cluster.processes().size(), cluster.sites().size(), deploymentDirectory.resolve("hosts"));
+    return 0;
+  }
+
+  private ClusterConfiguration createConfiguration(HostList hosts) {
+    Optional<ClusterConfiguration> previous =
+        Optional.of(deploymentDirectory.resolve(ClusterConfiguration.FILE_NAME))
+            .filter(Files::exists)
+            .map(ClusterConfiguration::readFile);
+    var layout =
+        new DeploymentLayout(
+            previous.map(ClusterConfiguration::processes).orElse(List.of()),
+            basePort,
+            dataDirectory);
+    layout.addProcesses(Role.COORDINATOR, hosts.coordinators());
+    layout.addProcesses(Role.AGGREGATOR, hosts.aggregators());
+    // Changing the packing of an existing site would give both copies an empty data directory.
+    Map<String, Boolean> packing = new HashMap<>();
+    for (SiteConfiguration site : previous.map(ClusterConfiguration::sites).orElse(List.of())) {
+      packing.put(
+          site.id(), !site.primary().equals(SiteConfiguration.formatProcessId(site.id(), 0)));
+    }
+    List<SiteConfiguration> sites = new ArrayList<>();
+    hosts
+        .sites()
+        .forEach((id, siteHosts) ->
+            sites.add(layout.addSite(id, siteHosts, packing.getOrDefault(id, pack))));
+    return ClusterConfiguration.create(
+        previous.map(ClusterConfiguration::clusterId).orElse(UUID.randomUUID().toString()),
+        Deployment.CREDENTIALS_DIRECTORY + "/" + Credentials.AUTHORITY_FILE,
+        settingsOptions.applyTo(
+            previous.map(ClusterConfiguration::settings).orElse(ClusterSettings.DEFAULT)),
+        layout.listProcesses(),
+        sites);
+  }
+}

@@ -1,0 +1,101 @@
+package io.bordermine.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.bordermine.cli.configuration.ClusterConfiguration;
+import io.bordermine.cli.configuration.ProcessConfiguration;
+import io.bordermine.cli.configuration.Role;
+import io.bordermine.runtime.system.FileDisk;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Writes {@code jvm/ID.options}, which divides a machine among its processes. A process derives its
+ * memory budgets from its heap size and its thread pools from its processor count.
+ */
+final class JvmOptions {
+  /** Permits the largest batch. Small clusters never fill these heaps, so they may overcommit. */
+  private static final double MIN_LOCAL_HEAP_BYTES = 2.3e9;
+
+  /** Sites differ in size, so a busy process may use more than an equal share of the cores. */
+  private static final int CORE_OVERCOMMIT = 4;
+
+  private static final String HEADER =
+      "# Generated. Delete this line to keep your changes when the cluster is reconfigured.";
+
+  private JvmOptions() {}
+
+  static Path getFile(Path directory, String processId) {
+    return directory.resolve("jvm", processId + ".options");
+  }
+
+  /** Writes the options for a cluster whose processes all run on this machine. */
+  static void writeForLocalCluster(Path directory, ClusterConfiguration cluster)
+      throws IOException {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int coreShare = Math.max(2, CORE_OVERCOMMIT * coreCount / cluster.processes().size());
+    double minPercent = Math.min(25, 100 * MIN_LOCAL_HEAP_BYTES / memoryBytes);
+    for (ProcessConfiguration process : cluster.processes()) {
+      double percent = computeHeapPercent(process.role(), cluster.processes());
+      List<String> options = createOptions(cluster, process, Math.max(minPercent, percent));
+      if (process.role() != Role.COORDINATOR && coreShare < coreCount) {
+        options.add("-XX:ActiveProcessorCount=" + coreShare);
+      }
+      writeFile(directory, process, options);
+    }
+  }
+
+  /** Writes the options for the processes of one host, whose size is unknown. */
+  static void writeForHost(
+      Path directory, ClusterConfiguration cluster, List<ProcessConfiguration> hostProcesses)
+      throws IOException {
+    for (ProcessConfiguration process : hostProcesses) {
+      double percent = computeHeapPercent(process.role(), hostProcesses);
+      writeFile(directory, process, createOptions(cluster, process, percent));
+    }
+  }
+
+  /** Sites get less than a whole machine because their baskets are outside the heap. */
+  private static double computeHeapPercent(Role role, List<ProcessConfiguration> hostProcesses) {
+    long sameRoleCount = hostProcesses.stream().filter(other -> other.role() == role).count();
+    boolean dedicated = sameRoleCount == hostProcesses.size();
+    return switch (role) {
+      // Only the leader fills its heap.
+      case COORDINATOR -> hostProcesses.size() == 1 ? 70 : 25;
+      case AGGREGATOR -> (dedicated ? 70.0 : 10.0) / sameRoleCount;
+      case SITE -> (dedicated ? 50.0 : 40.0) / sameRoleCount;
+    };
+  }
+
+  private static List<String> createOptions(
+      ClusterConfiguration cluster, ProcessConfiguration process, double heapPercent) {
+    List<String> options = new ArrayList<>(List.of(HEADER));
+    options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
+    options.add("-XX:+ExitOnOutOfMemoryError");
+    if (cluster.listHostedSites(process.id()).size() == 1) {
+      // The heap of one site holds few, large arrays; see journal/process-model.md.
+      options.addAll(List.of("-XX:+UseSerialGC", "-Xms64m"));
+    } else {
+      options.addAll(List.of("-XX:+UseG1GC", "-Xms128m"));
+    }
+    if (process.role() == Role.SITE) {
+      // The default would limit the off-heap baskets to the size of the heap.
+      options.add("-XX:MaxDirectMemorySize=16t");
+    }
+    return options;
+  }
+
+  private static void writeFile(Path directory, ProcessConfiguration process, List<String> options)
+      throws IOException {
+    Path file = getFile(directory, process.id());
+    if (!Files.exists(file) || Files.readString(file).startsWith(HEADER)) {
+      FileDisk.replaceFile(file, String.join("\n", options) + "\n");
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.bordermine.cli.cluster;
+
+import io.bordermine.cli.configuration.ClusterConfiguration;
+import io.bordermine.client.ClientTls;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** A client of {@code /health/ready}. */
+final class ReadinessProbe implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ClusterConfiguration cluster;
+  private final HttpClient client;
+
+  ReadinessProbe(Path directory, ClusterConfiguration cluster) {
+    this.cluster = cluster;
+    var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (cluster.caFile() != null) {
+      builder.sslContext(ClientTls.createContext(directory.resolve(cluster.caFile())));
+    }
+    client = builder.build();
+  }
+
+  /** Returns an empty string if the process is ready. */
+  String fetchNotReadyReason(String processId) throws InterruptedException {
+    URI url = cluster.getProcess(processId).url().resolve("/health/ready");
+    try {
+      HttpResponse<String> response =
+          client.send(
+              HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT).build(),
+              HttpResponse.BodyHandlers.ofString());
+      // Another cluster on the same ports also answers 200.
+      boolean ready = response.statusCode() == 200 && response.body().contains(cluster.clusterId());
+      return ready ? "" : "status %d: %.300s".formatted(response.statusCode(), response.body());
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+}

@@ -1,0 +1,36 @@
+package io.bordermine.cli.cluster;
+
+import io.bordermine.cli.configuration.ClusterSettings;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options for {@link ClusterSettings}. An absent option keeps the current value. */
+final class SettingsOptions {
+  @Option(
+      names = "--window-days",
+      paramLabel = "D",
+      description = "Expire batches after D days. Default: only clients expire batches.")
+  private @Nullable Integer windowDays;
+
+  @Option(names = "--no-count-ahead", description = "Do not lower the floor in idle time.")
+  private boolean noCountAhead;
+
+  @Option(
+      names = "--max-result-itemsets",
+      paramLabel = "N",
+      description = "Refuse larger results. Default: 5000000.")
+  private @Nullable Integer maxResultItemsets;
+
+  @Option(
+      names = "--alpha",
+      description = "The sum of the sites' quotas, as a fraction of the floor count.")
+  private @Nullable Double alpha;
+
+  ClusterSettings applyTo(ClusterSettings current) {
+    return new ClusterSettings(
+        windowDays == null ? current.windowDays() : windowDays,
+        current.countAhead() && !noCountAhead,
+        maxResultItemsets == null ? current.maxResultItemsets() : maxResultItemsets,
+        alpha == null ? current.alpha() : alpha);
+  }
+}

@@ -1,0 +1,76 @@
+package io.bordermine.cli.node;
+
+import io.bordermine.cli.configuration.ClusterSettings;
+import io.bordermine.cli.configuration.ProcessConfiguration;
+import io.bordermine.cli.configuration.Role;
+import io.bordermine.cli.configuration.SiteConfiguration;
+import io.bordermine.cli.configuration.Validation;
+import io.bordermine.coordinator.aggregation.Aggregator;
+import io.bordermine.coordinator.api.LeaderRouter;
+import io.bordermine.coordinator.api.QueryApi;
+import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.coordinator.engine.MiningEngine;
+import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.protocol.Uplink;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Starts the components of a coordinator or an aggregator. */
+final class CoordinatorWiring {
+  private CoordinatorWiring() {}
+
+  static RoleServices startCoordinator(NodeContext context) throws IOException {
+    CoordinatorStore store = openStore(context);
+    ClusterSettings settings = context.cluster().settings();
+    var engine =
+        new MiningEngine(
+            context.createRuntime("engine"),
+            EngineSettings.create(
+                settings.countAhead(),
+                settings.maxResultItemsets(),
+                Objects.requireNonNullElse(settings.alpha(), EngineSettings.DEFAULT_ALPHA)),
+            store,
+            context.metrics());
+    engine.start();
+    Map<String, URI> urlsById =
+        context.cluster().listProcesses(Role.COORDINATOR).stream()
+            .collect(Collectors.toMap(ProcessConfiguration::id, ProcessConfiguration::url));
+    var queries =
+        new QueryApi(
+            engine,
+            store,
+            new LeaderRouter(context.processId(), urlsById, store::getLeaderId),
+            context.dataDirectory().resolve("results"),
+            QueryApi.Limits.createDefault(),
+            context.metrics());
+    return new RoleServices(queries::registerRoutes, () -> store.findProblem().orElse(""));
+  }
+
+  /** An aggregator stores nothing, so it has nothing to catch up on. */
+  static RoleServices startAggregator(NodeContext context) throws IOException {
+    var parents = new Uplink.Parents(context.listAddresses(Role.COORDINATOR, Uplink.SERVICE), true);
+    new Aggregator(context.createRuntime("aggregator"), parents).start();
+    return new RoleServices(_ -> {}, () -> "");
+  }
+
+  private static CoordinatorStore openStore(NodeContext context) throws IOException {
+    Validation.checkRange("the number of coordinators", context.cluster().queryUrls().size(), 1, 1);
+    List<SiteNodes> initialSites =
+        context.cluster().sites().stream().map(site -> createSiteNodes(context, site)).toList();
+    return CoordinatorStore.openSingle(
+        context.createRuntime("state"), context.processId(), initialSites);
+  }
+
+  private static SiteNodes createSiteNodes(NodeContext context, SiteConfiguration site) {
+    return new SiteNodes(
+        site.id(),
+        context.createEndpoint(site.primary()),
+        context.createEndpoint(site.replica()),
+        site.spares().stream().map(context::createEndpoint).toList());
+  }
+}

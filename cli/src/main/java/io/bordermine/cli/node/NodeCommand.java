@@ -1,0 +1,107 @@
+package io.bordermine.cli.node;
+
+import io.bordermine.cli.configuration.ClusterConfiguration;
+import io.bordermine.cli.configuration.ProcessConfiguration;
+import io.bordermine.cli.configuration.Role;
+import io.bordermine.cli.configuration.SiteConfiguration;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.system.ProcessExecutors;
+import io.bordermine.runtime.transport.TcpNetwork;
+import io.bordermine.server.HttpServer;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code node}. */
+@Command(name = "node", description = "Runs one process of a cluster in the foreground.")
+public final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--cluster", paramLabel = "FILE", required = true, description = "cluster.json.")
+  private Path clusterFile;
+
+  @Option(names = "--id", paramLabel = "ID", required = true, description = "The process id.")
+  private String processId;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path file = clusterFile.toAbsolutePath();
+    ClusterConfiguration cluster = ClusterConfiguration.readFile(file);
+    ProcessConfiguration process = cluster.getProcess(processId);
+    List<String> sites =
+        cluster.listHostedSites(processId).stream().map(SiteConfiguration::id).toList();
+    Path dataDirectory = file.resolveSibling(process.dataDirectory());
+    PidFile.acquireLock(file.resolveSibling(process.pidFile()));
+    PidFile.acquireLock(dataDirectory.resolve("lock"));
+    DirectoryIdentity.claimDirectory(
+        dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
+    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::haltProcess);
+
+    PrometheusMeterRegistry metrics = createMetrics(dataDirectory);
+    Credentials credentials =
+        cluster.caFile() == null
+            ? null
+            : NodeCredentials.loadAndWatch(
+                file.resolveSibling(cluster.caFile()).resolveSibling(""), process, sites, metrics);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    var network = new TcpNetwork(cluster.clusterId(), credentials, Math.clamp(coreCount / 2, 1, 8));
+    network.bind(process.getBindHost(), process.nodePort());
+    // A coordinator has one loop for mining and one for consensus, which mining must not delay.
+    int loopCount = process.role() == Role.COORDINATOR ? 2 : Math.clamp(sites.size(), 1, coreCount);
+    var executors = new ProcessExecutors(loopCount, coreCount);
+    var context = new NodeContext(cluster, processId, dataDirectory, executors, network, metrics);
+    RoleServices services =
+        switch (process.role()) {
+          case COORDINATOR -> CoordinatorWiring.startCoordinator(context);
+          case AGGREGATOR -> CoordinatorWiring.startAggregator(context);
+          case SITE -> SiteWiring.startSites(context);
+        };
+    var options =
+        new HttpServer.Options(
+            cluster.clusterId(),
+            process.getBindHost(),
+            process.url().getPort(),
+            credentials,
+            cluster.queryUrls(),
+            metrics,
+            services.notReadyReason());
+    try (var _ = new HttpServer(options, services.routes())) {
+      LoggerFactory.getLogger(NodeCommand.class).info("{} serves {}", processId, process.url());
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+
+  private static PrometheusMeterRegistry createMetrics(Path dataDirectory) {
+    var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmGcMetrics(),
+            new ProcessorMetrics(),
+            new UptimeMetrics(),
+            new FileDescriptorMetrics(),
+            new DiskSpaceMetrics(dataDirectory.toFile()))
+        .forEach(binder -> binder.bindTo(metrics));
+    return metrics;
+  }
+
+  /** A task that failed halfway may have left counts inconsistent; a restart recomputes them. */
+  private static void haltProcess(Thread thread, Throwable failure) {
+    try {
+      LoggerFactory.getLogger(NodeCommand.class)
+          .error("halting after an uncaught exception in thread {}", thread.getName(), failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.bordermine.cli.node;
+
+import io.bordermine.cli.configuration.ProcessConfiguration;
+import io.bordermine.cli.configuration.Validation;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.NodeIdentity;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads the credentials of a process and follows changes to their files. */
+final class NodeCredentials implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeCredentials.class);
+  private static final int RELOAD_SECONDS = 2;
+
+  private final Credentials credentials;
+  private String lastFailure = "";
+
+  private NodeCredentials(Credentials credentials) {
+    this.credentials = credentials;
+  }
+
+  static Credentials loadAndWatch(
+      Path directory, ProcessConfiguration process, List<String> sites, MeterRegistry metrics) {
+    Credentials credentials;
+    try {
+      credentials = new Credentials(directory, process.id());
+      NodeIdentity identity = NodeIdentity.fromCertificate(credentials.getCertificate());
+      Validation.checkArgument(
+          identity.role().equals(process.role().toString()) && identity.sites().containsAll(sites),
+          "the certificate of %s has role %s and sites %s, expected %s and %s"
+              .formatted(process.id(), identity.role(), identity.sites(), process.role(), sites));
+    } catch (IOException | GeneralSecurityException e) {
+      throw Validation.createError("cannot load the credentials in " + directory + ": " + e);
+    }
+    metrics.gauge(
+        "bordermine.certificate.expiry.timestamp.seconds",
+        credentials,
+        current -> current.getCertificate().getNotAfter().toInstant().getEpochSecond());
+    metrics.gauge(
+        "bordermine.revoked.credentials", credentials, current -> current.getRevocations().size());
+    var _ =
+        Executors.newScheduledThreadPool(
+                1, Thread.ofPlatform().name("credentials").daemon().factory())
+            .scheduleWithFixedDelay(
+                new NodeCredentials(credentials), RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
+    return credentials;
+  }
+
+  @Override
+  public void run() {
+    try {
+      credentials.reloadFiles();
+      lastFailure = "";
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      // A file may be only partly copied.
+      if (!lastFailure.equals(e.toString())) {
+        lastFailure = e.toString();
+        LOG.warn("keeping the loaded credentials, because reloading failed: {}", lastFailure);
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.bordermine.cli.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.cli.configuration.ClusterConfiguration;
+import io.bordermine.core.BordermineException;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.NodeIdentity;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+final class ClusterInitTest {
+  private static final String HOST_LIST = "coordinator hq.invalid\nsite a a1.invalid a2.invalid\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void bundleHoldsOnlyItsOwnKey() throws Exception {
+    runInit(HOST_LIST + "site b b1.invalid 2001:db8::2 b3.invalid");
+    Path bundle = directory.resolve("hosts/a1.invalid");
+    try (var files = Files.walk(bundle)) {
+      assertEquals(
+          List.of(
+              "bordermine@.service",
+              "cluster.json",
+              "credentials/a-primary.pem",
+              "credentials/ca.pem",
+              "credentials/revoked.pem",
+              "jvm/a-primary.options"),
+          files
+              .filter(Files::isRegularFile)
+              .map(file -> bundle.relativize(file).toString())
+              .sorted()
+              .toList());
+    }
+    for (String secret :
+        List.of(
+            "authority/ca-key.pem",
+            "tokens/analyst.token",
+            "hosts/a1.invalid/credentials/a-primary.pem")) {
+      assertEquals(
+          PosixFilePermissions.fromString("rw-------"),
+          Files.getPosixFilePermissions(directory.resolve(secret)));
+    }
+    assertFalse(Files.readString(bundle.resolve("cluster.json")).contains("b1.invalid"));
+    var certificate =
+        Credentials.readCertificate(
+            directory.resolve("hosts/2001:db8::2/credentials/b-replica.pem"));
+    assertTrue(
+        certificate.getSubjectAlternativeNames().contains(List.of(7, "2001:db8:0:0:0:0:0:2")));
+  }
+
+  @Test
+  void addsSiteAndKeepsExistingProcessesAndTokens() throws Exception {
+    ClusterConfiguration first = runInit(HOST_LIST, "--pack", "--window-days=90");
+    String token = Files.readString(directory.resolve("tokens/ingestion-a.token"));
+    var running =
+        new Credentials(directory.resolve("hosts/a1.invalid/credentials"), "sites-a1_invalid");
+
+    ClusterConfiguration second = runInit("site b hq.invalid a1.invalid\n" + HOST_LIST, "--pack");
+    assertTrue(second.processes().containsAll(first.processes()));
+    assertEquals(first, second.withTopology(first.processes(), first.sites()));
+    assertEquals(token, Files.readString(directory.resolve("tokens/ingestion-a.token")));
+    String newToken = Files.readString(directory.resolve("tokens/ingestion-b.token")).strip();
+    assertEquals("b", running.verifyToken(newToken).orElseThrow().site());
+    running.reloadFiles();
+    assertEquals(Set.of("a", "b"), NodeIdentity.fromCertificate(running.getCertificate()).sites());
+  }
+
+  @Test
+  void readsHostListAsSpreadsheetsSaveIt() throws Exception {
+    assertEquals(
+        runInit(HOST_LIST),
+        runInit(
+            "\uFEFFCoordinator;HQ.invalid;;\r\n;;;\r\n\"site\",a,\ta1.invalid,a2.invalid # note"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          site b b1.invalid                 | line 3: expected
+          site a b1.invalid b2.invalid      | line 3: site a is repeated
+          site ../b b1.invalid b2.invalid   | line 3: site id is
+          site b b1.invalid:7400 b2.invalid | line 3: host is
+          site b b1.invalid B1.invalid      | host b1.invalid is repeated
+          coordinator other.invalid         | expected 1 or 3
+          """)
+  void namesProblemOfHostList(String line, String expectedMessagePart) {
+    assertRefused(expectedMessagePart, () -> runInit(HOST_LIST + line));
+    assertFalse(Files.exists(directory.resolve("authority")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "countAhead"            | "windowdays": 9, "countAhead"    | settings.windowdays: unknown setting
+          "countAhead"            | "windowDays": 0, "countAhead"    | windowDays is 0
+          "countAhead"            | "windowDays": 1.5, "countAhead"  | settings.windowDays
+          "countAhead"            | "countAhead": true, "countAhead" | countAhead
+          "role" : "coordinator", | ''                               | processes[0].role: missing setting
+          "coordinator",          | "leader",                        | processes[0].role
+          7401                    | 70000                            | nodePort of coordinator-0 is 70000
+          7401                    | 7400                             | hq.invalid:7400 is repeated
+          "replica" : "a-replica" | "replica": "a-primary"           | a-primary is repeated
+          "replica" : "a-replica" | "replica": "absent"              | site a names absent
+          "formatVersion" : 1     | "formatVersion": 2               | formatVersion is 2
+          '"caFile".*|s(?=://)'   | ''                               | hq.invalid is not a loopback address
+          """)
+  void namesInvalidSetting(String pattern, String replacement, String expectedMessagePart)
+      throws Exception {
+    runInit(HOST_LIST);
+    Path file = directory.resolve("cluster.json");
+    Files.writeString(file, Files.readString(file).replaceAll(pattern, replacement));
+    assertRefused(expectedMessagePart, () -> ClusterConfiguration.readFile(file));
+  }
+
+  private ClusterConfiguration runInit(String hostList, String... options) throws Exception {
+    Path hosts = Files.writeString(directory.resolve("hosts.txt"), hostList);
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("--hosts=" + hosts, "--deployment-dir=" + directory));
+    CommandLine.populateCommand(new InitCommand(), arguments.toArray(String[]::new)).call();
+    return ClusterConfiguration.readFile(directory.resolve("cluster.json"));
+  }
+
+  private static void assertRefused(String expectedMessagePart, Executable action) {
+    String message = assertThrows(BordermineException.class, action).toString();
+    assertTrue(message.contains(expectedMessagePart), message);
+  }
+}

@@ -1,0 +1,34 @@
+package io.bordermine.runtime.transport;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayDeque;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the window against a link model in virtual time. */
+final class BulkWindowTest {
+  @ParameterizedTest
+  @CsvSource({"120, 2", "60, 10", "30, 50", "200, 100", "0.2, 10000"})
+  void fillsLinkWithShortQueue(double roundTripMillis, double megabitsPerSecond) {
+    int chunkCount = 2000;
+    long roundTripNanos = (long) (roundTripMillis * 1e6);
+    long chunkNanos = (long) (FrameType.MAX_PAYLOAD_BYTES * 8e3 / megabitsPerSecond);
+    var window = new BulkWindow();
+    var acknowledgementTimes = new ArrayDeque<Long>();
+    long nowNanos = 0;
+    long linkIdleNanos = 0;
+    for (int index = 0; index < chunkCount; index++) {
+      while (!window.isOpen()) {
+        nowNanos = acknowledgementTimes.remove();
+        window.recordAcknowledgement(nowNanos);
+      }
+      window.recordSend(FrameType.MAX_PAYLOAD_BYTES, nowNanos);
+      linkIdleNanos = Math.max(linkIdleNanos, nowNanos) + chunkNanos;
+      acknowledgementTimes.add(linkIdleNanos + roundTripNanos);
+      assertTrue(linkIdleNanos - nowNanos < 350_000_000, "queueing delay at chunk " + index);
+    }
+    long unusedNanos = linkIdleNanos - chunkCount * chunkNanos;
+    assertTrue(unusedNanos < 6 * roundTripNanos, "unused link time: " + unusedNanos + " ns");
+  }
+}

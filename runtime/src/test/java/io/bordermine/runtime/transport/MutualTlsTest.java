@@ -1,0 +1,109 @@
+package io.bordermine.runtime.transport;
+
+import static io.bordermine.runtime.transport.TransportFixture.assertContains;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.security.CertificateAuthority;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.NodeIdentity;
+import io.bordermine.runtime.transport.TransportFixture.Endpoint;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+final class MutualTlsTest {
+  @AutoClose private final TransportFixture fixture = new TransportFixture();
+  private final Path directory;
+  private final CertificateAuthority authority;
+  private final Credentials coordinator;
+  private final Credentials site;
+  private final TcpNetwork siteNetwork;
+  private final Address address;
+
+  MutualTlsTest(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    authority = CertificateAuthority.create(directory.resolve("authority"), "test");
+    coordinator = issueCredentials(authority, "coordinator", "coordinator");
+    site = issueCredentials(authority, "site", "site", "site-000");
+    siteNetwork = fixture.createNetwork(site);
+    address = fixture.startListening(fixture.createNetwork(coordinator));
+  }
+
+  @Test
+  void identifiesBothPeersByCertificate() throws Exception {
+    Endpoint client = fixture.openConnection(siteNetwork, address);
+    Connection accepted = fixture.takeAccepted().connection();
+    accepted.sendBulk(new byte[1 << 20]);
+    assertEquals(1 << 20, client.takeMessage().length);
+    assertTrue(client.connection().getPeer().hasRole("coordinator"));
+    assertFalse(client.connection().getPeer().hostsSite("site-000"));
+    assertTrue(accepted.getPeer().hostsSite("site-000"));
+    assertFalse(accepted.getPeer().hostsSite("site-001"));
+    assertFalse(accepted.getPeer().hasRole("coordinator"));
+  }
+
+  @Test
+  void refusesPlaintextOtherAuthorityAndOtherHostName() throws Exception {
+    var otherAuthority = CertificateAuthority.create(directory.resolve("other"), "test");
+    Credentials foreign = issueCredentials(otherAuthority, "foreign", "site", "site-000");
+    fixture.openConnection(fixture.createNetwork(foreign), address).takeCloseReason();
+    // This client trusts the server, so only the server's check can refuse the connection.
+    authority.copyPublicFiles(directory.resolve("foreign"));
+    var trusting = new Credentials(directory.resolve("foreign"), "foreign");
+    fixture.openConnection(fixture.createNetwork(trusting), address).takeCloseReason();
+    fixture.openConnection(fixture.createNetwork(null), address).takeCloseReason();
+    var otherName = new Address("localhost", address.port(), address.service());
+    assertContains("localhost", fixture.openConnection(siteNetwork, otherName).takeCloseReason());
+    assertEquals(0, fixture.accepted.size());
+  }
+
+  @Test
+  void closesRevokedPeerAndAcceptsItsRenewedCertificate() throws Exception {
+    Endpoint client = fixture.openConnection(siteNetwork, address);
+    fixture.takeAccepted();
+    revokeAtCoordinator(List.of(site.getCertificate().getSerialNumber()));
+    assertContains("revoked", client.takeCloseReason());
+    fixture.openConnection(siteNetwork, address).takeCloseReason();
+    assertEquals(0, fixture.accepted.size());
+
+    issueCredentials(authority, "site", "site", "site-000");
+    site.reloadFiles();
+    fixture.openConnection(siteNetwork, address).connection().send(new byte[2]);
+    assertEquals(2, fixture.takeAccepted().takeMessage().length);
+  }
+
+  @Test
+  @Timeout(60)
+  void forwardsRevocationsToPeerWhichStoresThem() throws Exception {
+    fixture.openConnection(siteNetwork, address);
+    revokeAtCoordinator(LongStream.rangeClosed(1, 2000).mapToObj(BigInteger::valueOf).toList());
+    while (site.getRevocations().size() == 0) {
+      Thread.sleep(20);
+    }
+    site.reloadFiles();
+    assertEquals(2000, new Credentials(directory.resolve("site"), "site").getRevocations().size());
+  }
+
+  private void revokeAtCoordinator(List<BigInteger> serials) throws Exception {
+    authority.revokeSerials(serials);
+    authority.copyPublicFiles(directory.resolve("coordinator"));
+    coordinator.reloadFiles();
+  }
+
+  private Credentials issueCredentials(
+      CertificateAuthority issuer, String id, String role, String... sites) throws Exception {
+    issuer.issueCertificate(
+        directory.resolve(id), id, "127.0.0.1", new NodeIdentity(role, Set.of(sites)));
+    return new Credentials(directory.resolve(id), id);
+  }
+}

@@ -1,0 +1,178 @@
+package io.bordermine.runtime.transport;
+
+import static io.bordermine.runtime.transport.TransportFixture.CLUSTER_ID;
+import static io.bordermine.runtime.transport.TransportFixture.FAST_TICK;
+import static io.bordermine.runtime.transport.TransportFixture.assertContains;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.transport.TransportFixture.Endpoint;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class TcpNetworkTest {
+  @AutoClose private final TransportFixture fixture = new TransportFixture();
+  private final TcpNetwork network = fixture.createNetwork(null);
+  private final Address address;
+  private final Random random = new Random(1);
+
+  TcpNetworkTest() throws IOException {
+    address = fixture.startListening(fixture.createNetwork(null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversMessagesOfEverySizeInOrder(boolean bulk) throws Exception {
+    int chunk = FrameType.MAX_PAYLOAD_BYTES;
+    List<byte[]> messages =
+        IntStream.of(0, 1, chunk - 1, chunk, chunk + 1, 2 * chunk, 130 << 20, 0, 7)
+            .mapToObj(this::createBytes)
+            .toList();
+    Endpoint client = fixture.openConnection(network, address);
+    messages.forEach(bulk ? client.connection()::sendBulk : client.connection()::send);
+    Endpoint server = fixture.takeAccepted();
+    for (byte[] expected : messages) {
+      assertArrayEquals(expected, server.takeMessage());
+    }
+    double payloadBytes = messages.stream().mapToInt(message -> message.length).sum();
+    assertEquals(1.0005, client.connection().getSentBytes() / payloadBytes, 0.0005);
+  }
+
+  @Test
+  void deliversEarlierMessagesBeforeClosingBothSides() throws Exception {
+    Endpoint client = fixture.openConnection(network, address);
+    Endpoint server = fixture.takeAccepted();
+    server.connection().send(new byte[] {7});
+    server.connection().close();
+    assertArrayEquals(new byte[] {7}, client.takeMessage());
+    assertEquals("peer: closed", client.takeCloseReason());
+    assertEquals("closed", server.takeCloseReason());
+  }
+
+  @Test
+  void smallMessageOvertakesBulkOnSlowLink() throws Exception {
+    Endpoint client =
+        fixture.openConnection(network.withLinkLimit(new LinkLimit(120, 2), _ -> true), address);
+    Endpoint server = fixture.takeAccepted();
+    server.connection().sendBulk(new byte[30 << 20]);
+    Thread.sleep(500);
+    server.connection().send(new byte[1]);
+    assertEquals(1, client.takeMessage().length);
+    assertTrue(server.connection().getSentBytes() < 3 << 20);
+  }
+
+  @Test
+  void refusesUnknownServiceAndOtherCluster() throws Exception {
+    var unknown = new Address(address.host(), address.port(), "other");
+    assertContains(
+        "no listener for service other",
+        fixture.openConnection(network, unknown).takeCloseReason());
+    TcpNetwork foreign = fixture.addNetwork(new TcpNetwork("foreign", null, 1));
+    assertContains("clusterId is", fixture.openConnection(foreign, address).takeCloseReason());
+    assertEquals(0, fixture.accepted.size());
+  }
+
+  @Test
+  void refusesOtherProtocolVersion() throws Exception {
+    try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
+      socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 99}));
+      assertContains(
+          "protocol version is 99",
+          new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+    }
+  }
+
+  @Test
+  void reportsStoppedPeerAsClose() throws Exception {
+    TcpNetwork stopped = fixture.createNetwork(null);
+    Address stoppedAddress = fixture.startListening(stopped);
+    stopped.close();
+    assertContains(
+        "cannot connect", fixture.openConnection(network, stoppedAddress).takeCloseReason());
+  }
+
+  @Test
+  void closesSilentPeerButNotIdlePeer() throws Exception {
+    TcpNetwork fast = fixture.addNetwork(new TcpNetwork(CLUSTER_ID, null, 1, FAST_TICK));
+    Endpoint idle = fixture.openConnection(fast, fixture.startListening(fast));
+    Endpoint idleServer = fixture.takeAccepted();
+    Thread.sleep(FAST_TICK.multipliedBy(2));
+    try (var silent = new ServerSocket(0, 1, InetAddress.ofLiteral(address.host()))) {
+      var silentAddress = new Address(address.host(), silent.getLocalPort(), "service");
+      assertContains("silent", fixture.openConnection(fast, silentAddress).takeCloseReason());
+    }
+    idle.connection().send(new byte[3]);
+    assertEquals(3, idleServer.takeMessage().length);
+  }
+
+  @Test
+  void closesWhenSendQueueOrMessageExceedsLimit() throws Exception {
+    Endpoint slow =
+        fixture.openConnection(network.withLinkLimit(new LinkLimit(100, 1), _ -> true), address);
+    byte[] message = new byte[1 << 20];
+    IntStream.range(0, 600).forEach(_ -> slow.connection().sendBulk(message));
+    assertContains("send queue", slow.takeCloseReason());
+
+    Endpoint client = fixture.openConnection(network, address);
+    client.connection().send(new byte[TcpNetwork.MAX_MESSAGE_BYTES + 1]);
+    assertContains("exceeds the limit", client.takeCloseReason());
+  }
+
+  @Test
+  void keepsServingAfterRandomFrames() throws Exception {
+    byte[] hello = ByteBufUtil.getBytes(new Hello(CLUSTER_ID, "service", 0).encode());
+    for (int iteration = 0; iteration < 200; iteration++) {
+      var frames = new ByteArrayOutputStream();
+      for (int index = 0; index < 8; index++) {
+        int header = random.nextInt(8) | (random.nextInt(8) == 0 ? FrameType.CONTINUED_FLAG : 0);
+        frames.write(createFrame(header, createBytes(random.nextInt(9))));
+      }
+      frames.write(createBytes(16));
+      Endpoint server;
+      try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
+        socket.getOutputStream().write(createFrame(FrameType.HELLO, hello));
+        server = fixture.takeAccepted();
+        frames.writeTo(socket.getOutputStream());
+      }
+      server.takeCloseReason();
+    }
+    fixture.openConnection(network, address).connection().send(new byte[5]);
+    assertEquals(5, fixture.takeAccepted().takeMessage().length);
+  }
+
+  @Test
+  void refusesPublicAddressWithoutCredentials() {
+    assertThrows(BordermineException.class, () -> network.bind("0.0.0.0", 0));
+  }
+
+  private byte[] createBytes(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static byte[] createFrame(int header, byte[] payload) {
+    return ByteBuffer.allocate(FrameType.HEADER_BYTES + payload.length)
+        .put((byte) header)
+        .putShort((short) payload.length)
+        .put(payload)
+        .array();
+  }
+}

@@ -1,0 +1,137 @@
+package io.bordermine.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+final class HttpServerTest {
+  private static final String TRUSTED_ORIGIN = "http://127.0.0.1:2";
+
+  private final CountDownLatch firstByteRead = new CountDownLatch(1);
+
+  @AutoClose
+  private final HttpServer server = new HttpServer(createOptions("127.0.0.1"), this::addRoutes);
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, localhost:1, Accept: */*",
+    "200, [::1]:1, Sec-Fetch-Site: same-origin",
+    "200, 127.0.0.1:1, Origin: http://127.0.0.1:1",
+    "200, 127.0.0.1:1, Origin: " + TRUSTED_ORIGIN,
+    "403, page.invalid:1, Origin: http://page.invalid:1",
+    "403, 127.0.0.1.invalid:1, Accept: */*",
+    "403, 127.0.0.1:1, Origin: http://page.invalid",
+    "403, 127.0.0.1:1, Origin: http://127.0.0.1:3",
+    "403, 127.0.0.1:1, Origin: null",
+    "403, 127.0.0.1:1, Sec-Fetch-Site: cross-site",
+  })
+  void checksHostAndOriginWithoutCredentials(int expectedStatus, String host, String header)
+      throws IOException {
+    assertResponse(sendRequest("GET /metrics", host, header), "HTTP/1.1 " + expectedStatus);
+  }
+
+  @Test
+  void permitsCrossOriginCallsOnlyFromTrustedOrigins() throws IOException {
+    String allowed = "Access-Control-Allow-Origin: " + TRUSTED_ORIGIN;
+    for (String request : List.of("OPTIONS /unavailable", "GET /unavailable")) {
+      assertResponse(sendRequest(request, "localhost", "Origin: " + TRUSTED_ORIGIN), allowed);
+      assertFalse(
+          sendRequest(request, "localhost", "Origin: http://page.invalid")
+              .contains("Allow-Origin"));
+    }
+  }
+
+  @Test
+  void convertsFailuresToJsonErrors() throws IOException {
+    assertResponse(
+        sendGet("/unavailable"),
+        "HTTP/1.1 503",
+        "Retry-After: 1",
+        "{\"error\":{\"code\":\"SITE_UNREACHABLE\",\"message\":\"down\",\"sites\":[\"a\"]}}");
+    assertResponse(sendGet("/absent"), "HTTP/1.1 404", "\"code\":\"NOT_FOUND\"");
+    assertResponse(sendGet("/health/ready"), "HTTP/1.1 503", "catching up");
+    assertResponse(sendGet("/metrics"), "route=\"GET /unavailable\",status=\"503\"");
+  }
+
+  @Test
+  void streamsAtEachFlushAndAbortsAfterFailure() throws IOException {
+    try (InputStream body = server.getUrl().resolve("/stream").toURL().openStream()) {
+      assertEquals('a', body.read());
+      firstByteRead.countDown();
+      assertThrows(IOException.class, body::readAllBytes);
+    }
+  }
+
+  @Test
+  void refusesPublicAddressWithoutCredentials() {
+    assertThrows(BordermineException.class, () -> createOptions("0.0.0.0"));
+  }
+
+  private static HttpServer.Options createOptions(String host) {
+    var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    return new HttpServer.Options(
+        "test", host, 0, null, List.of(URI.create(TRUSTED_ORIGIN)), metrics, () -> "catching up");
+  }
+
+  private void addRoutes(Routes routes) {
+    var error = new BordermineException(ErrorCode.SITE_UNREACHABLE, "down", List.of("a"));
+    routes.get("/unavailable", Access.ANALYST, _ -> CompletableFuture.failedFuture(error).get());
+    routes.get(
+        "/stream",
+        Access.ANALYST,
+        context -> {
+          context.res().getOutputStream().write('a');
+          context.res().getOutputStream().flush();
+          firstByteRead.await();
+          throw error;
+        });
+  }
+
+  private String sendGet(String path) throws IOException {
+    return sendRequest("GET " + path, "localhost", "Accept: */*");
+  }
+
+  /** Uses a socket because HTTP clients do not let the caller set Host. */
+  private String sendRequest(String requestLine, String host, String header) throws IOException {
+    URI url = server.getUrl();
+    try (var socket = new Socket(InetAddress.ofLiteral(url.getHost()), url.getPort())) {
+      String request =
+          String.join(
+              "\r\n",
+              requestLine + " HTTP/1.1",
+              "Host: " + host,
+              header,
+              "Connection: close",
+              "\r\n");
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static void assertResponse(String response, String... expectedParts) {
+    for (String expected : expectedParts) {
+      assertTrue(response.contains(expected), response);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.bordermine.systemtests;
+
+import static io.bordermine.systemtests.ClusterFixture.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
+import io.bordermine.client.ClientTls;
+import io.bordermine.client.ClusterFile;
+import io.bordermine.runtime.security.CertificateAuthority;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.Token;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+final class SecurityTest {
+  private static final String COORDINATOR = "coordinator-0";
+  private static final String SITE_PROCESS = "site-000-primary";
+  private static final String HOST_LIST =
+      """
+      coordinator 127.0.0.1
+      site site-000 127.0.0.1 127.0.0.1
+      site site-001 127.0.0.1 127.0.0.1
+      """;
+  private static final List<String> RESTRICTED_TOKENS =
+      List.of("monitoring", "analyst", "ingestion-site-000", "ingestion-site-001");
+
+  private final Path directory;
+  @AutoClose private final ClusterFixture cluster;
+  @AutoClose private final HttpClient http;
+
+  SecurityTest(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
+    var context = ClientTls.createContext(directory.resolve("credentials/ca.pem"));
+    http = HttpClient.newBuilder().sslContext(context).build();
+  }
+
+  @Test
+  void everyEndpointRefusesMissingInvalidAndInsufficientTokens() throws Exception {
+    List<String> invalidTokens =
+        List.of(
+            "",
+            "bm1....",
+            readToken("analyst").replace("analyst", "administrator"),
+            CertificateAuthority.create(directory.resolve("other"), "other")
+                .issueToken("other", Token.Role.ADMINISTRATOR, ""));
+    for (String process : List.of(COORDINATOR, SITE_PROCESS)) {
+      String index = sendRequest(process, "GET", "/v1/endpoints", readToken("monitoring")).body();
+      JsonNode endpoints = JsonMapper.shared().readTree(index);
+      assertTrue(endpoints.size() >= 6, index);
+      for (JsonNode endpoint : endpoints) {
+        String method = endpoint.get("method").asString();
+        String path = endpoint.get("path").asString().replaceAll("[{<]\\w+[}>]", "site-000");
+        if (method.equals("GET") && !path.startsWith("/v1/") && !path.equals("/metrics")) {
+          continue; // Readiness and static files.
+        }
+        for (String token : invalidTokens) {
+          assertEquals(401, sendRequest(process, method, path, token).statusCode(), path);
+        }
+        for (String name : RESTRICTED_TOKENS) {
+          int status = sendRequest(process, method, path, readToken(name)).statusCode();
+          assertEquals(
+              listPermittedTokens(process, method, path).contains(name),
+              status != 403 && status != 401,
+              method + " " + path + " with token " + name + " returned " + status);
+        }
+      }
+    }
+  }
+
+  @Test
+  void replacesAndRevokesCredentialsWithoutRestart() throws Exception {
+    String oldToken = readToken("analyst");
+    List<String> processIds = cluster.openCluster().listLocalProcessIds();
+    try (BordermineClient client = createAdministratorClient()) {
+      LocalClusterTest.insertAndQuery(client, 1);
+      runCredentialCommand("issue-token", List.of("analyst", "--role=analyst"));
+      runCredentialCommand("renew-certificate", processIds);
+      for (String id : processIds) {
+        Path credentials = cluster.getClusterFile().resolveSibling("credentials");
+        var renewed = Credentials.readCertificate(Credentials.getKeyFile(credentials, id));
+        String serial = renewed.getSerialNumber().toString(16);
+        waitUntil(id + " has loaded " + serial, () -> cluster.readLog(id).contains(serial));
+        assertEquals(200, sendRequest(id, "GET", "/metrics", oldToken).statusCode());
+      }
+      runCredentialCommand(
+          "revoke",
+          Stream.concat(Stream.of("--keep-newest", "analyst"), processIds.stream()).toList());
+      for (String id : processIds) {
+        waitUntil(
+            id + " refuses the revoked token",
+            () -> sendRequest(id, "GET", "/metrics", oldToken).statusCode() == 401);
+        assertEquals(200, sendRequest(id, "GET", "/metrics", readToken("analyst")).statusCode());
+      }
+      // Connections with a revoked certificate close within two seconds.
+      Thread.sleep(2500);
+      LocalClusterTest.insertAndQuery(client, 2);
+    }
+    for (String id : processIds) {
+      var process = cluster.openCluster().findProcess(id).orElseThrow();
+      String visibleText = cluster.readLog(id) + process.info().commandLine().orElseThrow();
+      assertFalse(visibleText.contains("bm1.") || visibleText.contains("PRIVATE KEY"), id);
+    }
+  }
+
+  /** The access policy, stated independently of the routes. */
+  private static Set<String> listPermittedTokens(String process, String method, String path) {
+    if (Set.of("/metrics", "/v1/endpoints").contains(path)) {
+      return Set.of("monitoring", "analyst");
+    }
+    if (process.equals(SITE_PROCESS)) {
+      return path.matches("/v1/sites/site-000/(batches/.*|log)")
+          ? Set.of("ingestion-site-000")
+          : Set.of();
+    }
+    return method.equals("GET") || path.matches("/v1/(queries|watch|counts)")
+        ? Set.of("analyst")
+        : Set.of();
+  }
+
+  private BordermineClient createAdministratorClient() throws IOException {
+    var settings = ClientSettings.fromClusterFile(ClusterFile.read(cluster.getClusterFile()));
+    return new BordermineClient(
+        new ClientSettings(
+            settings.queryUrls(),
+            settings.siteUrls(),
+            readToken("administrator"),
+            settings.caFile(),
+            settings.retryTimeout()));
+  }
+
+  private void runCredentialCommand(String name, List<String> arguments) throws Exception {
+    var command = Stream.of("cluster", name, "--deployment-dir=" + directory);
+    String output =
+        Commands.runBordermine(Stream.concat(command, arguments.stream()).toArray())
+            .assertSuccess();
+    output.lines().forEach(line -> assertTrue(Files.exists(Path.of(line)), line));
+  }
+
+  private String readToken(String name) throws IOException {
+    return Files.readString(directory.resolve("tokens", name + ".token")).strip();
+  }
+
+  private HttpResponse<String> sendRequest(
+      String processId, String method, String path, String token) throws Exception {
+    var request =
+        HttpRequest.newBuilder(cluster.getUrl(processId).resolve(path))
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}
