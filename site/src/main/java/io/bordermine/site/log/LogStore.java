@@ -1,9 +1,9 @@
 package io.bordermine.site.log;
 
 import io.bordermine.runtime.Disk;
+import io.bordermine.site.log.SegmentFormat.Frame;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +30,13 @@ public final class LogStore implements Closeable {
   public void recoverIndex() throws IOException {
     disk.syncDirectory();
     Map<Long, IndexEntry> entries = new HashMap<>();
-    List<IndexEntry> corruptEntries = new ArrayList<>();
+    Map<Long, Frame> frames = new HashMap<>();
     RecordId committed = RecordId.ORIGIN;
     for (long segment : files.listSegments()) {
-      for (SegmentFormat.Frame frame : files.scanSegment(segment)) {
-        IndexEntry entry = IndexEntry.of(segment, frame);
-        entries.merge(entry.getSequence(), entry, LogStore::selectEntry);
-        if (frame.payload() == SegmentFormat.Payload.CORRUPT) {
-          corruptEntries.add(entry);
+      for (Frame frame : files.scanSegment(segment)) {
+        long sequence = frame.header().getSequence();
+        if (frames.merge(sequence, frame, LogStore::selectFrame).equals(frame)) {
+          entries.put(sequence, IndexEntry.of(segment, frame));
         }
         if (frame.committed().sequence() > committed.sequence()) {
           committed = frame.committed();
@@ -45,16 +44,18 @@ public final class LogStore implements Closeable {
       }
     }
     // A committed record awaits repair. Any other may be torn, and must not count as durable.
-    for (IndexEntry entry : corruptEntries) {
-      if (entry.getSequence() > committed.sequence()) {
-        entries.remove(entry.getSequence(), entry);
+    for (Frame frame : frames.values()) {
+      long sequence = frame.header().getSequence();
+      if (frame.payload() == SegmentFormat.Payload.CORRUPT && sequence > committed.sequence()) {
+        entries.remove(sequence);
       }
     }
     index.resetEntries(entries, committed);
   }
 
-  private static IndexEntry selectEntry(IndexEntry earlier, IndexEntry later) {
-    return earlier.header().equals(later.header()) && !later.hasPayload() ? earlier : later;
+  private static Frame selectFrame(Frame earlier, Frame later) {
+    boolean sameRecord = earlier.header().equals(later.header());
+    return sameRecord && earlier.payload().compareTo(later.payload()) > 0 ? earlier : later;
   }
 
   public LogIndex getIndex() {

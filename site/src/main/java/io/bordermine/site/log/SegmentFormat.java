@@ -27,10 +27,11 @@ final class SegmentFormat {
    */
   record Frame(RecordHeader header, RecordId committed, int offset, int size, Payload payload) {}
 
+  /** In ascending order of preference among the frames of one record. */
   enum Payload {
+    CORRUPT,
     ABSENT,
-    INTACT,
-    CORRUPT
+    INTACT
   }
 
   /** Bytes to write at a file offset, and the frames that they hold. */

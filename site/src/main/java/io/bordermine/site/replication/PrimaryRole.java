@@ -162,7 +162,7 @@ final class PrimaryRole implements Cancellable {
           transfer.getRecordsCount()
               + transfer.getRepairsCount()
               + reply.getTransfer().getRepairsCount();
-      if (reconciled && recordCount == 0 && !heartbeatDue) {
+      if (reconciled && recordCount == 0 && !heartbeatDue && !writes.hasUnconfirmedRefusal()) {
         idleReply = reply;
         setTimer(HEARTBEAT_INTERVAL, this::resumeExchange);
       } else {
@@ -201,6 +201,7 @@ final class PrimaryRole implements Cancellable {
       request.setExchange(exchange).setEpoch(epoch).setPrimaryNode(copy.settings().node());
       byte[] message = request.build().toByteArray();
       sendMessage(connection, message);
+      writes.startExchange();
       awaitingReply = true;
       boolean expectsRecords =
           request.getFetchSequence() != 0 || request.getTransfer().getMissingPayloadsCount() > 0;

@@ -43,6 +43,11 @@ final class WriteQueue {
 
     boolean duplicate;
 
+    /** Withheld until a later exchange shows that this primary has not been replaced. */
+    @Nullable BordermineException refusal;
+
+    boolean refusalInExchange;
+
     Write(WriteRequest request, CompletableFuture<WriteResult> future) {
       this.request = request;
       this.future = future;
@@ -91,10 +96,30 @@ final class WriteQueue {
     failPendingWrites(ErrorCode.REPLICA_UNAVAILABLE);
   }
 
-  /** Replies to the writes whose records are at or below {@code sequence}, the replica's tail. */
+  boolean hasUnconfirmedRefusal() {
+    return pending.stream().anyMatch(write -> write.refusal != null);
+  }
+
+  /** Records that a request has been sent to the replica. */
+  void startExchange() {
+    pending.forEach(write -> write.refusalInExchange = write.refusal != null);
+  }
+
+  /**
+   * Ends an exchange. Replies to the writes whose records are at or below {@code sequence}, the
+   * replica's tail.
+   */
   void acknowledgeWrites(long sequence) {
     confirmedSequence = sequence;
-    pending.removeIf(this::completeIfConfirmed);
+    pending.removeIf(write -> completeIfConfirmed(write) || completeIfRefused(write));
+  }
+
+  private static boolean completeIfRefused(Write write) {
+    if (write.refusal == null || !write.refusalInExchange) {
+      return false;
+    }
+    write.future.completeExceptionally(write.refusal);
+    return true;
   }
 
   private boolean completeIfConfirmed(Write write) {
@@ -121,8 +146,9 @@ final class WriteQueue {
       return;
     }
     List<LogRecord> group = sequenceGroup();
-    acknowledgeWrites(confirmedSequence);
+    pending.removeIf(this::completeIfConfirmed);
     if (group.isEmpty()) {
+      runForwarder();
       return;
     }
     appending = true;
@@ -131,9 +157,7 @@ final class WriteQueue {
             () -> copy.store().appendRecords(group),
             () -> {
               appending = false;
-              if (forwarder != null) {
-                forwarder.run();
-              }
+              runForwarder();
               copy.state().setProblem(Source.DISK, "");
               appendGroup();
             },
@@ -142,6 +166,12 @@ final class WriteQueue {
               copy.state().setProblem(Source.DISK, "the last write to the log failed: " + error);
               failPendingWrites(ErrorCode.UNAVAILABLE);
             });
+  }
+
+  private void runForwarder() {
+    if (forwarder != null) {
+      forwarder.run();
+    }
   }
 
   /** A group ends before a repeated batch id, so every check sees its batch in the index. */
@@ -167,8 +197,7 @@ final class WriteQueue {
         group.add(record);
         batchIds.add(write.request.batchId());
       } catch (BordermineException e) {
-        pending.remove(write);
-        write.future.completeExceptionally(e);
+        write.refusal = e;
       }
     }
     return group;

@@ -163,6 +163,21 @@ class RecoveryTest {
   }
 
   @Test
+  void frameWithoutPayloadSupersedesFrameWithCorruptPayload() throws IOException {
+    site.insertBatch("a");
+    site.expireBatch("a");
+    replica.restartWith(SimulatedDisk::wipe);
+    for (Node node : List.of(primary, replica)) {
+      site.waitUntilWritable();
+      node.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET));
+    }
+    site.waitUntilWritable();
+    primary.restartWith(SimulatedDisk::wipe);
+    replica.restartWith(_ -> {});
+    assertBothLogs(List.of("a", "a"));
+  }
+
+  @Test
   void recordThatBothCopiesLostStopsTheSite() {
     insertBatches(10);
     primary.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_HEADER_OFFSET));

@@ -65,6 +65,12 @@ class ReplicationTest {
   }
 
   @Test
+  void isolatedPrimaryDoesNotDenyABatchThatItsSuccessorMayHold() {
+    site.simulation.getNetwork().isolateHost("primary");
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.getService().expireBatch("a"));
+  }
+
+  @Test
   void writesShareSyncsAndExcessWritesAreRefused() {
     long syncCount = primary.disk.getSyncCount();
     List<CompletableFuture<WriteResult>> writes =
