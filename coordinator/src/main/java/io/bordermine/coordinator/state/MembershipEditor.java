@@ -82,16 +82,20 @@ record MembershipEditor(ClusterState state, long timeMillis) {
         SiteNodes.fromRecord(current).toRecord(getNextVersion(), epoch));
   }
 
-  /**
-   * Starts {@code epoch} with {@code nodes}, which were chosen while the site was {@code observed}.
-   */
-  StateChange.Builder reassignSite(
-      SiteRecord observed, SiteNodes nodes, long epoch, String reason) {
-    if (!state.getSite(nodes.site()).equals(observed)) {
+  StateChange.Builder reassignSite(SiteObservation.Reassignment change) {
+    SiteObservation observation = change.observation();
+    String site = change.nodes().site();
+    if (!state.getSite(site).equals(observation.record())) {
       throw new BordermineException(
-          ErrorCode.UNAVAILABLE, "the nodes of site " + nodes.site() + " changed concurrently");
+          ErrorCode.UNAVAILABLE, "the nodes of site " + site + " changed concurrently");
     }
-    return updateSite("replace", reason, nodes.toRecord(observed.getJoinedVersion(), epoch));
+    SiteRecord.Builder next =
+        change
+            .nodes()
+            .toRecord(observation.record().getJoinedVersion(), observation.getHighestEpoch() + 1)
+            .toBuilder();
+    next.getAssignmentBuilder().setMinSequence(observation.getCommittedSequence());
+    return updateSite("replace", change.reason(), next.build());
   }
 
   static void checkArgument(boolean condition, String message) {

@@ -74,8 +74,7 @@ public final class MembershipService {
   }
 
   private CompletableFuture<Snapshot> reassignSite(SiteObservation.Reassignment change) {
-    return changeMembership(editor ->
-        editor.reassignSite(change.observed(), change.nodes(), change.epoch(), change.reason()));
+    return changeMembership(editor -> editor.reassignSite(change));
   }
 
   private CompletableFuture<Snapshot> changeMembership(

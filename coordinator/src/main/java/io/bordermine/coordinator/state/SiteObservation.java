@@ -23,12 +23,19 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
 
   private static final long LIVE_SILENCE_MILLIS = 5_000;
 
-  record Reassignment(SiteRecord observed, SiteNodes nodes, long epoch, String reason) {}
+  record Reassignment(SiteObservation observation, SiteNodes nodes, String reason) {}
 
   long getHighestEpoch() {
     return reports.stream()
         .mapToLong(NodeStatus::epoch)
         .reduce(record.getAssignment().getEpoch(), Math::max);
+  }
+
+  long getCommittedSequence() {
+    return reports.stream()
+        .filter(this::isServing)
+        .mapToLong(NodeStatus::sequence)
+        .reduce(record.getAssignment().getMinSequence(), Math::max);
   }
 
   Optional<Reassignment> planAutomaticChange() {
@@ -114,7 +121,7 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
   }
 
   private Optional<Reassignment> createReassignment(SiteNodes nodes, String reason) {
-    return Optional.of(new Reassignment(record, nodes, getHighestEpoch() + 1, reason));
+    return Optional.of(new Reassignment(this, nodes, reason));
   }
 
   private Optional<NodeEndpoint> findLiveSpare() {
@@ -122,9 +129,11 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
   }
 
   private boolean isServing(NodeEndpoint node) {
-    return findReport(node)
-        .filter(report -> report.serving() && report.epoch() == getHighestEpoch())
-        .isPresent();
+    return findReport(node).filter(this::isServing).isPresent();
+  }
+
+  private boolean isServing(NodeStatus report) {
+    return report.serving() && report.epoch() == getHighestEpoch();
   }
 
   private boolean isLive(NodeEndpoint node) {

@@ -2,6 +2,7 @@ package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
@@ -31,17 +32,17 @@ final class PrimaryRole implements Cancellable {
   private final Copy copy;
   private final EventLoop loop;
   private final WriteQueue writes;
-  private final long epoch;
+  private final SiteAssignment assignment;
   private final NodeEndpoint replica;
   private @Nullable Session session;
   private Cancellable timer = () -> {};
   private long retryMillis = MIN_RETRY_MILLIS;
 
-  PrimaryRole(Copy copy, WriteQueue writes, long epoch, NodeEndpoint replica) {
+  PrimaryRole(Copy copy, WriteQueue writes, SiteAssignment assignment) {
     this.copy = copy;
     this.writes = writes;
-    this.epoch = epoch;
-    this.replica = replica;
+    this.assignment = assignment;
+    replica = assignment.getReplica();
     loop = copy.runtime().loop();
     copy.state().setProblem(Source.REPLICATION, "connecting to replica " + replica.getId());
     openSession();
@@ -74,7 +75,7 @@ final class PrimaryRole implements Cancellable {
   }
 
   private final class Session implements Connection.Handler {
-    private final Reconciler reconciler = new Reconciler(copy);
+    private final Reconciler reconciler = new Reconciler(copy, assignment.getMinSequence());
     private final Exchange.Builder exchange =
         Exchange.newBuilder().setPrimaryIncarnation(copy.runtime().random().nextLong());
     private final Connection connection;
@@ -198,7 +199,10 @@ final class PrimaryRole implements Cancellable {
 
     private void sendRequest(ReplicationRequest.Builder request) {
       exchange.setNumber(exchange.getNumber() + 1);
-      request.setExchange(exchange).setEpoch(epoch).setPrimaryNode(copy.settings().node());
+      request
+          .setExchange(exchange)
+          .setEpoch(assignment.getEpoch())
+          .setPrimaryNode(copy.settings().node());
       byte[] message = request.build().toByteArray();
       sendMessage(connection, message);
       writes.startExchange();

@@ -14,11 +14,13 @@ import java.io.IOException;
 final class Reconciler {
   private final LogIndex index;
   private final RecordTransfer transfers;
+  private final long minSequence;
   private long fetchSequence;
   private long resentCount;
   private boolean reconciled;
 
-  Reconciler(Copy copy) {
+  Reconciler(Copy copy, long minSequence) {
+    this.minSequence = minSequence;
     index = copy.getIndex();
     transfers = new RecordTransfer(copy.store(), copy.settings().log());
   }
@@ -41,6 +43,9 @@ final class Reconciler {
       if (!reconciled && replicaTail.sequence() == index.getTail().sequence()) {
         requireRecord(index.getCommitted());
         requireRecord(replicaCommitted);
+        if (replicaTail.sequence() < minSequence) {
+          throw createLossError(minSequence);
+        }
         reconciled = true;
       }
     } else if (reconciled) {
@@ -71,10 +76,14 @@ final class Reconciler {
 
   private void requireRecord(RecordId committed) throws IOException {
     if (!index.containsRecord(committed)) {
-      throw new IOException(
-          ("sequence %d was committed, but neither copy is intact beyond sequence %d; restore the"
-                  + " site from a backup")
-              .formatted(committed.sequence(), index.getTail().sequence()));
+      throw createLossError(committed.sequence());
     }
+  }
+
+  private IOException createLossError(long committedSequence) {
+    return new IOException(
+        ("sequence %d was committed, but neither copy is intact beyond sequence %d; restore the"
+                + " site from a backup")
+            .formatted(committedSequence, index.getTail().sequence()));
   }
 }

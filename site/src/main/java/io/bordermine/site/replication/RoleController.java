@@ -103,7 +103,7 @@ final class RoleController {
     } else if (!stored.getPrimary().getId().equals(settings.node())) {
       copy.state().setProblem(Source.REPLICATION, "spare");
     } else {
-      role = new PrimaryRole(copy, writes, stored.getEpoch(), stored.getReplica());
+      role = new PrimaryRole(copy, writes, stored);
     }
   }
 
