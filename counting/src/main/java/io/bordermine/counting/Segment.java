@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 
 /**
  * The baskets of one batch as immutable off-heap dictionary codes.
@@ -23,13 +24,33 @@ public final class Segment {
   private static final int PAGE_ENTRY_COUNT = 1 << 13;
   private static final Cleaner CLEANER = Cleaner.create();
 
-  private final Arena arena = Arena.ofShared();
-  private final Cleaner.Cleanable deallocation = CLEANER.register(this, arena::close);
+  private final Arena arena;
+  private final Cleaner.Cleanable deallocation;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<Page> pages = new ArrayList<>(1);
   private int basketCount;
 
-  private Segment() {}
+  @SuppressWarnings("MustBeClosedChecker") // The deallocation closes the arena.
+  private Segment() {
+    arena = Arena.ofShared();
+    deallocation = CLEANER.register(this, arena::close);
+  }
+
+  /** Creates a view, which owns no memory. */
+  private Segment(List<Page> sharedPages) {
+    arena = Arena.global();
+    deallocation = () -> {};
+    pages.addAll(sharedPages);
+    basketCount = sharedPages.stream().mapToInt(Page::basketCount).sum();
+  }
+
+  /** Regroups {@code segments} into views of up to {@code maxPages} pages of about 8,000 items. */
+  public static List<Segment> slice(List<Segment> segments, int maxPages) {
+    return listPages(segments).stream()
+        .gather(Gatherers.windowFixed(maxPages))
+        .map(Segment::new)
+        .toList();
+  }
 
   /** Encodes {@code batch} and adds its new items to {@code dictionary}. */
   public static Segment encode(BasketBatch batch, ItemDictionary dictionary) {
@@ -100,7 +121,7 @@ public final class Segment {
   }
 
   private void addPage(PageBuffer buffer, int entryCount, int pageBasketCount) {
-    pages.add(new Page(this, buffer.writeEntries(entryCount, arena), entryCount));
+    pages.add(new Page(this, buffer.writeEntries(entryCount, arena), entryCount, pageBasketCount));
     basketCount += pageBasketCount;
   }
 
@@ -152,5 +173,5 @@ public final class Segment {
    * @param owner keeps the cleaner from freeing {@code memory} during a scan
    * @param entryCount the number of items and separators
    */
-  record Page(Segment owner, MemorySegment memory, int entryCount) {}
+  record Page(Segment owner, MemorySegment memory, int entryCount, int basketCount) {}
 }

@@ -8,6 +8,7 @@ import io.bordermine.counting.PlanCounts;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.LongPredicate;
 
 /**
@@ -94,20 +95,24 @@ final class BorderCounts {
     return true;
   }
 
-  /** Applies the counts of the baskets that enter and leave the window. Returns the change. */
-  Report applyBatches(PlanCounts added, PlanCounts removed) {
-    SparseVector differences = subtract(added.tracked(), removed.tracked());
+  /**
+   * Adds ({@code sign} 1) or removes ({@code sign} -1) the counts of baskets. Returns the change.
+   */
+  Report applyBaskets(PlanCounts counts, int sign) {
+    SparseVector differences = toDifferences(counts.tracked(), sign);
     for (int index = 0; index < differences.size(); index++) {
       tracked.add((int) differences.keys()[index], (int) differences.values()[index]);
     }
     return new Report(
         differences,
-        updateCandidates(subtract(added.candidates(), removed.candidates())),
-        updateItems(subtract(added.untrackedItems(), removed.untrackedItems())));
+        updateCandidates(toDifferences(counts.candidates(), sign)),
+        updateItems(toDifferences(counts.untrackedItems(), sign)));
   }
 
-  private static SparseVector subtract(CountList added, CountList removed) {
-    return added.toVector().subtract(removed.toVector());
+  private static SparseVector toDifferences(CountList counts, int sign) {
+    SparseVector vector = counts.toVector();
+    Arrays.setAll(vector.values(), index -> sign * vector.values()[index]);
+    return vector;
   }
 
   private SparseVector updateItems(SparseVector differences) {

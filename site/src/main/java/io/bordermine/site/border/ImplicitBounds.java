@@ -66,12 +66,16 @@ final class ImplicitBounds {
     }
   }
 
-  /** Above {@code maxSuspectCount} suspects, discards all bounds, which forces a recount. */
   void limitSuspects(long maxSuspectCount) {
     if (suspects.size() > maxSuspectCount) {
-      commonBound = Integer.MAX_VALUE;
-      clearSuspects();
+      discardBounds();
     }
+  }
+
+  /** Forces a recount. */
+  void discardBounds() {
+    commonBound = Integer.MAX_VALUE;
+    clearSuspects();
   }
 
   int getCommonBound() {

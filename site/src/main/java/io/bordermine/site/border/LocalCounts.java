@@ -4,13 +4,11 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
-import io.bordermine.counting.PlanCounter;
 import io.bordermine.counting.PlanCounts;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -25,10 +23,15 @@ import org.jspecify.annotations.Nullable;
  * cancellation for example, therefore leaves a consistent state and may be called again.
  */
 final class LocalCounts {
-  /** Batches are counted in groups of about this many baskets, which bounds temporary memory. */
+  /**
+   * A move can be cancelled between steps, which are whole operations of this many baskets or more.
+   */
   private static final int STEP_BASKETS = 4096;
 
-  private static final long MAX_STEP_CANDIDATES = 3_000_000;
+  /** A step is counted in slices of this many segment pages, which bounds temporary memory. */
+  private static final int SLICE_PAGES = 4;
+
+  private static final long MAX_SLICE_CANDIDATES = 3_000_000;
 
   /** A move over up to this many baskets is short: it never becomes a recount to save time. */
   private static final long SHORT_MOVE_BASKETS = 50_000;
@@ -42,8 +45,7 @@ final class LocalCounts {
   private final Window window;
   private final MemoryBudget budget;
   private final BorderMetrics metrics;
-  private Plan plan;
-  private PlanCounter counter;
+  private PreparedPlan prepared;
   private BorderCounts counts = new BorderCounts(0);
   private SitePosition position = SitePosition.ORIGIN;
 
@@ -63,17 +65,16 @@ final class LocalCounts {
   }
 
   /** Creates the counts of the empty log. */
-  LocalCounts(Plan plan, Window window, MemoryBudget budget, BorderMetrics metrics) {
+  LocalCounts(PreparedPlan prepared, Window window, MemoryBudget budget, BorderMetrics metrics) {
     this.window = window;
     this.budget = budget;
     this.metrics = metrics;
-    this.plan = plan;
-    this.counter = new PlanCounter(plan, window.getDictionary());
+    this.prepared = prepared;
   }
 
   /** Returns an independent copy that does not record changes. */
   LocalCounts fork() {
-    LocalCounts fork = new LocalCounts(plan, window, budget, metrics);
+    LocalCounts fork = new LocalCounts(prepared, window, budget, metrics);
     fork.counts = counts.copy();
     fork.position = position;
     fork.peakQuota = peakQuota;
@@ -103,7 +104,7 @@ final class LocalCounts {
   }
 
   Plan getPlan() {
-    return plan;
+    return prepared.plan();
   }
 
   SitePosition getPosition() {
@@ -166,7 +167,7 @@ final class LocalCounts {
 
   /** Returns false if the batches alone do not suffice to reach {@code target}. */
   private boolean applyOperations(SitePosition target, ScanContext context) {
-    long targetQuota = plan.getQuota(target.getBasketCount());
+    long targetQuota = getPlan().getQuota(target.getBasketCount());
     int direction = Long.signum(target.sequence() - position.sequence());
     // The higher quota applies in between, which minimizes temporary excesses and suspects.
     recordChange(counts.changeQuota(Math.max(counts.getQuota(), targetQuota)));
@@ -188,43 +189,51 @@ final class LocalCounts {
     return false;
   }
 
+  /** Returns false if a batch has been reclaimed or a slice holds too many candidates. */
   private boolean applyStep(SitePosition next, ScanContext context) {
     Window.Difference difference = window.computeDifference(position.sequence(), next.sequence());
-    PlanCounts added = countBatches(difference.added(), context);
-    PlanCounts removed = added == null ? null : countBatches(difference.removed(), context);
-    if (added == null || removed == null) {
-      return false;
-    }
-    ImplicitBounds implicit = counts.getImplicitBounds();
-    implicit.initializeSketch(computeSketchSize(next.getBasketCount()));
-    recordChange(counts.applyBatches(added, removed));
-    implicit.limitSuspects(budget.getSuspectLimit());
-    position = next;
-    enforceBudget();
-    metrics.recordUpdate(added.basketCount() + removed.basketCount());
-    return true;
-  }
-
-  private int computeSketchSize(long basketCount) {
-    long cellCount = Math.min(Math.max(4L * plan.size(), basketCount / 16), 4 * basketCount);
-    return Math.clamp(cellCount, 1, 1 << 24);
-  }
-
-  /** Returns null if a batch has been reclaimed or the batches hold too many candidates. */
-  private @Nullable PlanCounts countBatches(LongSet batches, ScanContext context) {
+    counts.getImplicitBounds().initializeSketch(computeSketchSize(next.getBasketCount()));
     try {
       return window.readBatches(
-          batches, context, segments -> counter.count(segments, 0, MAX_STEP_CANDIDATES, context));
+          difference.added(),
+          context,
+          added ->
+              window.readBatches(
+                  difference.removed(), context, removed -> applySegments(added, removed, next)));
     } catch (RefusalException e) {
       if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
         throw e;
       }
-    } catch (BordermineException e) {
-      if (e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
-        throw e;
-      }
+      return false;
     }
-    return null;
+  }
+
+  private boolean applySegments(List<Segment> added, List<Segment> removed, SitePosition next) {
+    try {
+      Segment.slice(added, SLICE_PAGES).forEach(slice -> applySlice(slice, 1));
+      Segment.slice(removed, SLICE_PAGES).forEach(slice -> applySlice(slice, -1));
+      position = next;
+      return true;
+    } catch (BordermineException e) {
+      // The counters are between two positions, so only a recount may follow.
+      counts.getImplicitBounds().discardBounds();
+      return false;
+    }
+  }
+
+  /** Is not cancellable, because a step must apply wholly. */
+  private void applySlice(Segment slice, int sign) {
+    PlanCounts sliceCounts =
+        prepared.counter().count(List.of(slice), 0, MAX_SLICE_CANDIDATES, ScanContext.SEQUENTIAL);
+    recordChange(counts.applyBaskets(sliceCounts, sign));
+    counts.getImplicitBounds().limitSuspects(budget.getSuspectLimit());
+    enforceBudget();
+    metrics.recordUpdate(slice.getBasketCount());
+  }
+
+  private int computeSketchSize(long basketCount) {
+    long cellCount = Math.min(Math.max(4L * getPlan().size(), basketCount / 16), 4 * basketCount);
+    return Math.clamp(cellCount, 1, 1 << 24);
   }
 
   private void recordChange(Report change) {
@@ -241,19 +250,21 @@ final class LocalCounts {
                 position.sequence(),
                 "suspects",
                 context,
-                segments -> counter.countCandidates(keys, segments, context).toVector())));
+                segments ->
+                    prepared.counter().countCandidates(keys, segments, context).toVector())));
   }
 
   /** Replaces all counters by a scan of the window at {@code target}. */
   void recount(SitePosition target, ScanContext context) {
-    BorderCounts recounted = new BorderCounts(plan.getQuota(target.getBasketCount()));
+    BorderCounts recounted = new BorderCounts(getPlan().getQuota(target.getBasketCount()));
     scanWithinBudget(
-        plan,
+        prepared,
         target,
         recounted,
         "recount",
         context,
-        (segments, watermark, limit) -> counter.count(segments, watermark, limit, context));
+        (segments, watermark, limit) ->
+            prepared.counter().count(segments, watermark, limit, context));
     if (changeOrigin != null) {
       Report previous = counts.createReport(Plan.ROOT, _ -> true);
       recordChange(recounted.createReport(Plan.ROOT, _ -> true).subtract(previous));
@@ -289,14 +300,15 @@ final class LocalCounts {
   }
 
   /** Changes to {@code successor}, and scans only for the counts that are not known. */
-  void extendPlan(Plan successor, ScanContext context) {
-    if (successor.getVersion() == plan.getVersion()) {
+  void extendPlan(PreparedPlan successor, ScanContext context) {
+    if (successor.plan().getVersion() == getPlan().getVersion()) {
       return;
     }
     BorderCounts extended = counts.copy();
-    PlanCounter successorCounter = new PlanCounter(successor, window.getDictionary());
-    int[] unknownIndexes = trackKnownItemsets(successor, extended);
-    if (unknownIndexes.length > 0 || !PlanRelations.includesExpansions(plan, successor)) {
+
+    int[] unknownIndexes = trackKnownItemsets(successor.plan(), extended);
+    if (unknownIndexes.length > 0
+        || !PlanRelations.includesExpansions(getPlan(), successor.plan())) {
       scanWithinBudget(
           successor,
           position,
@@ -304,11 +316,11 @@ final class LocalCounts {
           "expansion",
           context,
           (segments, watermark, limit) ->
-              successorCounter.countAdded(
-                  plan, unknownIndexes, segments, watermark, limit, context));
+              successor
+                  .counter()
+                  .countAdded(getPlan(), unknownIndexes, segments, watermark, limit, context));
     }
-    plan = successor;
-    counter = successorCounter;
+    prepared = successor;
     counts = extended;
     enforceBudget();
   }
@@ -316,12 +328,12 @@ final class LocalCounts {
   /** Returns the new plan indexes whose counts are unknown. */
   private int[] trackKnownItemsets(Plan successor, BorderCounts extended) {
     IntArrayList unknownIndexes = new IntArrayList();
-    for (int index = plan.size(); index < successor.size(); index++) {
+    for (int index = getPlan().size(); index < successor.size(); index++) {
       long key = Plan.createKey(successor.getParent(index), successor.getItem(index));
       if (successor.getParent(index) == Plan.ROOT) {
         String name = successor.getItemNames().get(successor.getItem(index));
         extended.trackItem(window.getDictionary().findCode(name), index);
-      } else if (!PlanRelations.isJoin(plan, key) || !extended.trackCandidate(key, index)) {
+      } else if (!PlanRelations.isJoin(getPlan(), key) || !extended.trackCandidate(key, index)) {
         unknownIndexes.add(index);
       }
     }
@@ -337,7 +349,7 @@ final class LocalCounts {
 
   /** Scans at the lowest watermark whose result fits, and adds the result to {@code target}. */
   private void scanWithinBudget(
-      Plan scannedPlan,
+      PreparedPlan scannedPlan,
       SitePosition scannedPosition,
       BorderCounts target,
       String cause,

@@ -1,7 +1,5 @@
 package io.bordermine.site.border;
 
-import io.bordermine.core.plan.Plan;
-
 /** Turns one copy's memory budget into limits and watermarks. Thread-safe. */
 final class MemoryBudget {
   /** An entry takes up to 4 bytes, and one plan may take half of the free budget. */
@@ -54,14 +52,7 @@ final class MemoryBudget {
   }
 
   /** Estimates how many candidates occur, to avoid a scan that would exceed the limit. */
-  static long estimateOccurringCandidates(Plan plan, long basketCount) {
-    long joinCount = 0;
-    for (int index = 0; index < plan.size(); index++) {
-      int operandCount = 0;
-      for (int offset = plan.getChildStart(index); offset < plan.getChildEnd(index); offset++) {
-        joinCount += plan.isExpanded(plan.getChild(offset)) ? operandCount++ : 0;
-      }
-    }
-    return Math.min(joinCount, CANDIDATES_PER_BASKET * basketCount);
+  static long estimateOccurringCandidates(PreparedPlan plan, long basketCount) {
+    return Math.min(plan.joinCount(), CANDIDATES_PER_BASKET * basketCount);
   }
 }

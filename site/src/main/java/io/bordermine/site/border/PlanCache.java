@@ -1,6 +1,7 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
+import io.bordermine.counting.ItemDictionary;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +15,11 @@ final class PlanCache {
   private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
   private final Map<Long, Reference> references = new HashMap<>();
+  private final ItemDictionary dictionary;
+
+  PlanCache(ItemDictionary dictionary) {
+    this.dictionary = dictionary;
+  }
 
   /** Returns the shared reference to {@code version}, which the caller must release once. */
   synchronized Reference acquireReference(long version) {
@@ -29,10 +35,10 @@ final class PlanCache {
   }
 
   /** One plan version, which may not have arrived yet. */
-  static final class Reference {
+  final class Reference {
     private final long version;
     private int holderCount;
-    private CompletableFuture<Plan> plan = new CompletableFuture<>();
+    private CompletableFuture<PreparedPlan> plan = new CompletableFuture<>();
     private boolean decoding;
     private int fetchCount;
     private long nextFetchNanos;
@@ -40,12 +46,12 @@ final class PlanCache {
     private Reference(long version) {
       this.version = version;
       if (version == Plan.EMPTY.getVersion()) {
-        plan.complete(Plan.EMPTY);
+        plan.complete(PreparedPlan.create(Plan.EMPTY, dictionary));
       }
     }
 
     /** Returns the current attempt to obtain the plan. */
-    synchronized CompletableFuture<Plan> getPlan() {
+    synchronized CompletableFuture<PreparedPlan> getPlan() {
       return plan;
     }
 
@@ -61,8 +67,9 @@ final class PlanCache {
     }
 
     /** Runs {@code decoder} unless the plan is present or another decoder is running. */
-    synchronized CompletableFuture<Plan> decodePlan(Supplier<Plan> decoder, Executor executor) {
-      CompletableFuture<Plan> attempt = plan;
+    synchronized CompletableFuture<PreparedPlan> decodePlan(
+        Supplier<Plan> decoder, Executor executor) {
+      CompletableFuture<PreparedPlan> attempt = plan;
       if (!attempt.isDone() && !decoding) {
         decoding = true;
         executor.execute(() -> runDecoder(decoder, attempt));
@@ -70,14 +77,14 @@ final class PlanCache {
       return attempt;
     }
 
-    private void runDecoder(Supplier<Plan> decoder, CompletableFuture<Plan> attempt) {
+    private void runDecoder(Supplier<Plan> decoder, CompletableFuture<PreparedPlan> attempt) {
       try {
         Plan decoded = decoder.get();
         if (decoded.getVersion() != version) {
           throw new IllegalArgumentException(
               "the plan has version %x, expected %x".formatted(decoded.getVersion(), version));
         }
-        attempt.complete(decoded);
+        attempt.complete(PreparedPlan.create(decoded, dictionary));
       } catch (RuntimeException e) {
         startAttempt();
         attempt.completeExceptionally(e);

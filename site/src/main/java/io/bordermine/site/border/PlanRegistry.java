@@ -106,7 +106,7 @@ final class PlanRegistry {
   }
 
   private CompletableFuture<LocalCounts> ensureCounts(
-      PlanSlot slot, Plan plan, SitePosition position, Job job) {
+      PlanSlot slot, PreparedPlan plan, SitePosition position, Job job) {
     if (slot.counts != null) {
       return completedFuture(slot.counts);
     }
@@ -143,7 +143,7 @@ final class PlanRegistry {
                 task.getPlanVersion(),
                 slot ->
                     fetchPlan(baseSlot)
-                        .thenCompose(base -> expandSlot(slot, base, task, to, job))));
+                        .thenCompose(base -> expandSlot(slot, base.plan(), task, to, job))));
   }
 
   private CompletableFuture<Report> expandSlot(
@@ -180,14 +180,14 @@ final class PlanRegistry {
   }
 
   /** Returns new counts, derived from those of the closest predecessor of the plan if any. */
-  CompletableFuture<LocalCounts> buildCounts(Plan plan, SitePosition position, Job job) {
+  CompletableFuture<LocalCounts> buildCounts(PreparedPlan plan, SitePosition position, Job job) {
     Map<PlanSlot, Plan> countedPlans = new LinkedHashMap<>();
     for (PlanSlot slot : slots.values()) {
       if (slot.counts != null) {
         countedPlans.put(slot, slot.counts.getPlan());
       }
     }
-    return supplyAsync(() -> findPredecessor(countedPlans, plan), runtime.workers())
+    return supplyAsync(() -> findPredecessor(countedPlans, plan.plan()), runtime.workers())
         .thenComposeAsync(
             source ->
                 source.isEmpty()
@@ -206,12 +206,12 @@ final class PlanRegistry {
   }
 
   private CompletableFuture<LocalCounts> deriveCounts(
-      Plan plan, PlanSlot source, SitePosition position, Job job) {
+      PreparedPlan plan, PlanSlot source, SitePosition position, Job job) {
     return forkCounts(source)
         .thenCompose(fork -> scanCounts(plan, fork, position, job))
         .whenCompleteAsync(
             (_, failure) ->
-                source.superseded |= failure == null && source.version != plan.getVersion(),
+                source.superseded |= failure == null && source.version != plan.plan().getVersion(),
             runtime.loop());
   }
 
@@ -223,7 +223,7 @@ final class PlanRegistry {
   }
 
   private CompletableFuture<LocalCounts> scanCounts(
-      Plan plan, Optional<LocalCounts> fork, SitePosition position, Job job) {
+      PreparedPlan plan, Optional<LocalCounts> fork, SitePosition position, Job job) {
     return job.submitScan(context -> {
       if (fork.isPresent()) {
         fork.get().moveTo(position, true, context);
@@ -241,8 +241,8 @@ final class PlanRegistry {
   }
 
   /** Returns the slot's plan on the event loop, and requests its chain while it is missing. */
-  CompletableFuture<Plan> fetchPlan(PlanSlot slot) {
-    CompletableFuture<Plan> plan = slot.reference.getPlan();
+  CompletableFuture<PreparedPlan> fetchPlan(PlanSlot slot) {
+    CompletableFuture<PreparedPlan> plan = slot.reference.getPlan();
     if (plan.isDone()) {
       return plan;
     }
@@ -253,7 +253,7 @@ final class PlanRegistry {
     return plan.whenCompleteAsync((_, _) -> {}, runtime.loop());
   }
 
-  private void requestChain(PlanSlot slot, CompletableFuture<Plan> plan) {
+  private void requestChain(PlanSlot slot, CompletableFuture<PreparedPlan> plan) {
     if (!slot.dropped && !plan.isDone()) {
       if (slot.reference.claimFetch(runtime.loop().nanoTime())) {
         chainRequester.accept(slot.version);

@@ -1,7 +1,6 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.SitePosition;
-import io.bordermine.core.plan.Plan;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +44,7 @@ final class PlanSlot {
   boolean superseded;
 
   /** The attempt for which a timer requests the plan's chain. */
-  @Nullable CompletableFuture<Plan> fetchedPlan;
+  @Nullable CompletableFuture<PreparedPlan> fetchedPlan;
 
   boolean dropped;
   ScanScheduler.@Nullable Job maintenanceJob;

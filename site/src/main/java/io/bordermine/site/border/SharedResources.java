@@ -8,7 +8,7 @@ public final class SharedResources {
   private static final long DEFAULT_MIN_CHECKPOINT_BASKETS = 250_000;
 
   final ItemDictionary dictionary = new ItemDictionary();
-  final PlanCache plans = new PlanCache();
+  final PlanCache plans = new PlanCache(dictionary);
   final ScanScheduler scheduler = new ScanScheduler();
   final long minCheckpointBaskets;
 

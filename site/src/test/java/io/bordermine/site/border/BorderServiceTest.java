@@ -22,7 +22,9 @@ import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.border.TestCoordinator.Step;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,26 @@ class BorderServiceTest {
         step.plan(), first, log.insertBatch(nCopies(40_000, Set.of("a", "b"))));
     coordinator.assertRefresh(
         step.plan(), first, log.insertBatch(nCopies(40_000, Set.of("a", "b"))));
+  }
+
+  @Test
+  void basketWithMillionsOfCandidatesFallsBackToARecount() {
+    List<String> names = IntStream.range(0, 2600).mapToObj(item -> "i" + item).toList();
+    int[] expandedIndexes = IntStream.rangeClosed(1, names.size()).toArray();
+    Plan plan =
+        coordinator
+            .extendPlan(Plan.EMPTY, new PlanDelta(0.5, names, new long[0], expandedIndexes))
+            .plan();
+    List<Set<String>> baskets = new ArrayList<>(nCopies(20_000, Set.of("i0", "i1")));
+    baskets.add(Set.copyOf(names));
+    SitePosition to = log.insertBatch(baskets);
+    ReferenceReport report =
+        ReferenceReport.decode(
+            coordinator.requestReply(coordinator.createRefresh(plan, first, to)));
+    assertEquals(20_001, report.counts().get(1L));
+    assertEquals(
+        Map.of(Plan.createKey(2, 0), Plan.computeExcess(20_001, 10_005)), report.excesses());
+    assertEquals(2, coordinator.getScanCount());
   }
 
   @Test

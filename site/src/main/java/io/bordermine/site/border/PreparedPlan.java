@@ -1,0 +1,19 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.counting.ItemDictionary;
+import io.bordermine.counting.PlanCounter;
+
+/** A plan with the derived data that all copies in the process share. */
+record PreparedPlan(Plan plan, PlanCounter counter, long joinCount) {
+  static PreparedPlan create(Plan plan, ItemDictionary dictionary) {
+    long joinCount = 0;
+    for (int index = 0; index < plan.size(); index++) {
+      int operandCount = 0;
+      for (int offset = plan.getChildStart(index); offset < plan.getChildEnd(index); offset++) {
+        joinCount += plan.isExpanded(plan.getChild(offset)) ? operandCount++ : 0;
+      }
+    }
+    return new PreparedPlan(plan, new PlanCounter(plan, dictionary), joinCount);
+  }
+}
