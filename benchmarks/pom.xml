@@ -12,5 +12,9 @@
       <groupId>io.bordermine</groupId>
       <artifactId>bordermine-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-simulation</artifactId>
+    </dependency>
   </dependencies>
 </project>

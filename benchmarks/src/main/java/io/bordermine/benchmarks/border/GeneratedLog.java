@@ -1,0 +1,84 @@
+package io.bordermine.benchmarks.border;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.formats.FimiParser;
+import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.site.CommittedLog;
+import io.bordermine.workload.generator.BatchKey;
+import io.bordermine.workload.generator.Chain;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A log that generates each batch when it is read. */
+final class GeneratedLog implements CommittedLog {
+  private final Chain chain;
+  private final List<Operation> operations = new ArrayList<>();
+  private final Map<Long, BatchKey> keys = new HashMap<>();
+  private final Map<BatchKey, BasketBatch> lastBatch = new RecentMap<>(1);
+  private SitePosition head = SitePosition.ORIGIN;
+
+  GeneratedLog(Chain chain) {
+    this.chain = chain;
+  }
+
+  SitePosition getHead() {
+    return head;
+  }
+
+  /** Returns the sequence of the insert. */
+  long insertBatch(BatchKey key) {
+    keys.put(head.sequence() + 1, key);
+    appendOperation(head.sequence() + 1, chain.countBaskets(key), 0);
+    return head.sequence();
+  }
+
+  void expireBatch(long insertSequence) {
+    appendOperation(insertSequence, 0, getOperation(insertSequence).basketCount());
+  }
+
+  private void appendOperation(long insertSequence, int inserted, int expired) {
+    head =
+        new SitePosition(
+            head.sequence() + 1,
+            0,
+            head.insertedBaskets() + inserted,
+            head.expiredBaskets() + expired);
+    operations.add(new Operation(head, insertSequence, inserted + expired));
+  }
+
+  @Override
+  public State getState() {
+    return new State(head, head.sequence(), 0, "");
+  }
+
+  @Override
+  public boolean confirmPosition(SitePosition position, boolean published) {
+    return position.sequence() <= head.sequence();
+  }
+
+  @Override
+  public Operation getOperation(long sequence) {
+    return operations.get((int) sequence - 1);
+  }
+
+  @Override
+  public BasketBatch readBatch(long insertSequence) {
+    return lastBatch.computeIfAbsent(
+        Objects.requireNonNull(keys.get(insertSequence)),
+        key -> FimiParser.parse(chain.generateBatch(key).toFimiText()));
+  }
+
+  @Override
+  public void addListener(Runnable listener) {}
+
+  @Override
+  public void observeCoordinatorTime(long timeMillis) {}
+
+  @Override
+  public void assign(SiteAssignment assignment) {}
+}
