@@ -76,7 +76,7 @@ public final class Aggregator {
               .computeIfAbsent(
                   request.getId(),
                   id -> new Relay(runtime, children, link, request, () -> relays.remove(id)))
-              .forward(link, request.getRangesList());
+              .forward(link, request);
         }
         case ACTIVE_PLANS -> {
           leader = link;

@@ -35,7 +35,7 @@ final class Relay {
   private final NodeRuntime runtime;
   private final ChildRegistry children;
   private final Request request;
-  private final OutgoingRequest outgoing;
+
   private final Runnable onFinished;
   private final Set<String> pendingSites = new HashSet<>();
   private final Set<ChildLink> askedLinks = new LinkedHashSet<>();
@@ -52,14 +52,15 @@ final class Relay {
     this.children = children;
     this.parent = parent;
     this.request = request;
-    this.outgoing = new OutgoingRequest(request);
+
     this.onFinished = onFinished;
   }
 
-  /** Sends the request to the copies that {@code ranges} name. */
-  void forward(Uplink.Link sender, List<SiteRange> ranges) {
+  /** Sends the request to the copies that {@code attempt} names. */
+  void forward(Uplink.Link sender, Request attempt) {
     parent = sender;
-    for (SiteRange range : ranges) {
+    OutgoingRequest outgoing = new OutgoingRequest(attempt);
+    for (SiteRange range : attempt.getRangesList()) {
       Optional<SiteCopy> copy =
           children.getCopies(range.getSite()).stream()
               .filter(candidate ->

@@ -37,7 +37,7 @@ final class Call {
 
   private final SessionContext context;
   private final Request request;
-  private final OutgoingRequest outgoing;
+  private OutgoingRequest outgoing;
   private final Routing routing;
   private final Handler handler;
   private final Map<Integer, PendingSite> pendingSites = new LinkedHashMap<>();
@@ -108,6 +108,12 @@ final class Call {
       context.dispatcher().register(request.getId(), this);
       sendDueRequests();
     }
+  }
+
+  /** Repeats a background request as a foreground one, which raises its priority at the sites. */
+  void prioritize() {
+    outgoing = new OutgoingRequest(request.toBuilder().setBackground(false).build());
+    pendingSites.values().forEach(pending -> pending.askedCopy = null);
   }
 
   boolean isComplete() {

@@ -118,6 +118,9 @@ final class Expansion {
 
   /** Gives the remaining steps the priority of a query. */
   void prioritize() {
+    if (background && call != null) {
+      call.prioritize();
+    }
     background = false;
   }
 

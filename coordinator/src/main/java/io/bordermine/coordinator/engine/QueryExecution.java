@@ -164,7 +164,9 @@ final class QueryExecution extends Execution {
   }
 
   private boolean mayHoldAsSlow(Tier tier, int site) {
-    if (query.allowLag() == AllowLag.NONE || !isPastSlowSiteDelay()) {
+    if (query.allowLag() == AllowLag.NONE
+        || !isPastSlowSiteDelay()
+        || !sites.hasBeenReachableFor(site, SLOW_SITE_DELAY)) {
       return false;
     }
     long changes =

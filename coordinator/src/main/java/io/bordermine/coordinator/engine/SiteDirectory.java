@@ -69,6 +69,11 @@ final class SiteDirectory {
     return getServingCopies(site).isEmpty();
   }
 
+  boolean hasBeenReachableFor(int site, Duration duration) {
+    return getServingCopies(site).stream()
+        .anyMatch(copy -> loop.nanoTime() - copy.servingSinceNanos() > duration.toNanos());
+  }
+
   /** Returns the newest position in a heartbeat. It is a hint until a probe has verified it. */
   SitePosition getReportedPosition(int site) {
     return getServingCopies(site).stream()

@@ -145,7 +145,15 @@ public final class ChildRegistry {
         // The copy has already moved to another aggregator.
         return;
       }
-      SiteCopy copy = new SiteCopy(status, link, runtime.loop().nanoTime());
+      long now = runtime.loop().nanoTime();
+      SiteCopy copy =
+          new SiteCopy(
+              status,
+              link,
+              now,
+              previous != null && sameLink && previous.status().hasCommitted()
+                  ? previous.servingSinceNanos()
+                  : now);
       copies.put(status.getNode(), copy);
       nodesBySite.put(status.getSite(), status.getNode());
       assignments

@@ -2,8 +2,12 @@ package io.bordermine.coordinator.routing;
 
 import io.bordermine.protocol.wire.CopyStatus;
 
-/** The last heartbeat of one copy of a site, and the link that it arrived on. */
-public record SiteCopy(CopyStatus status, ChildLink link, long heardNanos) {
+/**
+ * The last heartbeat of one copy of a site, and the link that it arrived on.
+ *
+ * @param servingSinceNanos when the copy last connected or finished its recovery
+ */
+public record SiteCopy(CopyStatus status, ChildLink link, long heardNanos, long servingSinceNanos) {
   public String getNode() {
     return status.getNode();
   }

@@ -1,0 +1,145 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import io.bordermine.workload.history.CheckReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** One run whose cluster shape, baskets, queries and faults all derive from a seed. */
+final class ClusterScenario {
+  private static final int STEP_COUNT = 150;
+  private static final List<String> SUPPORTS =
+      List.of("1", "0.5", "0.25", "0.2", "0.1", "0.07", "0.05", "0.03");
+
+  private final SimulatedCluster cluster;
+  private final RecordingClient client;
+  private final FaultInjector faults;
+  private final RandomGenerator random;
+  private final List<Map.Entry<Site, String>> liveBatches = new ArrayList<>();
+  private final List<AnswerStream> streams = new ArrayList<>();
+  private int firstItem;
+
+  ClusterScenario(long seed) {
+    SplittableRandom draw = new SplittableRandom(~seed);
+    EngineSettings engine =
+        new EngineSettings(
+            draw.nextBoolean(),
+            100_000,
+            400_000,
+            draw.nextInt(4) == 0 ? 100 : 100_000,
+            draw.nextDouble(0.3, 0.9));
+    long borderBytes = draw.nextBoolean() ? 1 << 24 : 1L << draw.nextInt(8, 20);
+    cluster =
+        new SimulatedCluster(
+            seed,
+            new SimulatedCluster.Shape(
+                draw.nextInt(1, 6),
+                draw.nextInt(3),
+                draw.nextBoolean() ? 1 : 3,
+                borderBytes,
+                engine));
+    client = new RecordingClient(cluster);
+    faults = new FaultInjector(cluster);
+    random = cluster.simulation.getRandom();
+  }
+
+  /** Checks safety throughout and liveness after healing, and returns what was checked. */
+  CheckReport.Totals run() {
+    double faultRate = random.nextInt(4) == 0 ? 0 : random.nextDouble(0.2);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      if (random.nextDouble() < faultRate) {
+        faults.injectFault();
+      }
+      switch (random.nextInt(20)) {
+        case 0, 1, 2, 3, 4, 5 -> insertBatch();
+        case 6, 7, 8, 9 -> expireBatch();
+        case 10, 11, 12, 13, 14, 15 -> sendQuery();
+        case 16 -> faults.healAll();
+        default -> faults.healOneMachine();
+      }
+      cluster.simulation.runFor(
+          Duration.ofMillis(random.nextInt(random.nextInt(10) == 0 ? 4000 : 100)));
+    }
+    faults.healAll();
+    cluster.waitUntilHealthy();
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    client.insertBatch(0, "tea jam");
+    client.queryCounts("0.1");
+    for (AnswerStream stream : streams) {
+      assertTrue(stream.error == null || stream.error.getCode() != ErrorCode.INTERNAL);
+    }
+    return client.checkHistory();
+  }
+
+  long getEventCount() {
+    return cluster.simulation.getEventCount();
+  }
+
+  private void insertBatch() {
+    Site site = faults.chooseElement(cluster.sites);
+    firstItem += random.nextInt(8) == 0 ? 1 : 0;
+    int size = random.nextInt(random.nextBoolean() ? 4 : 60);
+    List<List<String>> baskets =
+        random.nextInt(8) == 0
+            ? Collections.nCopies(size, createBasket())
+            : Stream.generate(this::createBasket).limit(size).toList();
+    String batchId = client.createBatch(site, baskets);
+    for (int attempt = random.nextInt(5) == 0 ? 2 : 1; attempt > 0; attempt--) {
+      var _ =
+          client
+              .sendWrite(site, batchId, true)
+              .thenRun(() -> liveBatches.add(Map.entry(site, batchId)));
+    }
+  }
+
+  private List<String> createBasket() {
+    return Stream.generate(() -> "item-" + (firstItem + random.nextInt(1 + random.nextInt(12))))
+        .limit(random.nextInt(1, 8))
+        .distinct()
+        .toList();
+  }
+
+  private void expireBatch() {
+    if (!liveBatches.isEmpty()) {
+      Map.Entry<Site, String> batch = liveBatches.remove(random.nextInt(liveBatches.size()));
+      var _ = client.sendWrite(batch.getKey(), batch.getValue(), false);
+    }
+  }
+
+  private void sendQuery() {
+    QueryEngine engine =
+        (random.nextInt(4) == 0 ? faults.chooseElement(cluster.coordinators) : cluster.getLeader())
+            .getEngine();
+    Threshold threshold =
+        random.nextInt(4) == 0
+            ? new Threshold.MinCount(random.nextInt(1, 60))
+            : Threshold.parseSupport(faults.chooseElement(SUPPORTS));
+    AnswerStream stream =
+        random.nextInt(30) == 0
+            ? client.startWatch(engine, threshold)
+            : client.sendQuery(
+                engine,
+                threshold,
+                faults.chooseElement(List.of(AllowLag.values())),
+                Duration.ofMillis(random.nextInt(30_000)));
+    streams.add(stream);
+    if (random.nextInt(15) == 0) {
+      cluster.simulation.schedule(
+          Duration.ofMillis(random.nextInt(200)), stream.subscription::cancel);
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package io.bordermine.systemtests.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.LogEntry;
+import io.bordermine.client.QueryAnswer;
+import io.bordermine.client.WriteReply;
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Threshold;
+import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.site.ingestion.IngestionService;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.replication.ReplicatedLog;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import io.bordermine.workload.history.CheckReport;
+import io.bordermine.workload.history.History;
+import io.bordermine.workload.history.HistoryChecker;
+import io.bordermine.workload.history.Query;
+import io.bordermine.workload.history.ReceivedAnswer;
+import io.bordermine.workload.history.Write;
+import io.bordermine.workload.oracle.RecordedBatches;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends writes and queries to a simulated cluster, and checks their history against the promises.
+ */
+final class RecordingClient {
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final RecordedBatches batches = new RecordedBatches();
+  private final Map<String, List<List<String>>> basketsByBatchId = new HashMap<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final List<Query> queries = new ArrayList<>();
+  private int answerCount;
+
+  RecordingClient(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.simulation = cluster.simulation;
+  }
+
+  /** Parses baskets such as {@code 7x tea jam / rye}. */
+  static List<List<String>> parseBaskets(String text) {
+    List<List<String>> baskets = new ArrayList<>();
+    for (String basket : text.split("/", -1)) {
+      List<String> words = List.of(basket.strip().split(" ", -1));
+      boolean repeated = words.getFirst().matches("\\d+x");
+      baskets.addAll(
+          repeated
+              ? Collections.nCopies(
+                  Integer.parseInt(words.getFirst().replace("x", "")),
+                  words.subList(1, words.size()))
+              : List.of(words));
+    }
+    return baskets;
+  }
+
+  String createBatch(Site site, List<List<String>> baskets) {
+    String batchId = "batch-" + basketsByBatchId.size();
+    basketsByBatchId.put(batchId, baskets);
+    batches.addBatch(site.id(), batchId, baskets);
+    return batchId;
+  }
+
+  CompletableFuture<Void> sendWrite(Site site, String batchId, boolean insert) {
+    List<List<String>> baskets = requireNonNull(basketsByBatchId.get(batchId));
+    BasketBatchBuilder builder = new BasketBatchBuilder();
+    for (List<String> basket : baskets) {
+      basket.forEach(builder::addItem);
+      builder.endBasket();
+    }
+    long sentNanos = simulation.getNanoTime();
+    int index = writes.size();
+    writes.add(
+        new Write(site.id(), batchId, insert, baskets.size(), sentNanos, Long.MAX_VALUE, null));
+    IngestionService ingestion = site.primary().getIngestion();
+    return (insert
+            ? ingestion.insertBatch(batchId, null, EncodedBatch.of(builder.build()))
+            : ingestion.expireBatch(batchId))
+        .thenAccept(result ->
+            writes.set(
+                index,
+                new Write(
+                    site.id(),
+                    batchId,
+                    insert,
+                    baskets.size(),
+                    sentNanos,
+                    simulation.getNanoTime(),
+                    new WriteReply(result.sequence(), result.basketCount(), result.duplicate()))));
+  }
+
+  String insertBatch(int siteIndex, String baskets) {
+    return insertBatch(siteIndex, parseBaskets(baskets));
+  }
+
+  String insertBatch(int siteIndex, List<List<String>> baskets) {
+    Site site = cluster.sites.get(siteIndex);
+    String batchId = createBatch(site, baskets);
+    simulation.waitFor(sendWrite(site, batchId, true), SimulatedCluster.TIMEOUT);
+    return batchId;
+  }
+
+  void expireBatch(int siteIndex, String batchId) {
+    simulation.waitFor(
+        sendWrite(cluster.sites.get(siteIndex), batchId, false), SimulatedCluster.TIMEOUT);
+  }
+
+  AnswerStream sendQuery(
+      QueryEngine engine, Threshold threshold, AllowLag allowLag, Duration timeout) {
+    AnswerStream stream = new AnswerStream(threshold, allowLag);
+    stream.subscription =
+        engine.submitQuery(new QueryEngine.Query(threshold, allowLag, timeout, false), stream);
+    return stream;
+  }
+
+  AnswerStream startWatch(QueryEngine engine, Threshold threshold) {
+    AnswerStream stream = new AnswerStream(threshold, AllowLag.SLOW);
+    stream.subscription = engine.watchThreshold(threshold, stream);
+    return stream;
+  }
+
+  AnswerStream runQuery(String support, AllowLag allowLag) {
+    AnswerStream stream =
+        sendQuery(
+            cluster.getLeader().getEngine(),
+            Threshold.parseSupport(support),
+            allowLag,
+            SimulatedCluster.TIMEOUT.minusSeconds(1));
+    simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
+    return stream;
+  }
+
+  /** Returns the exact counts, keyed by the items joined with spaces. */
+  Map<String, Long> queryCounts(String support) {
+    return runQuery(support, AllowLag.NONE).getCounts();
+  }
+
+  /** Checks every write and answer so far. All sites must be healthy. */
+  CheckReport.Totals checkHistory() {
+    History history = new History();
+    writes.forEach(history::addWrite);
+    queries.forEach(history::addQuery);
+    CheckReport report =
+        HistoryChecker.checkHistory(
+            history,
+            cluster.sites.stream().collect(Collectors.toMap(Site::id, RecordingClient::readLog)),
+            batches);
+    assertEquals(List.of(), report.getViolations());
+    return report.getTotals();
+  }
+
+  private static List<LogEntry> readLog(Site site) {
+    ReplicatedLog log = site.replica().getIngestion().getLog();
+    return LongStream.rangeClosed(1, requireNonNull(log.getState().committed()).sequence())
+        .mapToObj(log.getIndex()::getHeader)
+        .map(header ->
+            new LogEntry(
+                header.getSequence(),
+                header.isInsert() ? "insert" : "expire",
+                header.batchId(),
+                log.getOperation(header.getSequence()).basketCount()))
+        .toList();
+  }
+
+  /** What one query or watch has received. */
+  final class AnswerStream implements QueryEngine.Listener {
+    final List<Answer> answers = new ArrayList<>();
+    @Nullable BordermineException error;
+    Cancellable subscription = () -> {};
+    private Query query;
+
+    private AnswerStream(Threshold threshold, AllowLag allowLag) {
+      query =
+          new Query(
+              threshold,
+              allowLag.name().toLowerCase(Locale.ROOT),
+              simulation.getNanoTime(),
+              new ArrayList<>());
+      queries.add(query);
+    }
+
+    boolean hasEnded() {
+      return error != null || (!answers.isEmpty() && answers.getLast().isExact());
+    }
+
+    Answer getExactAnswer() {
+      if (error != null) {
+        throw error;
+      }
+      assertTrue(answers.getLast().isExact());
+      return answers.getLast();
+    }
+
+    Map<String, Long> getCounts() {
+      ItemsetTable table = getExactAnswer().itemsets();
+      return IntStream.range(0, table.getRowCount())
+          .boxed()
+          .collect(
+              Collectors.toMap(
+                  row -> String.join(" ", table.getItems(row)), row -> table.counts()[row]));
+    }
+
+    @Override
+    public void onAnswer(Answer answer) {
+      Map<String, Long> cut = new TreeMap<>();
+      answer.cut().positions().forEach((site, position) -> cut.put(site, position.sequence()));
+      QueryAnswer line =
+          new QueryAnswer(
+              answer.isExact() ? "exact" : "approximate",
+              "result-" + answerCount++,
+              cut,
+              answer.cut().getBasketCount(),
+              answer.minCount(),
+              answer.itemsets().getRowCount(),
+              answer.unlistedUpperBound(),
+              answer.laggingSites(),
+              answer.unreachableSites(),
+              List.of());
+      query.answers().add(new ReceivedAnswer(simulation.getNanoTime(), line, answer::itemsets));
+      answers.add(answer);
+      if (answer.isExact()) {
+        // Each later answer of a watch is checked as a query of its own.
+        query =
+            new Query(query.threshold(), query.allowLag(), query.sentNanos(), new ArrayList<>());
+        queries.add(query);
+      }
+    }
+
+    @Override
+    public void onError(BordermineException failure) {
+      error = failure;
+    }
+  }
+}
