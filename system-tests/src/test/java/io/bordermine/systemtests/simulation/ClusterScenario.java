@@ -75,9 +75,9 @@ final class ClusterScenario {
           Duration.ofMillis(random.nextInt(random.nextInt(10) == 0 ? 4000 : 100)));
     }
     faults.healAll();
-    cluster.waitUntilHealthy();
     cluster.simulation.runFor(Duration.ofSeconds(30));
-    client.insertBatch(0, "tea jam");
+    IntStream.range(0, cluster.sites.size()).forEach(site -> client.insertBatch(site, "tea jam"));
+    cluster.waitUntilHealthy();
     client.queryCounts("0.1");
     for (AnswerStream stream : streams) {
       assertTrue(stream.error == null || stream.error.getCode() != ErrorCode.INTERNAL);
