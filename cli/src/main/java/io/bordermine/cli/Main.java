@@ -6,12 +6,14 @@ import io.bordermine.cli.client.QueryCommand;
 import io.bordermine.cli.client.RulesCommand;
 import io.bordermine.cli.client.StatusCommand;
 import io.bordermine.cli.client.WatchCommand;
+import io.bordermine.cli.cluster.ClusterCommand;
 import io.bordermine.cli.ingest.ExpireCommand;
 import io.bordermine.cli.ingest.IngestCommand;
 import io.bordermine.cli.mine.MineCommand;
-import io.bordermine.cli.cluster.ClusterCommand;
 import io.bordermine.cli.node.NodeCommand;
+import io.bordermine.cli.workload.DemoCommand;
 import io.bordermine.cli.workload.GenerateCommand;
+import io.bordermine.cli.workload.ReplayCommand;
 import io.bordermine.core.BordermineException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +43,8 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       CommandLine.HelpCommand.class,
       GenerateCommand.class,
+      ReplayCommand.class,
+      DemoCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -8,6 +8,8 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile.ProcessEntry;
 import io.bordermine.core.BordermineException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -80,14 +82,28 @@ final class ClusterCounters implements AutoCloseable {
             increase.totals().merge("failed_scrapes", 1L, Long::sum);
           }
         });
+    // These show whether the driver disturbed what it timed.
+    long cpuNanos =
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+    long gcMillis =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
+    Map.of("cpu_time_ns/driver", cpuNanos, "gc_time_ms/driver", gcMillis)
+        .forEach(
+            (name, value) -> increase.totals().put(name, updateSeries(name, value.doubleValue())));
     return increase;
+  }
+
+  /** Returns the increase. A lower value means that the process has restarted. */
+  private long updateSeries(String key, double value) {
+    Double previous = previousValues.put(key, value);
+    return Math.round(previous == null || value < previous ? value : value - previous);
   }
 
   private void addSeries(
       ProcessEntry process, String series, String name, double value, Increase increase) {
-    Double previous = previousValues.put(process.id() + " " + series, value);
-    // A lower value means that the process has restarted.
-    long difference = Math.round(previous == null || value < previous ? value : value - previous);
+    long difference = updateSeries(process.id() + " " + series, value);
     increase
         .totals()
         .merge(

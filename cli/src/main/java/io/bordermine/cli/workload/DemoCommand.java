@@ -1,0 +1,103 @@
+package io.bordermine.cli.workload;
+
+import io.bordermine.cli.cluster.LocalCluster;
+import io.bordermine.cli.configuration.ProcessConfiguration;
+import io.bordermine.client.BordermineClient;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs {@link DemoScript} on a temporary local cluster. */
+@Command(
+    name = "demo",
+    description = "Starts a local cluster, streams baskets, runs queries, kills a node and stops.")
+public final class DemoCommand implements Callable<Integer> {
+  private static final int PORT_COUNT =
+      ProcessConfiguration.PORT_COUNT * (2 * DemoScript.SITE_COUNT + 1);
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--keep", description = "Leave the cluster running.")
+  private boolean keep;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "Use the first free ports from P on. Default: 7400.")
+  private int basePort = 7400;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("bordermine-demo-");
+    // The hook runs after success, after a failure and after Ctrl-C.
+    Thread cleanup = new Thread(() -> deleteCluster(directory));
+    Runtime.getRuntime().addShutdownHook(cleanup);
+    System.out.printf(
+        "== Start a coordinator and %d sites, each with a primary and a replica%n",
+        DemoScript.SITE_COUNT);
+    int status =
+        Objects.requireNonNull(spec.root().subcommands().get("cluster"))
+            .execute(
+                "start",
+                "--data-dir=" + directory,
+                "--sites=" + DemoScript.SITE_COUNT,
+                "--base-port=" + findFreePorts());
+    if (status != 0) {
+      return status;
+    }
+    LocalCluster cluster = new LocalCluster(directory);
+    try (BordermineClient client = BordermineClient.fromClusterFile(cluster.getClusterFile())) {
+      new DemoScript(cluster, client).runSteps();
+    }
+    if (keep) {
+      Runtime.getRuntime().removeShutdownHook(cleanup);
+      System.out.printf(
+          """
+
+          == The cluster is still running
+          Console: %s
+          Query:   bin/bordermine query --cluster %s --min-support 0.1%%
+          Stop:    bin/bordermine cluster stop --data-dir %s
+          """,
+          cluster.getConfiguration().queryUrls().getFirst(), directory, directory);
+    }
+    return 0;
+  }
+
+  private int findFreePorts() throws IOException {
+    int first = ScenarioOptions.checkMinimum("--base-port", basePort, 1);
+    for (int port = first; port < first + PORT_COUNT && port <= 0xFFFF; port++) {
+      try {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      } catch (BindException inUse) {
+        first = port + 1;
+      }
+    }
+    return first;
+  }
+
+  private static void deleteCluster(Path directory) {
+    System.out.printf("%n== Stop the cluster%n");
+    // A process that has just started has no pid file yet.
+    for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+      child.destroyForcibly();
+      child.onExit().join();
+    }
+    try (var paths = Files.walk(directory)) {
+      for (Path path : paths.toList().reversed()) {
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      System.err.println("error: cannot delete " + directory + ": " + e);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.bordermine.cli.workload;
+
+import io.bordermine.cli.cluster.LocalCluster;
+import io.bordermine.cli.configuration.Role;
+import io.bordermine.cli.configuration.SiteConfiguration;
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.workload.replay.Fault;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Kills and pauses the processes of a cluster on this machine. */
+record LocalFaults(LocalCluster cluster, BordermineClient client) {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  List<Fault> listFaults() {
+    List<SiteConfiguration> sites = cluster.getConfiguration().sites();
+    List<Fault> faults = new ArrayList<>();
+    faults.add(
+        new Fault(
+            "dead site node", duration -> crashProcess(sites.getFirst().primary(), duration)));
+    faults.add(new Fault("slow site", duration -> throttleSite(sites.getLast(), duration)));
+    cluster.getConfiguration().processes().stream()
+        .filter(process -> process.role() == Role.AGGREGATOR)
+        .findFirst()
+        .ifPresent(process ->
+            faults.add(
+                new Fault("dead aggregator", duration -> crashProcess(process.id(), duration))));
+    faults.add(new Fault("dead coordinator", this::crashLeader));
+    return faults;
+  }
+
+  void killProcess(String processId) throws IOException, InterruptedException {
+    getProcess(processId).destroyForcibly();
+    cluster.stopProcesses(List.of(processId));
+  }
+
+  void restartProcess(String processId) throws IOException, InterruptedException {
+    cluster.startProcesses(List.of(processId), START_TIMEOUT);
+  }
+
+  private void crashLeader(Duration duration) throws IOException, InterruptedException {
+    String leader =
+        client
+            .callCoordinator(ApiRequest.createGet("/v1/status", Map.of()))
+            .path("coordinator")
+            .asString();
+    // Without a follower, the restart is what is measured.
+    crashProcess(
+        leader, cluster.getConfiguration().queryUrls().size() == 1 ? Duration.ZERO : duration);
+  }
+
+  private void crashProcess(String processId, Duration downtime)
+      throws IOException, InterruptedException {
+    killProcess(processId);
+    Thread.sleep(downtime);
+    restartProcess(processId);
+  }
+
+  /** Pauses both copies for three seconds in every four. */
+  private void throttleSite(SiteConfiguration site, Duration duration)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    do {
+      String pids = getProcess(site.primary()).pid() + " " + getProcess(site.replica()).pid();
+      // The shell resumes the processes even if this one is interrupted.
+      String script =
+          "trap '' INT HUP TERM; kill -STOP %s; sleep 3; kill -CONT %s".formatted(pids, pids);
+      new ProcessBuilder("sh", "-c", script).inheritIO().start().waitFor();
+      Thread.sleep(Duration.ofSeconds(1));
+    } while (System.nanoTime() < deadlineNanos);
+  }
+
+  private ProcessHandle getProcess(String processId) throws IOException {
+    return cluster
+        .findProcess(processId)
+        .orElseThrow(() -> new IOException(processId + " is not running on this machine"));
+  }
+}

@@ -1,0 +1,194 @@
+package io.bordermine.cli.workload;
+
+import static io.bordermine.cli.workload.ScenarioOptions.checkMinimum;
+
+import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.cli.cluster.LocalCluster;
+import io.bordermine.cli.options.UsageException;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClusterFile;
+import io.bordermine.workload.generator.Chain;
+import io.bordermine.workload.replay.LocalSites;
+import io.bordermine.workload.replay.RemoteSites;
+import io.bordermine.workload.replay.Replay;
+import io.bordermine.workload.replay.ReplayReport;
+import io.bordermine.workload.replay.ReportText;
+import io.bordermine.workload.replay.Scenario;
+import io.bordermine.workload.replay.SiteGroup;
+import io.bordermine.workload.replay.SiteWorker;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs a workload against a cluster. The exit status is 1 if the check finds a violation. */
+@Command(
+    name = "replay",
+    description = "Runs a seeded workload against a cluster, times it and checks the answers.")
+public final class ReplayCommand implements Callable<Integer> {
+  enum Role {
+    ALL,
+    LOAD,
+    SITES,
+    ANALYSTS
+  }
+
+  /** A sample needs few whole results, and keeping them costs the analysts' machine CPU. */
+  private static final int SAMPLED_RETENTION_INTERVAL = 10;
+
+  private final long startNanos = System.nanoTime();
+
+  @Mixin private ConnectionOptions connection;
+  @Mixin private ScenarioOptions scenarioOptions;
+
+  @Option(
+      names = "--role",
+      description =
+          "all (default), or one part of a replay on several machines: load, sites or analysts.")
+  private Role role = Role.ALL;
+
+  @Option(
+      names = "--site-indexes",
+      paramLabel = "I",
+      split = ",",
+      description =
+          "Sites of the roles load and sites. Default: those whose primary is on this machine.")
+  private List<Integer> siteIndexes = new ArrayList<>();
+
+  @Option(
+      names = "--exchange",
+      paramLabel = "URL",
+      description = "http://HOST:PORT, where the role analysts listens for the role sites.")
+  private @Nullable URI exchangeUrl;
+
+  @Option(
+      names = "--exchange-timeout",
+      paramLabel = "SECONDS",
+      description = "How long those roles wait for each other. Default: 600.")
+  private int exchangeTimeoutSeconds = 600;
+
+  @Option(
+      names = "--checked-queries",
+      paramLabel = "N",
+      description = "Queries that the role analysts has recounted. Default: 6.")
+  private int checkedQueryCount = 6;
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")
+  private @Nullable Path jsonFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Scenario scenario = scenarioOptions.createScenario();
+    Duration timeout = Duration.ofSeconds(exchangeTimeoutSeconds);
+    try (BordermineClient client = connection.createClient()) {
+      switch (role) {
+        case ALL -> {
+          return runReplay(
+              scenario,
+              new LocalSites(
+                  scenario, client, IntStream.range(0, scenario.siteCount()).boxed().toList()));
+        }
+        case ANALYSTS -> {
+          var address =
+              new InetSocketAddress(getExchangeUrl().getHost(), getExchangeUrl().getPort());
+          try (var sites =
+              new RemoteSites(
+                  scenario,
+                  address,
+                  checkMinimum("--checked-queries", checkedQueryCount, 0),
+                  timeout)) {
+            return runReplay(scenario, sites);
+          }
+        }
+        case LOAD -> new LocalSites(scenario, client, selectSiteIndexes()).loadHistory();
+        case SITES -> {
+          List<Integer> indexes = selectSiteIndexes();
+          if (!indexes.isEmpty()) {
+            try (var worker = new SiteWorker(getExchangeUrl(), timeout)) {
+              worker.runSites(client, indexes);
+            }
+          }
+        }
+      }
+    }
+    printProgress("finished the sites " + selectSiteIndexes());
+    return 0;
+  }
+
+  private int runReplay(Scenario scenario, SiteGroup sites)
+      throws IOException, InterruptedException {
+    ClusterFile cluster = connection.readClusterFile();
+    List<String> expectedSites =
+        IntStream.range(0, scenario.siteCount()).mapToObj(Chain::formatSiteId).toList();
+    if (!cluster.getPrimaryUrls().keySet().equals(Set.copyOf(expectedSites))) {
+      throw new UsageException(
+          "the workload needs the sites site-000 to %s, but the cluster has %d sites; pass --sites or --scale"
+              .formatted(expectedSites.getLast(), cluster.sites().size()));
+    }
+    if (jsonFile != null) {
+      // An invalid path must fail before the run, not after it.
+      Files.writeString(jsonFile, "");
+    }
+    boolean injectFaults = role == Role.ALL && scenario.workload() == Scenario.Workload.FAULTS;
+    ReplayReport report;
+    try (var replay =
+            new Replay(
+                scenario,
+                sites,
+                cluster,
+                connection.getSettings(),
+                role == Role.ALL ? 1 : SAMPLED_RETENTION_INTERVAL,
+                this::printProgress);
+        BordermineClient client = connection.createClient()) {
+      report =
+          replay.runScenario(
+              injectFaults ? new LocalFaults(openLocalCluster(), client).listFaults() : List.of());
+    }
+    System.out.print(ReportText.formatReport(report));
+    if (jsonFile != null) {
+      JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(jsonFile, report);
+    }
+    return report.violations().isEmpty() ? (report.errors().isEmpty() ? 0 : 3) : 1;
+  }
+
+  private List<Integer> selectSiteIndexes() {
+    if (!siteIndexes.isEmpty()) {
+      return siteIndexes;
+    }
+    List<String> localIds = openLocalCluster().listLocalProcessIds();
+    return connection.readClusterFile().sites().stream()
+        .filter(site -> localIds.contains(site.primary()))
+        .map(site -> Chain.parseSiteId(site.id()))
+        .toList();
+  }
+
+  private LocalCluster openLocalCluster() {
+    return new LocalCluster(connection.getClusterPath().resolveSibling("."));
+  }
+
+  private URI getExchangeUrl() {
+    if (exchangeUrl == null
+        || !"http".equals(exchangeUrl.getScheme())
+        || exchangeUrl.getPort() < 0) {
+      throw new UsageException(
+          "--exchange must have the form http://HOST:PORT, but is " + exchangeUrl);
+    }
+    return exchangeUrl;
+  }
+
+  private void printProgress(String message) {
+    System.err.printf("[%6.1f s] %s%n", (System.nanoTime() - startNanos) / 1e9, message);
+  }
+}

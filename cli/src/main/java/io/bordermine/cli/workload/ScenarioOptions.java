@@ -1,0 +1,126 @@
+package io.bordermine.cli.workload;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.bordermine.cli.options.UsageException;
+import io.bordermine.core.Threshold;
+import io.bordermine.workload.replay.Scenario;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that define a scenario. A scale supplies the defaults of the others. */
+final class ScenarioOptions {
+  enum Scale {
+    SMALL(16, 1_000_000, 600, 60),
+    MEDIUM(600, 20_000_000, 60, 120),
+    FULL(600, 4_500_000_000L, 10, 120);
+
+    private final int siteCount;
+    private final long basketCount;
+    private final double compression;
+    private final double durationSeconds;
+
+    Scale(int siteCount, long basketCount, double compression, double durationSeconds) {
+      this.siteCount = siteCount;
+      this.basketCount = basketCount;
+      this.compression = compression;
+      this.durationSeconds = durationSeconds;
+    }
+  }
+
+  enum AllowLag {
+    NONE,
+    SLOW,
+    UNREACHABLE
+  }
+
+  /** With this many median think times in a run, 40 analysts send a little over 1,000 queries. */
+  private static final int THINK_TIMES_PER_RUN = 40;
+
+  @Option(names = "--workload", description = "ordinary (default), sale, growth or faults.")
+  private Scenario.Workload workload = Scenario.Workload.ORDINARY;
+
+  @Option(
+      names = "--scale",
+      description = "small (default; 16 sites, 1M baskets), medium (600, 20M) or full (600, 4.5B).")
+  private Scale scale = Scale.SMALL;
+
+  @Option(names = "--seed", description = "Seed of the data and the analysts. Default: 1.")
+  private long seed = 1;
+
+  @Option(names = "--sites", paramLabel = "N", description = "Sites of the whole cluster.")
+  private @Nullable Integer siteCount;
+
+  @Option(
+      names = "--baskets",
+      paramLabel = "N",
+      description = "Baskets in the window of all sites together.")
+  private @Nullable Long basketCount;
+
+  @Option(
+      names = "--compression",
+      paramLabel = "FACTOR",
+      description = "Speed of the basket traffic. Default by scale: 600, 60 or 10.")
+  private @Nullable Double compression;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "Length of the timed part. Default: 60 at small scale, else 120.")
+  private @Nullable Double durationSeconds;
+
+  @Option(names = "--analysts", paramLabel = "N", description = "Number of analysts. Default: 40.")
+  private int analystCount = 40;
+
+  @Option(
+      names = "--think-time",
+      paramLabel = "SECONDS",
+      description = "Median pause between queries. Default: 1.5 at small scale, else 3.")
+  private @Nullable Double thinkSeconds;
+
+  @Option(
+      names = "--queries",
+      paramLabel = "N",
+      description =
+          "Extend the run until this many warm queries were sent. Default: 1000, or 0 with --duration.")
+  private @Nullable Integer minQueryCount;
+
+  @Option(
+      names = "--lowest-support",
+      paramLabel = "S",
+      description = "The lowest threshold of any query. Default: 0.005%%.")
+  private String lowestSupport = "0.005%";
+
+  @Option(
+      names = "--allow-lag",
+      description = "none, slow or unreachable. Default: slow for faults, else none.")
+  private @Nullable AllowLag allowLag;
+
+  Scenario createScenario() {
+    AllowLag defaultLag = workload == Scenario.Workload.FAULTS ? AllowLag.SLOW : AllowLag.NONE;
+    return new Scenario(
+        workload,
+        seed,
+        checkMinimum("--sites", requireNonNullElse(siteCount, scale.siteCount), 1),
+        checkMinimum("--baskets", requireNonNullElse(basketCount, scale.basketCount), 0),
+        checkMinimum("--compression", requireNonNullElse(compression, scale.compression), 1),
+        checkMinimum("--duration", requireNonNullElse(durationSeconds, scale.durationSeconds), 0),
+        checkMinimum("--analysts", analystCount, 0),
+        checkMinimum(
+            "--think-time",
+            requireNonNullElse(thinkSeconds, scale.durationSeconds / THINK_TIMES_PER_RUN),
+            0),
+        requireNonNullElse(minQueryCount, durationSeconds == null ? 1_000 : 0),
+        Threshold.parseSupport(lowestSupport).fraction().stripTrailingZeros(),
+        requireNonNullElse(allowLag, defaultLag).name().toLowerCase(Locale.ROOT));
+  }
+
+  static <T extends Number> T checkMinimum(String option, T value, int minimum) {
+    if (!Double.isFinite(value.doubleValue()) || value.doubleValue() < minimum) {
+      throw new UsageException(
+          option + " must be a number of at least " + minimum + ", but is " + value);
+    }
+    return value;
+  }
+}
