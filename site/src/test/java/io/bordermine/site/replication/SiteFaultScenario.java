@@ -46,6 +46,9 @@ final class SiteFaultScenario {
   /** Every record that any copy has served. */
   private final List<RecordHeader> served = new ArrayList<>();
 
+  /** Some runs have only disk faults, so that many repairs accumulate in one log. */
+  private final boolean onlyDiskFaults;
+
   private long acknowledgedSequence;
   private Node primary;
   private Node replica;
@@ -60,6 +63,7 @@ final class SiteFaultScenario {
 
   SiteFaultScenario(long seed) {
     boolean hasSpare = seed % 3 == 0;
+    onlyDiskFaults = seed % 4 == 3;
     site = new SimulatedSite(seed, hasSpare, 0);
     random = site.simulation.getRandom();
     network = site.simulation.getNetwork();
@@ -117,7 +121,7 @@ final class SiteFaultScenario {
   }
 
   private void injectFault(Node node) {
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(onlyDiskFaults ? 9 : 0, 14)) {
       case 0 -> node.machine.crash();
       case 1 -> node.machine.losePower();
       case 2 -> node.disk.scheduleFault(random.nextInt(8), node.machine::losePower);
@@ -140,7 +144,7 @@ final class SiteFaultScenario {
     damaged = holdsCopy ? node : damaged;
     node.machine.crash();
     SimulatedDisk.Snapshot old = snapshots.put(node, node.disk.takeSnapshot());
-    int choice = random.nextInt(3);
+    int choice = random.nextInt(onlyDiskFaults ? 8 : 3);
     if (choice == 0 && old != null) {
       node.disk.restoreSnapshot(old);
     } else if (choice == 1) {
