@@ -21,8 +21,10 @@ import picocli.CommandLine.Spec;
     name = "demo",
     description = "Starts a local cluster, streams baskets, runs queries, kills a node and stops.")
 public final class DemoCommand implements Callable<Integer> {
-  private static final int PORT_COUNT =
-      ProcessConfiguration.PORT_COUNT * (2 * DemoScript.SITE_COUNT + 1);
+  /** Each JVM costs about 10 CPU seconds to start and compile, which matters on two cores. */
+  private static final int SITE_PROCESS_COUNT = 2;
+
+  private static final int PORT_COUNT = ProcessConfiguration.PORT_COUNT * (SITE_PROCESS_COUNT + 1);
 
   @Spec private CommandSpec spec;
 
@@ -42,7 +44,7 @@ public final class DemoCommand implements Callable<Integer> {
     Thread cleanup = new Thread(() -> deleteCluster(directory));
     Runtime.getRuntime().addShutdownHook(cleanup);
     System.out.printf(
-        "== Start a coordinator and %d sites, each with a primary and a replica%n",
+        "== Start a coordinator and %d sites, each with a primary and a replica in different processes%n",
         DemoScript.SITE_COUNT);
     int status =
         Objects.requireNonNull(spec.root().subcommands().get("cluster"))
@@ -50,6 +52,8 @@ public final class DemoCommand implements Callable<Integer> {
                 "start",
                 "--data-dir=" + directory,
                 "--sites=" + DemoScript.SITE_COUNT,
+                "--site-processes=" + SITE_PROCESS_COUNT,
+                "--no-count-ahead",
                 "--base-port=" + findFreePorts());
     if (status != 0) {
       return status;

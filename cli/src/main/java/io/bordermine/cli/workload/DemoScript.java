@@ -23,20 +23,22 @@ import java.util.stream.IntStream;
 
 /** The steps of the demo. */
 final class DemoScript {
-  static final int SITE_COUNT = 3;
+  static final int SITE_COUNT = 4;
 
   private static final int BASKET_COUNT = 300_000;
   private static final int BATCHES_PER_SECOND = 2;
   private static final String LOWEST_SUPPORT = "0.05%";
-  private static final String KILLED_PROCESS = "site-001-primary";
+
   private static final int EXAMPLE_COUNT = 2;
 
   private final LocalFaults faults;
+  private final String primaryProcess;
   private final BordermineClient client;
   private final History history = new History();
 
   DemoScript(LocalCluster cluster, BordermineClient client) {
     this.faults = new LocalFaults(cluster, client);
+    this.primaryProcess = cluster.getConfiguration().sites().getFirst().primary();
     this.client = client;
   }
 
@@ -56,11 +58,11 @@ final class DemoScript {
     Thread.sleep(Duration.ofSeconds(1));
     printHeading("Repeat the query: the sites count only the new and the expired batches");
     runQuery(LOWEST_SUPPORT);
-    printHeading("Kill " + KILLED_PROCESS + " and repeat the query: its replica answers");
-    faults.killProcess(KILLED_PROCESS);
+    printHeading("Kill the primary of site-000 and repeat the query: its replica answers");
+    faults.killProcess(primaryProcess);
     runQuery(LOWEST_SUPPORT);
     printHeading("Restart the node, and compare every answer with an independent miner");
-    faults.restartProcess(KILLED_PROCESS);
+    faults.restartProcess(primaryProcess);
     SiteGroup.Recording recording = sites.stopStreaming();
     recording.writes().forEach(history::addWrite);
     CheckReport report = sites.checkHistory(history, recording.logs());
