@@ -93,7 +93,17 @@ public final class BasketBatchBuilder {
     return batch;
   }
 
-  private void addCode(int code) {
+  /**
+   * Looks up many items faster than {@link #addItem} does. Item {@code i} lies between the offsets
+   * {@code delimiters[i]} and {@code delimiters[i + 1]}. Its result is a code for {@link #addCode},
+   * or -1 if it needs {@code addItem}.
+   */
+  public void findCodes(byte[] bytes, int[] delimiters, int count, int[] results) {
+    codes.findKeys(bytes, delimiters, count, results);
+  }
+
+  /** Adds the item with a code from {@link #findCodes} to the current basket. */
+  public void addCode(int code) {
     if (itemCount == items.length) {
       items = IntArrays.grow(items, itemCount + 1);
     }

@@ -34,15 +34,15 @@ final class BasketSorter {
   }
 
   SortedBlock sortPages(List<Segment.Page> pages) {
-    int[] counts = new int[visited.length];
-    boolean wide = counts.length > 1 << Short.SIZE;
+    int[] projectionSizes = new int[visited.length];
+    boolean wide = projectionSizes.length > 1 << Short.SIZE;
     int blockSize = 0;
     for (Segment.Page page : pages) {
       context.checkCancellation();
       int[] entries = buffer.readPage(page);
       int size = Entries.mapEntries(entries, page.entryCount(), ranks);
-      size = sortBaskets(entries, findBaskets(entries, size));
-      Entries.addToHistogram(sorted, size, counts);
+      size = sortBaskets(entries, size);
+      addProjectionSizes(sorted, size, projectionSizes);
       lowHalves = appendHalves(size, 0, lowHalves, blockSize);
       if (wide) {
         highHalves = appendHalves(size, Short.SIZE, highHalves, blockSize);
@@ -51,7 +51,9 @@ final class BasketSorter {
     }
     int length = blockSize + Primitives.PADDING;
     return new SortedBlock(
-        Arrays.copyOf(lowHalves, length), wide ? Arrays.copyOf(highHalves, length) : null, counts);
+        Arrays.copyOf(lowHalves, length),
+        wide ? Arrays.copyOf(highHalves, length) : null,
+        projectionSizes);
   }
 
   /** Writes 16 bits of each sorted entry to {@code halves} or to a larger copy, and returns it. */
@@ -64,36 +66,39 @@ final class BasketSorter {
     return target;
   }
 
-  /** Records each basket's start and the visited items before it. Returns the basket count. */
-  private int findBaskets(int[] entries, int size) {
-    basketStarts = IntArrays.grow(basketStarts, size + 1, 0);
-    visitedTotals = IntArrays.grow(visitedTotals, size + 1, 0);
-    sorted = IntArrays.grow(sorted, size + Primitives.PADDING, 0);
-    int basketCount = 0;
-    int visitedTotal = 0;
-    for (int index = 0; index < size; index++) {
-      int entry = entries[index];
-      basketStarts[basketCount] = index;
-      visitedTotals[basketCount] = visitedTotal;
-      basketCount -= Entries.getSeparatorMask(entry);
-      visitedTotal += visited[entry];
+  private static void addProjectionSizes(int[] entries, int size, int[] projectionSizes) {
+    for (int index = 0, start = 0; index < size; index++) {
+      int rank = entries[index];
+      start = Math.max(start, index & Entries.getSeparatorMask(rank));
+      projectionSizes[rank] += index - start;
     }
-    basketStarts[basketCount] = size;
-    visitedTotals[basketCount] = visitedTotal;
-    return basketCount;
   }
 
   /** Sorts the baskets that have a visited item and another item. Returns their total size. */
-  private int sortBaskets(int[] entries, int basketCount) {
+  private int sortBaskets(int[] entries, int entryCount) {
+    basketStarts = IntArrays.grow(basketStarts, entries.length, 0);
+    sorted = IntArrays.grow(sorted, entries.length, 0);
+    int basketCount = Primitives.getInstance().findSeparators(entries, entryCount, basketStarts);
+    int[] totals = sumVisitedItems(entries, entryCount);
     int size = 0;
     for (int basket = 0; basket < basketCount; basket++) {
       int start = basketStarts[basket];
       int length = basketStarts[basket + 1] - start;
-      if (visitedTotals[basket + 1] != visitedTotals[basket] && length > 2) {
+      if (Math.min(totals[start + length] - totals[start], length - 2) > 0) {
         Primitives.getInstance().sortValues(entries, start, sorted, size, length);
         size += length;
       }
     }
     return size;
+  }
+
+  /** Returns the number of visited items before each index. */
+  private int[] sumVisitedItems(int[] entries, int size) {
+    visitedTotals = IntArrays.grow(visitedTotals, entries.length, 0);
+    for (int index = 0, total = 0; index < size; index++) {
+      total += visited[entries[index]];
+      visitedTotals[index + 1] = total;
+    }
+    return visitedTotals;
   }
 }

@@ -62,9 +62,10 @@ final class BitmapSearch {
     Level child = getLevel(depth + 1);
     for (int index = 1; index < siblings.size; index++) {
       if (siblings.nodes[index] != Extensions.NOT_VISITED) {
-        countJoins(level, siblings, index);
+        int joinCount = guide.getMinDepth(siblings.nodes[index]) == 1 ? index : 0;
+        countJoins(level, siblings, index, joinCount);
         child.extensions.size = 0;
-        guide.visitRow(siblings.nodes[index], row, siblings.ranks, index, child.extensions);
+        guide.visitRow(siblings.nodes[index], row, siblings.ranks, joinCount, child.extensions);
         if (child.extensions.size > 1) {
           context.checkCancellation(level.wordCount * Long.SIZE);
           projectBitmaps(level, siblings, index, child);
@@ -74,8 +75,8 @@ final class BitmapSearch {
     }
   }
 
-  private void countJoins(Level level, Extensions siblings, int index) {
-    for (int other = 0; other < index; other++) {
+  private void countJoins(Level level, Extensions siblings, int index, int joinCount) {
+    for (int other = 0; other < joinCount; other++) {
       row[siblings.ranks[other]] = level.countIntersection(index, other);
     }
   }
@@ -90,8 +91,12 @@ final class BitmapSearch {
         bitmapCount >= MIN_COMPRESSED_BITMAPS && 2 * compressedWordCount <= level.wordCount;
     child.clearBitmaps(bitmapCount + 1, compressed ? compressedWordCount : level.wordCount);
     for (int childIndex = 0, other = 0; childIndex < bitmapCount; childIndex++) {
-      while (siblings.ranks[other] != child.extensions.ranks[childIndex]) {
+      int rank = child.extensions.ranks[childIndex];
+      while (siblings.ranks[other] < rank) {
         other++;
+      }
+      if (siblings.ranks[other] != rank) {
+        continue; // An uncounted row may extend by an item that no basket has.
       }
       if (compressed) {
         level.compressBitmap(other, index, child.words, child.getOffset(childIndex));

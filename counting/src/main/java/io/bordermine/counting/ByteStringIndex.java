@@ -1,5 +1,6 @@
 package io.bordermine.counting;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -41,6 +42,7 @@ final class ByteStringIndex {
   /** An open-addressing table of index + 1; 0 marks a free slot. */
   private int[] slots = new int[SLOTS_PER_KEY * longKeys.length];
 
+  private long[] packedKeys = new long[0];
   private int size;
 
   /** Returns the index of the key, or -1. */
@@ -57,6 +59,40 @@ final class ByteStringIndex {
               || Arrays.equals(longKeys[index], 0, length, bytes, offset, offset + length))) {
         return index;
       }
+    }
+  }
+
+  /**
+   * See {@link BasketBatchBuilder#findCodes}. Probes once and without a branch, so cache misses
+   * overlap.
+   */
+  void findKeys(byte[] bytes, int[] delimiters, int keyCount, int[] indexes) {
+    packedKeys = LongArrays.grow(packedKeys, 2 * keyCount, 0);
+    packKeys(bytes, delimiters, keyCount, packedKeys, indexes);
+    verifyKeys(keyCount, packedKeys, indexes);
+  }
+
+  private void packKeys(byte[] bytes, int[] delimiters, int keyCount, long[] keys, int[] hashes) {
+    for (int key = 0; key < keyCount; key++) {
+      int offset = delimiters[key] + 1;
+      int length = Math.min(delimiters[key + 1] - offset, MAX_PACKED_LENGTH + 1);
+      long low = readWord(bytes, offset) & LOW_MASKS[length & MAX_PACKED_LENGTH];
+      long high =
+          (readWord(bytes, offset + 8) & HIGH_MASKS[length & MAX_PACKED_LENGTH])
+              | (long) length << 56;
+      keys[2 * key] = low;
+      keys[2 * key + 1] = high;
+      hashes[key] = hashWords(low, high);
+    }
+  }
+
+  private void verifyKeys(int keyCount, long[] keys, int[] indexes) {
+    for (int key = 0; key < keyCount; key++) {
+      int index = slots[indexes[key]] - 1;
+      int wordIndex = 2 * Math.max(index, 0);
+      long difference =
+          (words[wordIndex] ^ keys[2 * key]) | (words[wordIndex + 1] ^ keys[2 * key + 1]);
+      indexes[key] = index | (int) ((difference | -difference) >> 63);
     }
   }
 
@@ -86,13 +122,14 @@ final class ByteStringIndex {
     slots[slot & (slots.length - 1)] = index + 1;
   }
 
-  private static int hashWords(long low, long high) {
-    return (int) mixWord(low + high * HIGH_MULTIPLIER);
+  private int hashWords(long low, long high) {
+    return (int)
+        (mixWord(low + high * HIGH_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1L));
   }
 
   private static long mixWord(long word) {
     long product = word * LOW_MULTIPLIER;
-    return Long.rotateLeft((product ^ product >>> 32) * HIGH_MULTIPLIER, 32);
+    return (product ^ product >>> 32) * LOW_MULTIPLIER;
   }
 
   private static long packLow(byte[] bytes, int offset, int length) {

@@ -15,14 +15,6 @@ final class Entries {
     return (entry - 1) >> 31;
   }
 
-  static int countBaskets(int[] entries, int size) {
-    int count = 0;
-    for (int index = 0; index < size; index++) {
-      count += (entries[index] - 1) >>> 31;
-    }
-    return count;
-  }
-
   static void addToHistogram(int[] entries, int size, int[] counts) {
     for (int index = 0; index < size; index++) {
       counts[entries[index]]++;
@@ -48,21 +40,5 @@ final class Entries {
       newSize += ~mapped >>> 31;
     }
     return newSize;
-  }
-
-  /** Drops the baskets of fewer than two items, and returns the new size. */
-  static int dropShortBaskets(int[] entries, int size) {
-    int newSize = 0;
-    int basketStart = 0;
-    for (int index = 0; index < size; index++) {
-      int entry = entries[index];
-      int separatorMask = getSeparatorMask(entry);
-      int length = (newSize - basketStart) & separatorMask;
-      int shortMask = (length - 3) >> 31;
-      newSize -= length & shortMask;
-      basketStart += length & ~shortMask;
-      entries[newSize++] = entry;
-    }
-    return newSize - basketStart < 3 ? basketStart : newSize;
   }
 }

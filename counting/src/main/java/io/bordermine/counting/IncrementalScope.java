@@ -16,19 +16,24 @@ final class IncrementalScope implements PlanScope {
   private final Plan plan;
   private final long[] candidateKeys;
   private final byte[] flags;
+  private final byte[] minDepths;
 
   IncrementalScope(Plan base, Plan plan, int[] trackedIndexes, long[] candidateKeys) {
     this.candidateKeys = candidateKeys;
     this.base = base;
     this.plan = plan;
     this.flags = new byte[plan.size()];
+    this.minDepths = new byte[plan.size()];
+    Arrays.fill(minDepths, Byte.MAX_VALUE);
     flags[Plan.ROOT] = OPERAND;
     for (int index : trackedIndexes) {
       flags[index] |= REPORTED;
+      markReportedRow(plan.getParent(index));
       markOperandsOf(plan.getParent(index), plan.getItem(index));
     }
     for (long key : candidateKeys) {
       flags[Plan.getKeyParent(key)] |= HAS_LISTED_CANDIDATES;
+      markReportedRow(Plan.getKeyParent(key));
       markOperandsOf(Plan.getKeyParent(key), Plan.getKeyItem(key));
     }
     for (int index = 1; index < plan.size(); index++) {
@@ -59,7 +64,15 @@ final class IncrementalScope implements PlanScope {
       markOperand(child);
       if (hasNewOperand) {
         flags[child] |= VISITED | HAS_NEW_JOINS;
+        markReportedRow(child);
       }
+    }
+  }
+
+  private void markReportedRow(int index) {
+    for (int node = index, depth = 1; node > Plan.ROOT && depth < minDepths[node]; depth++) {
+      minDepths[node] = (byte) depth;
+      node = plan.getParent(node);
     }
   }
 
@@ -89,6 +102,11 @@ final class IncrementalScope implements PlanScope {
 
   private boolean hasFlag(int index, byte flag) {
     return (flags[index] & flag) != 0;
+  }
+
+  @Override
+  public int getMinDepth(int index) {
+    return minDepths[index];
   }
 
   @Override

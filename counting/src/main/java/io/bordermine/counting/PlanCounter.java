@@ -1,7 +1,5 @@
 package io.bordermine.counting;
 
-import static io.bordermine.counting.ItemDictionary.SEPARATOR;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.plan.Plan;
 import java.util.List;
@@ -13,12 +11,16 @@ import java.util.List;
 public final class PlanCounter {
   private final Plan plan;
   private final ItemDictionary dictionary;
-  private final int[] cachedCodes;
+
+  /** The dictionary code of each rank. */
+  private final int[] codes;
 
   public PlanCounter(Plan plan, ItemDictionary dictionary) {
     this.plan = plan;
     this.dictionary = dictionary;
-    this.cachedCodes = new int[plan.getItemNames().size() + 1];
+    int[] itemCodes = dictionary.encodeNames(plan.getItemNames().toArray(new String[0]));
+    this.codes = new int[itemCodes.length + 1];
+    System.arraycopy(itemCodes, 0, codes, 1, itemCodes.length);
   }
 
   /**
@@ -30,11 +32,9 @@ public final class PlanCounter {
       List<Segment> segments, long watermark, long maxCandidates, ScanContext context) {
     Scan scan = new Scan(segments, dictionary, context);
     PlanCounts counts = countScope(scan, new PlanScope.Complete(plan), watermark, maxCandidates);
-    int[] itemCounts = scan.countItems().clone();
-    for (int code : resolveCodes()) {
-      if (code < itemCounts.length) {
-        itemCounts[code] = 0;
-      }
+    int[] itemCounts = scan.countItems();
+    for (int code : codes) {
+      itemCounts[code] = 0;
     }
     for (int code = 1; code < itemCounts.length; code++) {
       if (itemCounts[code] != 0) {
@@ -80,7 +80,7 @@ public final class PlanCounter {
             () ->
                 "more than %d candidates have a count above %d"
                     .formatted(maxCandidates, watermark));
-    int[] codes = resolveCodes();
+
     PlanGuide total = new PlanGuide(plan, scope, watermark, limit);
     total.reportCount(Plan.ROOT, scan.getBasketCount());
     Extensions items = new Extensions();
@@ -89,9 +89,7 @@ public final class PlanCounter {
         offset++) {
       int index = plan.getChild(offset);
       int rank = plan.getChildItem(offset) + 1;
-      if (!scan.isKnownCode(codes[rank])) {
-        continue;
-      }
+
       if (scope.isReported(index)) {
         int count = scan.countItems()[codes[rank]];
         if (count == 0) {
@@ -108,15 +106,5 @@ public final class PlanCounter {
     }
     limit.checkTotal(total.candidates.size());
     return new PlanCounts(scan.getBasketCount(), total.tracked, total.candidates, new CountList());
-  }
-
-  /** Returns the code of each rank, or the separator for an item that the dictionary lacks. */
-  private synchronized int[] resolveCodes() {
-    for (int rank = 1; rank < cachedCodes.length; rank++) {
-      if (cachedCodes[rank] == SEPARATOR) {
-        cachedCodes[rank] = dictionary.findCode(plan.getItemNames().get(rank - 1));
-      }
-    }
-    return cachedCodes.clone();
   }
 }

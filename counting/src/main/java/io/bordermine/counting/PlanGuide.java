@@ -21,11 +21,12 @@ final class PlanGuide implements SearchGuide {
 
   @Override
   public void visitRow(int node, int[] row, int[] ranks, int rankCount, Extensions extensions) {
+    boolean uncounted = rankCount == 0 && getMinDepth(node) > 1;
     for (int offset = plan.getChildStart(node), end = plan.getChildEnd(node);
         offset < end;
         offset++) {
       int rank = plan.getChildItem(offset) + 1;
-      if (row[rank] != 0) {
+      if (row[rank] != 0 || uncounted) {
         reportCount(plan.getChild(offset), row[rank]);
         addOperand(plan.getChild(offset), rank, extensions);
         row[rank] = 0;
@@ -39,6 +40,11 @@ final class PlanGuide implements SearchGuide {
       }
       row[rank] = 0;
     }
+  }
+
+  @Override
+  public int getMinDepth(int node) {
+    return scope.getMinDepth(node);
   }
 
   void reportCount(int index, int count) {

@@ -16,8 +16,16 @@ interface PlanScope {
   /** Returns whether the scan reports the candidate that adds {@code item} to {@code index}. */
   boolean includesCandidate(int index, int item);
 
+  /** See {@link SearchGuide#getMinDepth}. */
+  int getMinDepth(int index);
+
   /** All tracked itemsets and all candidates. */
   record Complete(Plan plan) implements PlanScope {
+    @Override
+    public int getMinDepth(int index) {
+      return 1;
+    }
+
     @Override
     public boolean isReported(int index) {
       return true;

@@ -5,12 +5,12 @@ import java.util.Arrays;
 /** The scalar form of the loops that {@link VectorPrimitives} implements with SIMD instructions. */
 sealed class Primitives permits VectorPrimitives {
   /** Elements that an array needs after its content, which a loop may read or overwrite. */
-  static final int PADDING = 32;
+  static final int PADDING = 64;
 
-  /** The low bits of a range hold its length, and the high bits its start. */
-  static final int LENGTH_BITS = 8;
+  /** The elements after its target range that {@link #copyShorts} may overwrite. */
+  static final int SHORT_COPY_LENGTH = 32;
 
-  static final int MAX_RANGE_LENGTH = (1 << LENGTH_BITS) - 1;
+  static final int FILTER_WORD_COUNT = 16;
 
   /** Returns the fastest implementation that this JVM supports. */
   static Primitives getInstance() {
@@ -18,24 +18,42 @@ sealed class Primitives permits VectorPrimitives {
   }
 
   /**
-   * Copies unsigned values, and stops before a range of {@link #MAX_RANGE_LENGTH} or when {@code
-   * target} may be too small. Returns the index of the first range that it did not copy.
+   * Returns a bit for each of 64 values that is at most {@code span} above {@code first}, modulo
+   * 2^16.
    */
-  int gatherRanges(short[] source, int[] ranges, int fromIndex, int toIndex, Projection target) {
-    int[] entries = target.entries;
-    int maxSize = entries.length - MAX_RANGE_LENGTH - PADDING;
-    int size = target.size;
-    int index = fromIndex;
-    for (; index < toIndex && size <= maxSize; index++) {
-      int length = ranges[index] & MAX_RANGE_LENGTH;
-      if (length == MAX_RANGE_LENGTH) {
-        break;
-      }
-      widenValues(source, ranges[index] >>> LENGTH_BITS, entries, size, length);
-      size += length;
+  long matchRange(short[] values, int offset, int first, int span) {
+    long matches = 0;
+    for (int index = 0; index < Long.SIZE; index++) {
+      matches |= (long) ((((values[offset + index] - first) & 0xFFFF) - span - 1) >>> 31) << index;
     }
-    target.size = size;
-    return index;
+    return matches;
+  }
+
+  /**
+   * Writes the index of each separator, then {@code size}, and returns the number of separators.
+   */
+  int findSeparators(int[] entries, int size, int[] indexes) {
+    int count = 0;
+    for (int index = 0; index < size; index++) {
+      indexes[count] = index;
+      count -= Entries.getSeparatorMask(entries[index]);
+    }
+    indexes[count] = size;
+    return count;
+  }
+
+  /** Adds a value to a filter for {@link #prefilterValues}. The scalar filter passes all values. */
+  void addToFilter(int[] filter, int value) {}
+
+  /** Copies the values in {@code filter} and possibly others, and returns their number. */
+  int prefilterValues(int[] source, int start, int end, int[] filter, int[] target) {
+    System.arraycopy(source, start, target, 0, end - start);
+    return end - start;
+  }
+
+  void copyShorts(short[] source, int start, short[] target, int offset, int length) {
+    // A constant length makes the branches within the copy predictable.
+    System.arraycopy(source, start, target, offset, Math.max(length, SHORT_COPY_LENGTH));
   }
 
   /** Copies unsigned 16-bit values. */

@@ -15,7 +15,11 @@ final class ProjectionSearch<G extends SearchGuide> {
   private final ScanContext context;
   private final List<Level> levels = new ArrayList<>();
   private final int[] row;
-  private final int[] mapping;
+  private final ProjectionReducer reducer;
+
+  /** The projection of the current prefix, before it is reduced. */
+  private final Projection projection = new Projection();
+
   private final BitmapSearch bitmapSearch;
 
   ProjectionSearch(G guide, Extensions items, ScanContext context) {
@@ -23,7 +27,7 @@ final class ProjectionSearch<G extends SearchGuide> {
     this.items = items;
     this.context = context;
     this.row = new int[items.ranks[items.size - 1] + 1];
-    this.mapping = Entries.createMapping(row.length);
+    this.reducer = new ProjectionReducer(row.length);
     this.bitmapSearch = new BitmapSearch(guide, row, context);
   }
 
@@ -35,10 +39,10 @@ final class ProjectionSearch<G extends SearchGuide> {
   void searchItem(SortedBlock[] blocks, int index) {
     if (items.nodes[index] != Extensions.NOT_VISITED) {
       context.checkCancellation();
-      Projection projection = getLevel(0).projection;
+
       projection.size = 0;
       for (SortedBlock block : blocks) {
-        block.gatherPrefixes(items.ranks[index], projection);
+        block.appendProjection(items.ranks[index], projection);
       }
       searchProjection(0, items, index);
     }
@@ -46,40 +50,42 @@ final class ProjectionSearch<G extends SearchGuide> {
 
   private void searchProjection(int depth, Extensions siblings, int siblingIndex) {
     Level level = getLevel(depth);
-    Projection projection = level.projection;
+
     Extensions extensions = level.extensions;
-    Entries.addToHistogram(projection.entries, projection.size, row);
+    int node = siblings.nodes[siblingIndex];
+    int countedSize = guide.getMinDepth(node) == 1 ? projection.size : 0;
+    Entries.addToHistogram(projection.entries, countedSize, row);
     row[SEPARATOR] = 0;
     extensions.size = 0;
     guide.visitRow(
-        siblings.nodes[siblingIndex],
+        node,
         row,
-        projection.size < siblingIndex ? projection.entries : siblings.ranks,
-        Math.min(projection.size, siblingIndex),
+        countedSize < siblingIndex ? projection.entries : siblings.ranks,
+        Math.min(countedSize, siblingIndex),
         extensions);
     if (extensions.size < 2) {
       return;
     }
-    reduceProjection(projection, extensions);
-    int basketCount = Entries.countBaskets(projection.entries, projection.size);
+    int basketCount =
+        reducer.reduceProjection(
+            projection, extensions, findMinLength(extensions), level.projection);
     context.checkCancellation(basketCount);
-    if (BitmapSearch.isFaster(extensions, basketCount, projection.size)) {
-      bitmapSearch.searchProjection(projection, basketCount, extensions);
+    if (BitmapSearch.isFaster(extensions, basketCount, level.projection.size)) {
+      bitmapSearch.searchProjection(level.projection, basketCount, extensions);
     } else if (basketCount > 0) {
       searchExtensions(depth);
     }
   }
 
-  /** Keeps only the entries of {@code extensions}, and replaces each by its index plus 1. */
-  private void reduceProjection(Projection projection, Extensions extensions) {
-    for (int index = 0; index < extensions.size; index++) {
-      mapping[extensions.ranks[index]] = index + 1;
+  /** Returns how many of the {@code extensions} a basket needs to affect a reported count. */
+  private int findMinLength(Extensions extensions) {
+    int minDepth = extensions.size;
+    for (int index = 1; index < extensions.size; index++) {
+      if (extensions.nodes[index] != Extensions.NOT_VISITED) {
+        minDepth = Math.min(minDepth, guide.getMinDepth(extensions.nodes[index]));
+      }
     }
-    int size = Entries.mapEntries(projection.entries, projection.size, mapping);
-    projection.size = Entries.dropShortBaskets(projection.entries, size);
-    for (int index = 0; index < extensions.size; index++) {
-      mapping[extensions.ranks[index]] = -1;
-    }
+    return 1 + minDepth;
   }
 
   private void searchExtensions(int depth) {
@@ -87,7 +93,7 @@ final class ProjectionSearch<G extends SearchGuide> {
     level.indexOccurrences();
     for (int index = 1; index < level.extensions.size; index++) {
       if (level.extensions.nodes[index] != Extensions.NOT_VISITED) {
-        level.gatherPrefixes(index, getLevel(depth + 1).projection);
+        level.gatherPrefixes(index, projection);
         searchProjection(depth + 1, level.extensions, index);
       }
     }

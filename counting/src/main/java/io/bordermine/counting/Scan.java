@@ -1,7 +1,5 @@
 package io.bordermine.counting;
 
-import static io.bordermine.counting.ItemDictionary.SEPARATOR;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.util.ArrayList;
@@ -11,13 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the phases of one scan: count the items, sort the baskets, and search each item. */
 final class Scan {
-  /**
-   * Occurrence lists take twice the memory of the baskets, so a large scan builds them for one
-   * range of ranks at a time. See journal/counting-kernel.md.
-   */
-  private static final int RANK_RANGE_COUNT = 3;
-
-  private static final long MIN_RANGE_OCCURRENCES = 1 << 24;
+  private static final long MIN_RANGE_ENTRIES = 1 << 22;
 
   private final List<Segment.Page> pages;
   private final long basketCount;
@@ -39,11 +31,6 @@ final class Scan {
 
   int getBasketCount() {
     return (int) basketCount;
-  }
-
-  /** Returns whether {@code code} had been assigned to an item when the scan began. */
-  boolean isKnownCode(int code) {
-    return code != SEPARATOR && code < codeCount;
   }
 
   /** Returns the count of each dictionary code. Only the first call reads the baskets. */
@@ -81,19 +68,23 @@ final class Scan {
       return guides;
     }
     SortedBlock[] blocks = sortBaskets(items, codes);
-    long[] occurrenceTotals = new long[items.size + 1];
+    long[] entryTotals = new long[items.size + 1];
     for (int index = 0; index < items.size; index++) {
-      occurrenceTotals[index + 1] = occurrenceTotals[index];
+      entryTotals[index + 1] = entryTotals[index];
       if (items.nodes[index] != Extensions.NOT_VISITED) {
         for (SortedBlock block : blocks) {
-          occurrenceTotals[index + 1] += block.getOccurrenceCount(items.ranks[index]);
+          entryTotals[index + 1] += block.getProjectionSize(items.ranks[index]);
         }
       }
     }
-    long rangeSize =
-        Math.max(MIN_RANGE_OCCURRENCES, occurrenceTotals[items.size] / RANK_RANGE_COUNT);
+    // All projections together are several times as large as the baskets, so they are built for one
+    // range of ranks at a time.
+    long rangeSize = MIN_RANGE_ENTRIES;
+    for (SortedBlock block : blocks) {
+      rangeSize += block.getEntryCount() / 2;
+    }
     for (int start = 0, end = 0; start < items.size; start = end) {
-      while (end < items.size && occurrenceTotals[end] - occurrenceTotals[start] <= rangeSize) {
+      while (end < items.size && entryTotals[end] - entryTotals[start] <= rangeSize) {
         end++;
       }
       for (ProjectionSearch<G> search : searchRange(blocks, items, start, end, guideFactory)) {
@@ -106,9 +97,7 @@ final class Scan {
   private <G extends SearchGuide> List<ProjectionSearch<G>> searchRange(
       SortedBlock[] blocks, Extensions items, int start, int end, Supplier<G> guideFactory) {
     context.runLoop(
-        blocks.length,
-        () -> items,
-        (_, index) -> blocks[index].indexOccurrences(items, start, end));
+        blocks.length, () -> items, (_, index) -> blocks[index].projectRange(items, start, end));
     return context.runLoop(
         end - start,
         () -> new ProjectionSearch<>(guideFactory.get(), items, context),

@@ -17,4 +17,13 @@ interface SearchGuide {
    * @param extensions initially empty; receives the extensions whose joins are counted next
    */
   void visitRow(int node, int[] row, int[] ranks, int rankCount, Extensions extensions);
+
+  /**
+   * Returns a lower bound on the number of items that a reported itemset adds to {@code node}.
+   * Above 1, the node's row may have lower counts, or be left uncounted with a {@code rankCount} of
+   * 0.
+   */
+  default int getMinDepth(int node) {
+    return 1;
+  }
 }

@@ -1,87 +1,128 @@
 package io.bordermine.counting;
 
-import static io.bordermine.counting.Primitives.LENGTH_BITS;
-import static io.bordermine.counting.Primitives.MAX_RANGE_LENGTH;
+import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A part of a scan's baskets as ascending ranks, with the occurrences of a range of ranks. */
+/**
+ * A part of a scan's baskets as ascending ranks, and its projections on one range of ranks.
+ *
+ * <p>Reading each basket where an occurrence list points costs a cache miss per occurrence. This
+ * class instead reads the baskets sequentially and appends each prefix to the projection of the
+ * rank that follows it. See journal/counting-kernel.md.
+ */
 final class SortedBlock {
-  /** With one more page, an entry's index still fits in the high bits of an occurrence. */
+  /** Small enough that the TLB covers the projections while they are written. */
   static final int TARGET_ENTRY_COUNT = 1 << 22;
+
+  private static final Primitives PRIMITIVES = Primitives.getInstance();
 
   private final short[] lowHalves;
 
   /** Null unless a rank exceeds 16 bits. */
   private final short @Nullable [] highHalves;
 
-  private final int[] counts;
+  private final int[] projectionSizes;
 
-  /** For each indexed rank, the end of its part of {@link #occurrences}. */
-  private final int[] ends;
+  /** The end of each projected rank's entries, and 0 for other ranks. */
+  private final int[] projectionEnds;
 
-  /** For each occurrence of a rank, the range of the entries before it in its basket. */
-  private int[] occurrences = new int[0];
+  private short[] lowProjections = new short[0];
+  private short[] highProjections = new short[0];
 
-  /** Takes padded arrays of entries and the count of each rank. */
-  SortedBlock(short[] lowHalves, short @Nullable [] highHalves, int[] counts) {
+  /** Takes padded arrays of entries and the size of each rank's projection. */
+  SortedBlock(short[] lowHalves, short @Nullable [] highHalves, int[] projectionSizes) {
     this.lowHalves = lowHalves;
     this.highHalves = highHalves;
-    this.counts = counts;
-    this.ends = new int[counts.length];
+    this.projectionSizes = projectionSizes;
+    this.projectionEnds = new int[projectionSizes.length];
   }
 
-  int getOccurrenceCount(int rank) {
-    return counts[rank];
+  int getEntryCount() {
+    return lowHalves.length - Primitives.PADDING;
+  }
+
+  int getProjectionSize(int rank) {
+    return projectionSizes[rank];
   }
 
   /**
-   * Lists the occurrences of the visited {@code items} from {@code start} to before {@code end}.
+   * Builds the projections of the visited {@code items} from {@code start} to before {@code end}.
    */
-  void indexOccurrences(Extensions items, int start, int end) {
-    // The other ranks keep overwriting occurrence 0, which avoids a branch.
-    Arrays.fill(ends, 0);
-    int total = 1;
+  void projectRange(Extensions items, int start, int end) {
+    lowProjections = projectHalves(items, start, end, lowHalves, lowProjections);
+    if (highHalves != null) {
+      highProjections = projectHalves(items, start, end, highHalves, highProjections);
+    }
+  }
+
+  private short[] projectHalves(
+      Extensions items, int start, int end, short[] source, short[] buffer) {
+    int size = assignOffsets(items, start, end);
+    short[] target = size <= buffer.length ? buffer : new short[size + size / 8];
+    int firstRank = items.ranks[start];
+    int rankSpan = Math.min(items.ranks[end - 1] - firstRank, 0xFFFF);
+    for (int offset = 0, basketStart = 0; offset < getEntryCount(); offset += Long.SIZE) {
+      basketStart = scatterPrefixes(source, offset, basketStart, firstRank, rankSpan, target);
+    }
+    return target;
+  }
+
+  private int assignOffsets(Extensions items, int start, int end) {
+    Arrays.fill(projectionEnds, 0);
+    int size = Primitives.SHORT_COPY_LENGTH;
     for (int index = start; index < end; index++) {
       if (items.nodes[index] != Extensions.NOT_VISITED) {
-        ends[items.ranks[index]] = total;
-        total += counts[items.ranks[index]];
+        projectionEnds[items.ranks[index]] = size;
+        size += projectionSizes[items.ranks[index]] + Primitives.SHORT_COPY_LENGTH;
       }
     }
-    if (occurrences.length < total) {
-      occurrences = new int[total + total / 32];
-    }
-    deliverOccurrences();
+    return size;
   }
 
-  private void deliverOccurrences() {
-    for (int index = 0, start = 0; index < lowHalves.length - Primitives.PADDING; index++) {
-      int rank = getEntry(index);
-      start = Math.max(start, index & Entries.getSeparatorMask(rank));
-      int end = ends[rank];
-      occurrences[end] = start << LENGTH_BITS | Math.min(index - start, MAX_RANGE_LENGTH);
-      ends[rank] = end + (-end >>> 31);
+  /** Handles 64 entries, and returns the start of the last basket among them. */
+  private int scatterPrefixes(
+      short[] source,
+      int offset,
+      int firstBasketStart,
+      int firstRank,
+      int rankSpan,
+      short[] target) {
+    long separators = PRIMITIVES.matchRange(lowHalves, offset, SEPARATOR, 0);
+    if (highHalves != null) {
+      separators &= PRIMITIVES.matchRange(highHalves, offset, SEPARATOR, 0);
     }
+    long matches = PRIMITIVES.matchRange(lowHalves, offset, firstRank, rankSpan);
+    matches &= -1L >>> Math.max(0, offset + Long.SIZE - getEntryCount());
+    for (; matches != 0; matches &= matches - 1) {
+      int index = offset + Long.numberOfTrailingZeros(matches);
+      int start =
+          findLastSeparator(separators & (matches ^ (matches - 1)), offset, firstBasketStart);
+      int rank = (lowHalves[index] & 0xFFFF) | (highHalves == null ? 0 : highHalves[index] << 16);
+      int end = projectionEnds[rank];
+      // A rank without a projection copies nothing to offset 0, which avoids a branch.
+      int length = (index - start) & (-end >> 31);
+      PRIMITIVES.copyShorts(source, start, target, end, length);
+      projectionEnds[rank] = end + length;
+    }
+    return findLastSeparator(separators, offset, firstBasketStart);
   }
 
-  /** Appends, for each basket that contains {@code rank}, the entries before it. */
-  void gatherPrefixes(int rank, Projection target) {
-    int end = ends[rank];
-    for (int index = end - counts[rank]; index < end; index++) {
-      if (highHalves == null) {
-        index = Primitives.getInstance().gatherRanges(lowHalves, occurrences, index, end, target);
-      }
-      if (index < end) {
-        for (int offset = occurrences[index] >>> LENGTH_BITS; getEntry(offset) != rank; offset++) {
-          target.reserveCapacity(MAX_RANGE_LENGTH + 1);
-          target.entries[target.size++] = getEntry(offset);
-        }
-      }
-    }
+  private static int findLastSeparator(long separators, int offset, int defaultIndex) {
+    int bit = Long.SIZE - 1 - Long.numberOfLeadingZeros(separators);
+    return Math.max(defaultIndex, (offset + bit) | (bit >> 31));
   }
 
-  private int getEntry(int index) {
-    return (lowHalves[index] & 0xFFFF) | (highHalves == null ? 0 : highHalves[index] << 16);
+  /** Appends the projection of a visited rank of the current range. */
+  void appendProjection(int rank, Projection target) {
+    int size = projectionSizes[rank];
+    int start = projectionEnds[rank] - size;
+    target.reserveCapacity(size);
+    PRIMITIVES.widenValues(lowProjections, start, target.entries, target.size, size);
+    for (int index = 0; highHalves != null && index < size; index++) {
+      target.entries[target.size + index] |= highProjections[start + index] << 16;
+    }
+    target.size += size;
   }
 }

@@ -3,6 +3,7 @@ package io.bordermine.counting;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
@@ -11,10 +12,13 @@ import jdk.incubator.vector.VectorSpecies;
 final class VectorPrimitives extends Primitives {
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Short> SHORTS =
+  private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Short> HALF_SHORTS =
       INTS.vectorShape() == VectorShape.S_512_BIT
           ? ShortVector.SPECIES_256
           : ShortVector.SPECIES_128;
+
+  private static final int[] LANE_INDEXES = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
   static boolean isSupported() {
     return INTS.vectorShape() == VectorShape.S_512_BIT
@@ -22,10 +26,72 @@ final class VectorPrimitives extends Primitives {
   }
 
   @Override
+  long matchRange(short[] values, int offset, int first, int span) {
+    long matches = 0;
+    for (int index = 0; index < Long.SIZE; index += SHORTS.length()) {
+      // Adding MIN_VALUE to both sides turns the unsigned comparison into a signed one.
+      ShortVector distances =
+          ShortVector.fromArray(SHORTS, values, offset + index)
+              .add((short) (Short.MIN_VALUE - first));
+      matches |=
+          distances.compare(VectorOperators.LE, (short) (Short.MIN_VALUE + span)).toLong() << index;
+    }
+    return matches;
+  }
+
+  @Override
+  int findSeparators(int[] entries, int size, int[] indexes) {
+    IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
+    int count = 0;
+    for (int index = 0; index < size; index += INTS.length()) {
+      IntVector positions = lanes.add(index);
+      VectorMask<Integer> separators =
+          IntVector.fromArray(INTS, entries, index).eq(0).and(positions.lt(size));
+      positions.compress(separators).intoArray(indexes, count);
+      count += separators.trueCount();
+    }
+    indexes[count] = size;
+    return count;
+  }
+
+  /** The filter is a bitmap of one vector, indexed by the low bits of a value. */
+  @Override
+  void addToFilter(int[] filter, int value) {
+    filter[(value >> 5) % INTS.length()] |= 1 << value;
+  }
+
+  @Override
+  int prefilterValues(int[] source, int start, int end, int[] filter, int[] target) {
+    IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
+    IntVector bitmap = IntVector.fromArray(INTS, filter, 0);
+    int size = 0;
+    for (int index = start; index < end; index += INTS.length()) {
+      IntVector values = IntVector.fromArray(INTS, source, index);
+      IntVector words =
+          values.lanewise(VectorOperators.LSHR, 5).and(INTS.length() - 1).selectFrom(bitmap);
+      VectorMask<Integer> kept =
+          words.lanewise(VectorOperators.LSHR, values).and(1).eq(1).and(lanes.lt(end - index));
+      values.compress(kept).intoArray(target, size);
+      size += kept.trueCount();
+    }
+    return size;
+  }
+
+  @Override
+  void copyShorts(short[] source, int start, short[] target, int offset, int length) {
+    for (int index = 0; index < SHORT_COPY_LENGTH; index += SHORTS.length()) {
+      ShortVector.fromArray(SHORTS, source, start + index).intoArray(target, offset + index);
+    }
+    if (length > SHORT_COPY_LENGTH) {
+      super.copyShorts(source, start, target, offset, length);
+    }
+  }
+
+  @Override
   void widenValues(short[] source, int start, int[] target, int offset, int length) {
     int index = 0;
     do {
-      ShortVector values = ShortVector.fromArray(SHORTS, source, start + index);
+      ShortVector values = ShortVector.fromArray(HALF_SHORTS, source, start + index);
       ((IntVector) values.convertShape(VectorOperators.S2I, INTS, 0))
           .and(0xFFFF)
           .intoArray(target, offset + index);
@@ -35,11 +101,10 @@ final class VectorPrimitives extends Primitives {
 
   @Override
   void copyValues(int[] source, int start, int[] target, int offset, int length) {
-    int index = 0;
-    do {
-      IntVector.fromArray(INTS, source, start + index).intoArray(target, offset + index);
-      index += INTS.length();
-    } while (index < length);
+    IntVector.fromArray(INTS, source, start).intoArray(target, offset);
+    if (length > INTS.length()) {
+      super.copyValues(source, start, target, offset, length);
+    }
   }
 
   /** The position of each value is the number of smaller ones. */

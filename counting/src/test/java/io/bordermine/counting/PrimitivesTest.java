@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,10 +29,7 @@ class PrimitivesTest {
       int start = random.nextInt(20);
       int[] ints =
           random.ints().distinct().limit(start + length + (long) Primitives.PADDING).toArray();
-      short[] shorts = new short[ints.length];
-      for (int index = 0; index < ints.length; index++) {
-        shorts[index] = (short) ints[index];
-      }
+      short[] shorts = narrowValues(ints);
       assertSameValues(
           length, (it, target, offset) -> it.widenValues(shorts, start, target, offset, length));
       assertSameValues(
@@ -51,6 +49,52 @@ class PrimitivesTest {
           new Primitives().countIntersection(words, 0, second, length),
           new VectorPrimitives().countIntersection(words, 0, second, length));
     }
+  }
+
+  @Test
+  void vectorSearchesMatchScalar() {
+    Primitives scalar = new Primitives();
+    Primitives vector = new VectorPrimitives();
+    for (int trial = 0; trial < 1000; trial++) {
+      int size = trial % 100;
+      int[] values = random.ints(200, 0, 2 << random.nextInt(16)).toArray();
+      short[] shorts = narrowValues(values);
+      assertEquals(
+          scalar.matchRange(shorts, size, values[0], values[1]),
+          vector.matchRange(shorts, size, values[0], values[1]));
+      assertArrayEquals(listSeparators(scalar, values, size), listSeparators(vector, values, size));
+      assertArrayEquals(filterValues(scalar, values, size), filterValues(vector, values, size));
+      assertArrayEquals(copyShorts(scalar, shorts, size), copyShorts(vector, shorts, size));
+    }
+  }
+
+  private static int[] listSeparators(Primitives primitives, int[] values, int size) {
+    int[] indexes = new int[values.length];
+    return Arrays.copyOf(indexes, primitives.findSeparators(values, size, indexes) + 1);
+  }
+
+  private static int[] filterValues(Primitives primitives, int[] values, int size) {
+    IntPredicate selected = value -> value % 7 == 0;
+    int[] filter = new int[Primitives.FILTER_WORD_COUNT];
+    Arrays.stream(values).filter(selected).forEach(value -> primitives.addToFilter(filter, value));
+    int[] target = new int[values.length];
+    return Arrays.stream(target, 0, primitives.prefilterValues(values, 3, 3 + size, filter, target))
+        .filter(selected)
+        .toArray();
+  }
+
+  private static short[] copyShorts(Primitives primitives, short[] values, int length) {
+    short[] target = new short[values.length];
+    primitives.copyShorts(values, 3, target, 5, length);
+    return Arrays.copyOf(target, 5 + length);
+  }
+
+  private static short[] narrowValues(int[] values) {
+    short[] shorts = new short[values.length];
+    for (int index = 0; index < values.length; index++) {
+      shorts[index] = (short) values[index];
+    }
+    return shorts;
   }
 
   private void assertSameValues(int length, Operation operation) {

@@ -15,7 +15,10 @@ final class TextTokenizer {
   /** 1 for each byte value that ends an item. */
   private final byte[] delimiterFlags = new byte[256];
 
-  private final int[] delimiterOffsets = new int[BLOCK_BYTES];
+  /** The last delimiter before the current block, then those within it. */
+  private final int[] delimiterOffsets = new int[BLOCK_BYTES + 1];
+
+  private final int[] codes = new int[BLOCK_BYTES];
   private int lineEndCount;
 
   TextTokenizer(String separators, BatchLimits limits) {
@@ -31,11 +34,14 @@ final class TextTokenizer {
   BasketBatch parseLines(byte[] text, int start, int end, LongSupplier firstLineNumber) {
     lineEndCount = 0;
     try {
-      int itemStart = start;
+      delimiterOffsets[0] = start - 1;
       for (int offset = start; offset < end; offset += BLOCK_BYTES) {
         int count = findDelimiters(text, offset, Math.min(end, offset + BLOCK_BYTES));
-        itemStart = addItems(text, itemStart, count);
+        builder.findCodes(text, delimiterOffsets, count, codes);
+        addItems(text, count);
+        delimiterOffsets[0] = delimiterOffsets[count];
       }
+      int itemStart = delimiterOffsets[0] + 1;
       if (itemStart < end) {
         builder.addItem(text, itemStart, end - itemStart);
       }
@@ -55,26 +61,25 @@ final class TextTokenizer {
   private int findDelimiters(byte[] text, int start, int end) {
     int count = 0;
     for (int offset = start; offset < end; offset++) {
-      delimiterOffsets[count] = offset;
+      delimiterOffsets[count + 1] = offset;
       count += delimiterFlags[text[offset] & 0xFF];
     }
     return count;
   }
 
-  /** Adds the items that end at the delimiters, and returns the start of the next item. */
-  private int addItems(byte[] text, int firstStart, int delimiterCount) {
-    int start = firstStart;
-    for (int index = 0; index < delimiterCount; index++) {
-      int end = delimiterOffsets[index];
-      if (end > start) {
+  private void addItems(byte[] text, int count) {
+    for (int index = 0; index < count; index++) {
+      int start = delimiterOffsets[index] + 1;
+      int end = delimiterOffsets[index + 1];
+      if (codes[index] >= 0) {
+        builder.addCode(codes[index]);
+      } else if (end > start) {
         builder.addItem(text, start, end - start);
       }
       if (text[end] == '\r' || (text[end] == '\n' && (end == 0 || text[end - 1] != '\r'))) {
         builder.endBasket();
         lineEndCount++;
       }
-      start = end + 1;
     }
-    return start;
   }
 }
