@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class BordermineClient implements AutoCloseable {
   private final ClientSettings settings;
   private final HttpTransport transport;
   private final NodeGroup coordinators;
+  private final Map<String, NodeGroup> siteNodes = new ConcurrentHashMap<>();
 
   public BordermineClient(ClientSettings settings) {
     this(settings, new HttpTransport(settings));
@@ -143,13 +145,14 @@ public final class BordermineClient implements AutoCloseable {
         () -> request, DEFAULT_QUERY_TIMEOUT.plus(QUERY_TIMEOUT_MARGIN), reader);
   }
 
-  /** Sends a request to the primary of {@code site}. */
+  /** Sends a request to any node of {@code site}; the others redirect writes to the primary. */
   public <T> T callSite(String site, ApiRequest request, ResponseReader<T> reader) {
-    URI url = settings.siteUrls().get(site);
-    if (url == null) {
+    List<URI> urls = settings.siteUrls().get(site);
+    if (urls == null) {
       throw new BordermineException(ErrorCode.NOT_FOUND, "the cluster has no site '" + site + "'");
     }
-    return new NodeGroup(transport, List.of(url), settings.retryTimeout())
+    return siteNodes
+        .computeIfAbsent(site, _ -> new NodeGroup(transport, urls, settings.retryTimeout()))
         .sendRequest(() -> request, SITE_IDLE_TIMEOUT, reader);
   }
 

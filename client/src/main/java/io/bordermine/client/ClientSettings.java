@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Addresses and credentials of a cluster.
  *
- * @param siteUrls the URL of each site's primary
+ * @param siteUrls the URLs of each site's nodes, its configured primary first
  * @param caFile PEM certificates to trust in place of the JDK's
  * @param retryTimeout how long a failing request is repeated
  */
 public record ClientSettings(
     List<URI> queryUrls,
-    Map<String, URI> siteUrls,
+    Map<String, List<URI>> siteUrls,
     @Nullable String token,
     @Nullable Path caFile,
     Duration retryTimeout) {
@@ -25,7 +25,7 @@ public record ClientSettings(
   public static ClientSettings fromClusterFile(ClusterFile cluster) {
     return new ClientSettings(
         cluster.queryUrls(),
-        cluster.getPrimaryUrls(),
+        cluster.getSiteUrls(),
         null,
         cluster.caFile() == null ? null : Path.of(cluster.caFile()),
         Duration.ofSeconds(DEFAULT_RETRY_SECONDS));
@@ -35,7 +35,7 @@ public record ClientSettings(
     return new ClientSettings(queryUrls, siteUrls, token, caFile, timeout);
   }
 
-  public ClientSettings withSiteUrls(Map<String, URI> urls) {
+  public ClientSettings withSiteUrls(Map<String, List<URI>> urls) {
     return new ClientSettings(queryUrls, urls, token, caFile, retryTimeout);
   }
 

@@ -4,6 +4,8 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,27 +46,29 @@ public record ClusterFile(
     }
   }
 
-  /** Returns the URL of each site's primary, ordered by site id. */
-  public Map<String, URI> getPrimaryUrls() {
+  /** Returns the URLs of each site's primary, replica and spares, ordered by site id. */
+  public Map<String, List<URI>> getSiteUrls() {
     Map<String, URI> processUrls =
         processes.stream().collect(Collectors.toMap(ProcessEntry::id, ProcessEntry::url));
-    Map<String, URI> primaryUrls = new TreeMap<>();
+    Map<String, List<URI>> siteUrls = new TreeMap<>();
     for (SiteEntry site : sites) {
-      URI url = processUrls.get(site.primary);
-      if (url == null) {
+      List<String> processIds = new ArrayList<>(Arrays.asList(site.primary, site.replica));
+      processIds.addAll(Objects.requireNonNullElse(site.spares, List.of()));
+      if (!processUrls.keySet().containsAll(processIds)) {
         throw new BordermineException(
             ErrorCode.INVALID_ARGUMENT,
-            "the cluster file has no process '" + site.primary + "', the primary of " + site.id);
+            "the cluster file lacks one of the processes " + processIds + " of " + site.id);
       }
-      primaryUrls.put(site.id, url);
+      siteUrls.put(site.id, processIds.stream().map(processUrls::get).toList());
     }
-    return primaryUrls;
+    return siteUrls;
   }
 
   /** One process; {@code role} is {@code site}, {@code aggregator} or {@code coordinator}. */
   public record ProcessEntry(
       String id, String role, URI url, String dataDirectory, String pidFile) {}
 
-  /** One site; {@code primary} and {@code replica} are process ids. */
-  public record SiteEntry(String id, String primary, String replica) {}
+  /** One site; the other fields are process ids. A replacement can change their roles. */
+  public record SiteEntry(
+      String id, String primary, String replica, @Nullable List<String> spares) {}
 }

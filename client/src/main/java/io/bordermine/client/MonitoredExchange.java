@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
  * partitioned server are both silent, so a health check on a second connection tells them apart.
  */
 final class MonitoredExchange implements AutoCloseable {
+  private static final int MAX_MONITORED_BODY_BYTES = 1 << 18;
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
@@ -92,8 +93,11 @@ final class MonitoredExchange implements AutoCloseable {
   }
 
   private boolean isResponding(HttpRequest request) throws InterruptedException {
-    // A batch upload can saturate a slow link, and it has no other node to fail over to.
-    if (request.method().equals("PUT")) {
+    // A large upload can saturate a slow link, which would fail the health check.
+    if (request
+        .bodyPublisher()
+        .filter(body -> body.contentLength() > MAX_MONITORED_BODY_BYTES)
+        .isPresent()) {
       return true;
     }
     try {

@@ -7,6 +7,7 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ final class NodeGroup {
       Supplier<ApiRequest> requestFactory, Duration idleTimeout, ResponseReader<T> reader) {
     int firstIndex = preferredIndex;
     long deadlineNanos = 0;
+    BordermineException[] failures = new BordermineException[urls.size()];
     long backoffMillis = MIN_BACKOFF_MILLIS;
     try {
       for (int attempt = 0; ; attempt++) {
@@ -63,12 +65,17 @@ final class NodeGroup {
             throw failure;
           }
         }
+        failures[attempt % urls.size()] = failure;
         if (attempt == 0) {
           deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
         }
         long remainingMillis = Math.max(0, (deadlineNanos - System.nanoTime()) / 1_000_000);
         if (remainingMillis == 0 && attempt + 1 >= urls.size()) {
-          throw failure;
+          // The primary's REPLICA_UNAVAILABLE says more than the replica's refused connection.
+          throw Arrays.stream(failures)
+              .filter(error -> error.getCode() != ErrorCode.UNAVAILABLE)
+              .findFirst()
+              .orElse(failures[0]);
         }
         Thread.sleep(Math.min(delayMillis, remainingMillis));
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);

@@ -91,6 +91,17 @@ final class BordermineClientTest {
   }
 
   @Test
+  void writeFailsOverToAnotherNodeOfSite() throws IOException {
+    try (BordermineClient client =
+        createClient(
+            startServer(HttpExchange::close), startServer(createReply(200, "{\"sequence\":7}")))) {
+      assertEquals(7, client.expireBatch("s", "b").sequence());
+      assertEquals(7, client.expireBatch("s", "b").sequence());
+    }
+    assertEquals(3, requests.size());
+  }
+
+  @Test
   void queryFailsOverAndThenUsesRedirectTarget() throws IOException {
     URI leader =
         startServer(
@@ -199,6 +210,6 @@ final class BordermineClientTest {
   private static BordermineClient createClient(URI... urls) {
     return new BordermineClient(
         new ClientSettings(
-            List.of(urls), Map.of("s", urls[0]), "token", null, Duration.ofSeconds(30)));
+            List.of(urls), Map.of("s", List.of(urls)), "token", null, Duration.ofSeconds(30)));
   }
 }

@@ -97,7 +97,11 @@ final class BasketCsvParser {
       size += source.readNBytes(buffer, size, buffer.length - size);
       // String.indexOf is a vectorized intrinsic, unlike a loop over the bytes.
       int quoteIndex = new String(buffer, 0, size, ISO_8859_1).indexOf('"');
-      unquotedEnd = quoteIndex >= 0 ? quoteIndex : Math.max(0, size - 1);
+      if (quoteIndex < 0 && size < buffer.length) {
+        unquotedEnd = size;
+        return size > 0;
+      }
+      unquotedEnd = quoteIndex >= 0 ? quoteIndex : size - 1;
       while (unquotedEnd > 0 && !isLineStart(unquotedEnd)) {
         unquotedEnd--;
       }

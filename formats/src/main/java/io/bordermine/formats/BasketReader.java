@@ -47,17 +47,29 @@ public final class BasketReader {
         path,
         file -> {
           openFile = file;
-          ChunkBuilder output = new ChunkBuilder(consumer);
+          FileLayout layout = detectLayout(file);
+          boolean csv =
+              layout.format() == InputFormat.BASKET_CSV
+                  || layout.format() == InputFormat.RECEIPT_CSV;
+          ChunkBuilder output =
+              new ChunkBuilder(chunk -> {
+                if (csv) {
+                  NumberDamageCheck.checkItems(chunk.baskets().itemNames());
+                }
+                consumer.accept(chunk);
+              });
           parseContent(
-              file, output, header -> new TableReader(header, settings, datesUsed, output));
+              file, layout, output, header -> new TableReader(header, settings, datesUsed, output));
           output.flush();
         });
   }
 
   private void parseContent(
-      InputFile file, ChunkBuilder output, Function<List<String>, TableReader> tableFactory)
+      InputFile file,
+      FileLayout layout,
+      ChunkBuilder output,
+      Function<List<String>, TableReader> tableFactory)
       throws IOException {
-    FileLayout layout = detectLayout(file);
     file.skipLines(layout.skippedLines());
     InputStream input = file.getStream();
     long firstLineNumber = layout.skippedLines() + 1;

@@ -61,6 +61,7 @@ final class HeaderCheck {
   void checkIsolatedRows(boolean formatStated) {
     int leadingCount = 0;
     while (leadingCount < Math.min(rows.size() - 1, TextSample.MAX_HEADER_ROWS)
+        && !isNumeric(rows.get(leadingCount))
         && isIsolated(leadingCount)) {
       leadingCount++;
       if (hasGapAbove(leadingCount)
@@ -81,7 +82,7 @@ final class HeaderCheck {
           IntStream.range(leadingCount, rows.size())
               .filter(index -> rows.get(index).getValues().size() >= width && isIsolated(index))
               .count();
-      if (otherCount <= (formatStated ? 0 : rows.size() / 50)) {
+      if (otherCount <= rows.size() / 50) {
         throw createHeaderError(leadingCount - 1, "its values do not recur in the lines below");
       }
     }

@@ -23,6 +23,7 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Parses JSON lines. Errors name the line and never quote it, because it holds a basket. */
 public final class JsonLinesParser {
+  private static final String SYNTAX_ERROR = "the line is not valid JSON in UTF-8";
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private final JsonParser parser;
@@ -78,7 +79,9 @@ public final class JsonLinesParser {
         }
       }
     } catch (JacksonException e) {
-      // Parsing the whole file reports the error, unless it is only the truncation.
+      if (e.getLocation() != null && e.getLocation().getByteOffset() < InputFile.HEAD_BYTES) {
+        throw new InputException(e.getLocation().getLineNr(), SYNTAX_ERROR);
+      }
     }
     return names;
   }
@@ -114,7 +117,7 @@ public final class JsonLinesParser {
     } catch (JacksonException e) {
       throw new InputException(
           insideValue || e.getLocation() == null ? lineNumber : e.getLocation().getLineNr(),
-          "the line is not valid JSON in UTF-8");
+          SYNTAX_ERROR);
     } catch (InputException e) {
       throw e.addLocation("line " + lineNumber);
     }
@@ -137,7 +140,7 @@ public final class JsonLinesParser {
         readArray(items::add);
         cells.set(column, items);
       } else {
-        cells.set(column, readText());
+        cells.set(column, readText().trim());
       }
     }
     if (fieldCount != columns.size()) {

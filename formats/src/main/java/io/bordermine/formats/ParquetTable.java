@@ -84,7 +84,7 @@ final class ParquetTable implements Closeable {
               column,
               value instanceof PqList list
                   ? list.values().stream().map(item -> formatValue(item, name)).toList()
-                  : formatValue(value, name));
+                  : formatValue(value, name).trim());
         }
         table.addRow(cells);
       }

@@ -13,9 +13,6 @@ import java.util.stream.IntStream;
 
 /** Converts the rows of a CSV, JSON or Parquet table with named columns to baskets. */
 final class TableReader implements Closeable {
-  /** Spreadsheets round long numbers to this notation, which makes different ids equal. */
-  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
-
   private static final Pattern MISSING_VALUE =
       Pattern.compile("|nan|n/?a|null|none|\\\\N|#N/A|#[A-Z/0]+[!?]", Pattern.CASE_INSENSITIVE);
   private static final Pattern TOTAL_LABEL =
@@ -35,6 +32,7 @@ final class TableReader implements Closeable {
   private String dateText = "";
   private int dateCode = DateParser.NO_DATE;
   private long rowCount;
+  private boolean hasItems;
 
   /**
    * Creates a reader.
@@ -117,6 +115,11 @@ final class TableReader implements Closeable {
 
   /** Emits the baskets that wait for the end of the table. */
   void finishTable() throws IOException {
+    if (rowCount > 0 && !hasItems) {
+      throw new InputException(
+          "the item column '%s' has no values; pass --item-column"
+              .formatted(header.get(layout.itemColumns()[0])));
+    }
     grouper.emitBaskets(output);
   }
 
@@ -127,11 +130,11 @@ final class TableReader implements Closeable {
 
   private void addItems(Object cell, int column) {
     if (cell instanceof List<?> items) {
-      items.forEach(item -> addItem(item.toString(), column));
+      items.forEach(item -> addItem(item.toString()));
     } else if (settings.itemSeparator() != null) {
       var tokens = new StringTokenizer(cell.toString(), settings.itemSeparator().toString());
       while (tokens.hasMoreTokens()) {
-        addItem(tokens.nextToken().trim(), column);
+        addItem(tokens.nextToken().trim());
       }
     } else if (expectsLists) {
       throw new InputException(
@@ -140,14 +143,14 @@ final class TableReader implements Closeable {
     } else if (layout.basketColumn() < 0 && layout.itemColumns().length == 1) {
       throw TableLayout.createMissingColumnError(header, ColumnRole.BASKET);
     } else {
-      addItem(cell.toString(), column);
+      addItem(cell.toString());
     }
   }
 
-  private void addItem(String item, int column) {
+  private void addItem(String item) {
     if (!item.isEmpty()) {
-      checkNotRounded(item, column);
       itemConsumer.accept(item);
+      hasItems = true;
     }
   }
 
@@ -182,16 +185,8 @@ final class TableReader implements Closeable {
                       ? ""
                       : "; to ignore it, pass " + role.getOption() + " none"));
     }
-    checkNotRounded(value, column);
+    NumberDamageCheck.checkExponent(value);
     return value;
-  }
-
-  private void checkNotRounded(String value, int column) {
-    if (value.indexOf('+') > 0 && ROUNDED_NUMBER.matcher(value).matches()) {
-      throw new InputException(
-          "column '%s' has a number in exponent notation, which may have lost digits; export the column as text"
-              .formatted(header.get(column)));
-    }
   }
 
   private static boolean startsWithLetter(String cell) {

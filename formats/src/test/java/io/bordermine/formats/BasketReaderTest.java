@@ -96,6 +96,10 @@ final class BasketReaderTest {
         Arguments.of("a.csv", "tid,item,date\n1,tea,13/02/2024\n2,tea,02/13/2024\n", "line 3"),
         Arguments.of("a.jsonl", "[\"tea\"]\n[\"jam\"\n[\"rye\"]\n", "line 2"),
         Arguments.of("a.jsonl", "{\"items\":[\"tea\"]}\n{\"Items\":[\"jam\"]}\n", "line 2"),
+        Arguments.of("a.csv", "tea,4.01E+12\ntea\n", "exponent notation"),
+        Arguments.of("a.csv", "4011,4046.0\n4046,\n", "'4046' and '4046.0'"),
+        Arguments.of("a.csv", "tid,item\n1,\n2,\n", "no values"),
+        Arguments.of("a.jsonl", "{\"tid\":NaN,\"item\":1}", "line 1: the line is not valid JSON"),
         Arguments.of("a.json", "[[\"tea\"],[\"jam\"]]", "nested"));
   }
 

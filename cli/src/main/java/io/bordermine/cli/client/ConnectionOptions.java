@@ -60,11 +60,10 @@ public final class ConnectionOptions {
   public BordermineClient createSiteClient(@Nullable String site) {
     ClientSettings settings = getSettings();
     if (!urls.isEmpty()) {
-      if (site == null || urls.size() > 1) {
-        throw new UsageException(
-            "a write needs --cluster, or --site and the one --url of that site");
+      if (site == null) {
+        throw new UsageException("a write needs --cluster, or --site and the --url of that site");
       }
-      settings = settings.withSiteUrls(Map.of(site, urls.getFirst()));
+      settings = settings.withSiteUrls(Map.of(site, urls));
     } else if (site != null && settings.token() != null && settings.siteUrls().containsKey(site)) {
       // A site's token is not presented to other sites.
       settings = settings.withSiteUrls(Map.of(site, settings.siteUrls().get(site)));

@@ -132,7 +132,7 @@ public final class ReplayCommand implements Callable<Integer> {
     ClusterFile cluster = connection.readClusterFile();
     List<String> expectedSites =
         IntStream.range(0, scenario.siteCount()).mapToObj(Chain::formatSiteId).toList();
-    if (!cluster.getPrimaryUrls().keySet().equals(Set.copyOf(expectedSites))) {
+    if (!cluster.getSiteUrls().keySet().equals(Set.copyOf(expectedSites))) {
       throw new UsageException(
           "the workload needs the sites site-000 to %s, but the cluster has %d sites; pass --sites or --scale"
               .formatted(expectedSites.getLast(), cluster.sites().size()));

@@ -47,7 +47,7 @@ final class ClusterCounters implements AutoCloseable {
         new BordermineClient(
             new ClientSettings(
                 settings.queryUrls(),
-                processes.stream().collect(toMap(ProcessEntry::id, ProcessEntry::url)),
+                processes.stream().collect(toMap(ProcessEntry::id, entry -> List.of(entry.url()))),
                 settings.token(),
                 settings.caFile(),
                 Duration.ZERO));
