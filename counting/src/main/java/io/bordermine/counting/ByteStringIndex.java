@@ -14,8 +14,8 @@ import java.util.concurrent.ThreadLocalRandom;
 final class ByteStringIndex {
   private static final int MAX_PACKED_LENGTH = 15;
 
-  /** A low load factor makes the first probe predictable. */
-  private static final int SLOTS_PER_KEY = 4;
+  /** A sparser table saves fewer probes than it adds cache misses. */
+  private static final int SLOTS_PER_KEY = 2;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -88,7 +88,10 @@ final class ByteStringIndex {
 
   private void verifyKeys(int keyCount, long[] keys, int[] indexes) {
     for (int key = 0; key < keyCount; key++) {
-      int index = slots[indexes[key]] - 1;
+      indexes[key] = slots[indexes[key]] - 1;
+    }
+    for (int key = 0; key < keyCount; key++) {
+      int index = indexes[key];
       int wordIndex = 2 * Math.max(index, 0);
       long difference =
           (words[wordIndex] ^ keys[2 * key]) | (words[wordIndex + 1] ^ keys[2 * key + 1]);

@@ -1,16 +1,29 @@
 package io.bordermine.formats;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BatchLimits;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.function.LongSupplier;
 
 /** Splits lines of UTF-8 into baskets, on one thread. */
 final class TextTokenizer {
   private static final int BLOCK_BYTES = 2048;
 
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = LOW_BITS << 7;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final BasketBatchBuilder builder;
+
+  /** The highest delimiter plus 1, in each byte. */
+  private final long delimiterBounds;
 
   /** 1 for each byte value that ends an item. */
   private final byte[] delimiterFlags = new byte[256];
@@ -23,11 +36,12 @@ final class TextTokenizer {
 
   TextTokenizer(String separators, BatchLimits limits) {
     builder = new BasketBatchBuilder(limits);
-    delimiterFlags['\n'] = 1;
-    delimiterFlags['\r'] = 1;
-    for (int index = 0; index < separators.length(); index++) {
-      delimiterFlags[separators.charAt(index)] = 1;
+    int highestDelimiter = 0;
+    for (byte delimiter : (separators + "\r\n").getBytes(US_ASCII)) {
+      delimiterFlags[delimiter] = 1;
+      highestDelimiter = Math.max(highestDelimiter, delimiter);
     }
+    delimiterBounds = LOW_BITS * (highestDelimiter + 1);
   }
 
   /** Parses whole lines. Calls {@code firstLineNumber} only to report an error. */
@@ -57,14 +71,31 @@ final class TextTokenizer {
     return lineEndCount;
   }
 
-  /** Does not branch on the bytes, because item lengths are unpredictable. */
+  /** Branches once for 64 bytes, because item lengths are unpredictable. */
   private int findDelimiters(byte[] text, int start, int end) {
     int count = 0;
-    for (int offset = start; offset < end; offset++) {
-      delimiterOffsets[count + 1] = offset;
-      count += delimiterFlags[text[offset] & 0xFF];
+    for (int offset = start; offset < end; offset += Long.SIZE) {
+      long candidates =
+          end - offset < Long.SIZE ? (1L << (end - offset)) - 1 : findLowBytes(text, offset);
+      for (; candidates != 0; candidates &= candidates - 1) {
+        int candidate = offset + Long.numberOfTrailingZeros(candidates);
+        delimiterOffsets[count + 1] = candidate;
+        count += delimiterFlags[text[candidate] & 0xFF];
+      }
     }
     return count;
+  }
+
+  /** Returns a bit for each of 64 bytes that is ASCII and at most the highest delimiter. */
+  private long findLowBytes(byte[] text, int offset) {
+    long bits = 0;
+    for (int index = 0; index < Long.SIZE; index += Long.BYTES) {
+      long word = (long) WORDS.get(text, offset + index);
+      long highBits = ~(((word | HIGH_BITS) - delimiterBounds) | word) & HIGH_BITS;
+      // The product has the high bit of each byte in its top byte.
+      bits |= (highBits * 0x0002040810204081L) >>> 56 << index;
+    }
+    return bits;
   }
 
   private void addItems(byte[] text, int count) {
