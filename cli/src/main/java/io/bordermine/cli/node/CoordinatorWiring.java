@@ -4,15 +4,19 @@ import io.bordermine.cli.configuration.ClusterSettings;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
 import io.bordermine.cli.configuration.SiteConfiguration;
-import io.bordermine.cli.configuration.Validation;
 import io.bordermine.coordinator.aggregation.Aggregator;
 import io.bordermine.coordinator.api.LeaderRouter;
+import io.bordermine.coordinator.api.MembershipApi;
 import io.bordermine.coordinator.api.QueryApi;
 import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.coordinator.engine.MiningEngine;
 import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.RaftSettings;
 import io.bordermine.coordinator.state.SiteNodes;
 import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -40,15 +44,23 @@ final class CoordinatorWiring {
     Map<String, URI> urlsById =
         context.cluster().listProcesses(Role.COORDINATOR).stream()
             .collect(Collectors.toMap(ProcessConfiguration::id, ProcessConfiguration::url));
+    var router = new LeaderRouter(context.processId(), urlsById, store::getLeaderId);
+    var membership = new MembershipService(store, engine);
+    membership.start();
     var queries =
         new QueryApi(
             engine,
             store,
-            new LeaderRouter(context.processId(), urlsById, store::getLeaderId),
+            router,
             context.dataDirectory().resolve("results"),
             QueryApi.Limits.createDefault(),
             context.metrics());
-    return new RoleServices(queries::registerRoutes, () -> store.findProblem().orElse(""));
+    return new RoleServices(
+        routes -> {
+          queries.registerRoutes(routes);
+          new MembershipApi(membership, router).registerRoutes(routes);
+        },
+        () -> store.findProblem().orElse(""));
   }
 
   /** An aggregator stores nothing, so it has nothing to catch up on. */
@@ -59,11 +71,22 @@ final class CoordinatorWiring {
   }
 
   private static CoordinatorStore openStore(NodeContext context) throws IOException {
-    Validation.checkRange("the number of coordinators", context.cluster().queryUrls().size(), 1, 1);
     List<SiteNodes> initialSites =
         context.cluster().sites().stream().map(site -> createSiteNodes(context, site)).toList();
-    return CoordinatorStore.openSingle(
-        context.createRuntime("state"), context.processId(), initialSites);
+    NodeRuntime runtime = context.createRuntime("state");
+    String id = context.processId();
+    List<NodeEndpoint> peers =
+        context.cluster().listProcesses(Role.COORDINATOR).stream()
+            .map(ProcessConfiguration::id)
+            .filter(peerId -> !peerId.equals(id))
+            .map(context::createEndpoint)
+            .toList();
+    return peers.isEmpty()
+        ? CoordinatorStore.openSingle(runtime, id, initialSites)
+        : CoordinatorStore.openReplicated(
+            runtime,
+            new RaftSettings(id, peers, context.dataDirectory().resolve("raft")),
+            initialSites);
   }
 
   private static SiteNodes createSiteNodes(NodeContext context, SiteConfiguration site) {

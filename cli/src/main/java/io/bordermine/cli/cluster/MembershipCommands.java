@@ -1,0 +1,150 @@
+package io.bordermine.cli.cluster;
+
+import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.cli.configuration.ProcessConfiguration;
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.RequestBody;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** The commands that show and change the membership of a running cluster. */
+final class MembershipCommands {
+  private MembershipCommands() {}
+
+  private static void printChange(JsonNode change) {
+    System.out.printf(
+        "%d\t%s\t%s%n",
+        change.path("version").asLong(),
+        change.path("time").asString(),
+        change.path("description").asString());
+  }
+
+  private static Map<String, Object> describeNode(ProcessConfiguration process) {
+    return Map.of("id", process.id(), "url", process.url(), "nodePort", process.nodePort());
+  }
+
+  @Command(name = "membership", description = "Prints the log of membership changes.")
+  static final class Show implements Runnable {
+    @Mixin private ConnectionOptions connection;
+
+    @Option(names = "--json", description = "Print JSON, with the current nodes of each site.")
+    private boolean json;
+
+    @Override
+    public void run() {
+      JsonNode membership =
+          connection.callCoordinator(ApiRequest.createGet("/v1/membership", Map.of()));
+      if (json) {
+        System.out.println(membership);
+      } else {
+        membership.path("changes").forEach(MembershipCommands::printChange);
+      }
+    }
+  }
+
+  /** The coordinators validate and log a change before any local process is touched. */
+  abstract static class SiteCommand implements Callable<Integer> {
+    @Mixin ConnectionOptions connection;
+
+    @Parameters(index = "0", paramLabel = "SITE", description = "The site id.")
+    String site;
+
+    /** Sends a change, prints the site's last log line and returns the membership. */
+    JsonNode sendChange(String method, String pathSuffix, @Nullable Map<String, ?> body) {
+      String target = "/v1/membership/sites/" + ApiRequest.encodeComponent(site) + pathSuffix;
+      JsonNode membership =
+          connection.callCoordinator(
+              new ApiRequest(method, target, body == null ? null : RequestBody.ofJson(body)));
+      printChange(findLastOfSite(membership.path("changes")));
+      return membership;
+    }
+
+    /** Returns the last element that names the site, or the first one if none does. */
+    JsonNode findLastOfSite(JsonNode elements) {
+      return elements
+          .valueStream()
+          .filter(element -> element.path("site").asString().equals(site))
+          .reduce(elements.path(0), (_, later) -> later);
+    }
+  }
+
+  @Command(
+      name = "add-site",
+      description =
+          "Adds a site to all later answers. In a local cluster it also starts the site's processes.")
+  static final class AddSite extends SiteCommand {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      var topology = new TopologyFile(connection.getClusterPath());
+      sendChange(
+          "PUT",
+          "",
+          Map.of(
+              "nodes",
+              topology.ensureSite(site).stream().map(MembershipCommands::describeNode).toList()));
+      topology.applyLocally();
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "retire-site",
+      description =
+          "Removes a site from all later answers and keeps its data. In a local cluster it also stops the site's processes.")
+  static final class RetireSite extends SiteCommand {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      var topology = new TopologyFile(connection.getClusterPath());
+      sendChange("DELETE", "", null);
+      topology.removeSite(site);
+      topology.applyLocally();
+      return 0;
+    }
+  }
+
+  @Command(name = "replace-node", description = "Moves one copy of a site to another node.")
+  static final class ReplaceNode extends SiteCommand {
+    @Parameters(index = "1", paramLabel = "NODE", description = "The process id to replace.")
+    private String nodeId;
+
+    @Option(
+        names = "--with",
+        paramLabel = "ID",
+        description =
+            "A spare, a new process id in a local cluster, or NODE itself at its new address in cluster.json. Default: a running spare.")
+    private @Nullable String replacementId;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      var topology = new TopologyFile(connection.getClusterPath());
+      Map<String, Object> body = new HashMap<>(Map.of("node", nodeId));
+      if (replacementId != null) {
+        body.put("replacement", describeNode(topology.ensureReplacement(site, replacementId)));
+      }
+      JsonNode member = findLastOfSite(sendChange("POST", "/replace", body).path("sites"));
+      topology.setSiteProcesses(site, member.findValuesAsString("id"));
+      topology.applyLocally();
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "restore-site",
+      description =
+          "Accepts a site that was restored to before its published sequence, as a new member. Its later operations disappear from answers.")
+  static final class RestoreSite extends SiteCommand {
+    @Override
+    public Integer call() {
+      sendChange("POST", "/restore", Map.of());
+      return 0;
+    }
+  }
+}

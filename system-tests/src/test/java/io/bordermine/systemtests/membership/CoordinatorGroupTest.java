@@ -1,0 +1,103 @@
+package io.bordermine.systemtests.membership;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.systemtests.ClusterFixture;
+import io.bordermine.systemtests.Commands;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three coordinator processes. */
+class CoordinatorGroupTest {
+  private static final List<String> COORDINATORS =
+      List.of("coordinator-0", "coordinator-1", "coordinator-2");
+
+  @TempDir Path directory;
+
+  private static String findLeader(ClusterFixture cluster) {
+    try (BordermineClient client = cluster.createClient()) {
+      return client
+          .callCoordinator(ApiRequest.createGet("/v1/status", Map.of()))
+          .path("coordinator")
+          .asString();
+    }
+  }
+
+  @Test
+  void queriesSucceedThroughCoordinatorFaultsAndRollingRestart() throws Exception {
+    try (var cluster =
+            ClusterFixture.startCluster(
+                directory, "--sites=3", "--site-processes=2", "--coordinators=3");
+        var load = new BackgroundLoad(cluster)) {
+      load.waitForProgress("start");
+      String killed = findLeader(cluster);
+      cluster.killProcess(killed);
+      load.waitForProgress("leader killed");
+      Path oldDisk = cluster.snapshotDisk(killed);
+      cluster.wipeDisk(killed);
+      cluster.startProcesses();
+
+      String paused = findLeader(cluster);
+      cluster.pauseProcess(paused);
+      load.waitForProgress("leader paused");
+      cluster.resumeProcess(paused);
+      load.waitForProgress("leader resumed");
+
+      for (String coordinator : COORDINATORS) {
+        cluster.killProcess(coordinator);
+      }
+      cluster.restoreDisk(killed, oldDisk);
+      cluster.startProcesses();
+      load.waitForProgress("restart of all coordinators, one with an old disk");
+
+      for (String processId : cluster.openCluster().listLocalProcessIds()) {
+        cluster.openCluster().stopProcesses(List.of(processId));
+        cluster.startProcesses(processId);
+        load.waitForProgress("restart of " + processId);
+      }
+      load.checkHistory();
+    }
+  }
+
+  @Test
+  void administratorAddsSiteToDeploymentWithTls() throws Exception {
+    String hosts = "coordinator 127.0.0.1 127.0.0.1 127.0.0.1\nsite north 127.0.0.1 127.0.0.1\n";
+    try (var cluster = ClusterFixture.startDeployment(directory, hosts)) {
+      runAs("administrator", "cluster", "add-site", "south")
+          .assertFailure(2, "run 'cluster init' first");
+      Path hostsFile =
+          Files.writeString(
+              directory.resolve("hosts.txt"), hosts + "site south 127.0.0.1 127.0.0.1");
+      Commands.runBordermine(
+              "cluster",
+              "init",
+              "--hosts=" + hostsFile,
+              "--deployment-dir=" + directory,
+              "--data-dir=data")
+          .assertSuccess();
+      cluster.startProcesses();
+
+      runAs("analyst", "cluster", "add-site", "south").assertFailure(1, "administrator");
+      runAs("administrator", "cluster", "add-site", "south").assertSuccess();
+      cluster.killProcess(COORDINATORS.getFirst());
+
+      assertTrue(
+          runAs("analyst", "cluster", "membership").assertSuccess().contains("south: added"));
+      assertTrue(runAs("analyst", "status", "--json").assertSuccess().contains("south"));
+    }
+  }
+
+  private Commands.Result runAs(String role, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--cluster=" + directory);
+    command.add("--token-file=" + directory.resolve("tokens", role + ".token"));
+    return Commands.runBordermine(command.toArray());
+  }
+}
