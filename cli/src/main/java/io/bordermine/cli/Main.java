@@ -18,6 +18,7 @@ import io.bordermine.core.BordermineException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -28,33 +29,45 @@ import picocli.CommandLine.ScopeType;
     description = "Keeps the frequent itemsets of many sites current.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "bordermine 0.1.0",
-    subcommands = {
-      IngestCommand.class,
-      ExpireCommand.class,
-      QueryCommand.class,
-      RulesCommand.class,
-      CountCommand.class,
-      WatchCommand.class,
-      StatusCommand.class,
-      CatalogCommand.class,
-      MineCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      CommandLine.HelpCommand.class,
-      GenerateCommand.class,
-      ReplayCommand.class,
-      DemoCommand.class,
-    })
+    version = "bordermine 0.1.0")
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          IngestCommand.class,
+          ExpireCommand.class,
+          QueryCommand.class,
+          RulesCommand.class,
+          CountCommand.class,
+          WatchCommand.class,
+          StatusCommand.class,
+          CatalogCommand.class,
+          MineCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          GenerateCommand.class,
+          ReplayCommand.class,
+          DemoCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
     System.exit(
-        new CommandLine(new Main())
+        createCommandLine(arguments.length == 0 ? "" : arguments[0])
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionExceptionHandler(Main::reportFailure)
             .execute(arguments));
+  }
+
+  /** Registers only the named command if there is one: reflection on all of them slows startup. */
+  static CommandLine createCommandLine(String commandName) {
+    var commandLine = new CommandLine(new Main());
+    for (Class<?> command : COMMANDS) {
+      if (command.getAnnotation(Command.class).name().equals(commandName)) {
+        return commandLine.addSubcommand(command);
+      }
+    }
+    COMMANDS.forEach(commandLine::addSubcommand);
+    return commandLine.addSubcommand(CommandLine.HelpCommand.class);
   }
 
   private static int reportFailure(

@@ -9,6 +9,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +46,9 @@ public final class LocalCluster {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:-UsePerfData"));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.matches("-XX:SharedArchiveFile=.*|-Xlog:.*"))
+        .forEach(command::add);
     command.addAll(List.of(jvmOptions));
     Pattern.compile("\\S+")
         .matcher(System.getenv().getOrDefault("BORDERMINE_JAVA_OPTS", ""))
