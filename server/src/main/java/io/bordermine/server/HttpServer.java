@@ -12,6 +12,7 @@ import io.javalin.http.Context;
 import io.javalin.http.ExceptionHandler;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson3;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -76,6 +77,8 @@ public final class HttpServer implements AutoCloseable {
     routes.get("/metrics", Access.MONITORING, this::serveMetrics);
     routes.get("/v1/endpoints", Access.MONITORING, this::serveEndpoints);
     registration.accept(routes);
+    Gauge.builder("bordermine.ready", () -> options.notReadyReason().get().isEmpty() ? 1 : 0)
+        .register(options.metrics());
     javalin = Javalin.start(this::configureJavalin);
   }
 

@@ -5,13 +5,21 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.MessageLite;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClientTls;
 import io.bordermine.client.ClusterFile;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Token;
+import io.bordermine.runtime.system.ThreadEventLoop;
+import io.bordermine.runtime.transport.TcpNetwork;
+import io.bordermine.site.replication.wire.ReplicationRequest;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,19 +28,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class SecurityTest {
   private static final String COORDINATOR = "coordinator-0";
   private static final String SITE_PROCESS = "site-000-primary";
   private static final String HOST_LIST =
       """
-      coordinator 127.0.0.1
+      coordinator 127.0.0.1 127.0.0.1 127.0.0.1
       site site-000 127.0.0.1 127.0.0.1
       site site-001 127.0.0.1 127.0.0.1
       """;
@@ -87,7 +99,7 @@ final class SecurityTest {
   void replacesAndRevokesCredentialsWithoutRestart() throws Exception {
     String oldToken = readToken("analyst");
     List<String> processIds = cluster.openCluster().listLocalProcessIds();
-    try (BordermineClient client = createAdministratorClient()) {
+    try (BordermineClient client = createAdministratorClient(directory)) {
       LocalClusterTest.insertAndQuery(client, 1);
       runCredentialCommand("issue-token", List.of("analyst", "--role=analyst"));
       runCredentialCommand("renew-certificate", processIds);
@@ -118,6 +130,53 @@ final class SecurityTest {
     }
   }
 
+  @Test
+  void everyNodeServiceRefusesCertificateOfAnotherSite() throws Exception {
+    String otherSite = "site-001-primary";
+    String replica = "site-000-replica";
+    var request = ReplicationRequest.newBuilder();
+    request.getExchangeBuilder().setNumber(1);
+    String service = "replication/site-000";
+    assertEquals("reply", callService(SITE_PROCESS, replica, service, request.build()));
+    assertEquals("peer: closed", callService(otherSite, replica, service, request.build()));
+
+    var report = UpstreamMessage.newBuilder();
+    assertEquals(
+        "peer: closed", callService(otherSite, COORDINATOR, "coordinator-state", report.build()));
+    report.getHeartbeatBuilder().addCopiesBuilder().setSite("site-000");
+    assertEquals(
+        "peer: closed", callService(otherSite, COORDINATOR, Uplink.SERVICE, report.build()));
+    assertTrue(cluster.readLog(COORDINATOR).contains("does not name site site-000"));
+  }
+
+  /** Sends {@code message} with the certificate of {@code sourceId}; returns the first event. */
+  private String callService(String sourceId, String targetId, String service, MessageLite message)
+      throws Exception {
+    var configuration = cluster.openCluster().getConfiguration();
+    var credentials =
+        new Credentials(cluster.getClusterFile().resolveSibling("credentials"), sourceId);
+    var firstEvent = new CompletableFuture<String>();
+    var handler =
+        new Connection.Handler() {
+          @Override
+          public void onMessage(byte[] reply) {
+            firstEvent.complete("reply");
+          }
+
+          @Override
+          public void onClose(String reason) {
+            firstEvent.complete(reason);
+          }
+        };
+    try (var loop = new ThreadEventLoop("test");
+        var network = new TcpNetwork(configuration.clusterId(), credentials, 1)) {
+      var address =
+          new Address("127.0.0.1", configuration.getProcess(targetId).nodePort(), service);
+      network.connect(address, loop, handler).send(message.toByteArray());
+      return firstEvent.get(60, TimeUnit.SECONDS);
+    }
+  }
+
   /** The access policy, stated independently of the routes. */
   private static Set<String> listPermittedTokens(String process, String method, String path) {
     if (Set.of("/metrics", "/v1/endpoints").contains(path)) {
@@ -133,13 +192,14 @@ final class SecurityTest {
         : Set.of();
   }
 
-  private BordermineClient createAdministratorClient() throws IOException {
-    var settings = ClientSettings.fromClusterFile(ClusterFile.read(cluster.getClusterFile()));
+  static BordermineClient createAdministratorClient(Path deployment) throws IOException {
+    var settings =
+        ClientSettings.fromClusterFile(ClusterFile.read(deployment.resolve("cluster.json")));
     return new BordermineClient(
         new ClientSettings(
             settings.queryUrls(),
             settings.siteUrls(),
-            readToken("administrator"),
+            Files.readString(deployment.resolve("tokens/administrator.token")).strip(),
             settings.caFile(),
             settings.retryTimeout()));
   }

@@ -31,9 +31,10 @@ final class CoordinatorWiring {
   static RoleServices startCoordinator(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
     ClusterSettings settings = context.cluster().settings();
+    var runtime = context.createRuntime("engine");
     var engine =
         new MiningEngine(
-            context.createRuntime("engine"),
+            runtime,
             EngineSettings.create(
                 settings.countAhead(),
                 settings.maxResultItemsets(),
@@ -41,6 +42,7 @@ final class CoordinatorWiring {
             store,
             context.metrics());
     engine.start();
+    new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();
     Map<String, URI> urlsById =
         context.cluster().listProcesses(Role.COORDINATOR).stream()
             .collect(Collectors.toMap(ProcessConfiguration::id, ProcessConfiguration::url));

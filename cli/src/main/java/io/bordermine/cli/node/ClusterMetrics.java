@@ -1,0 +1,69 @@
+package io.bordermine.cli.node;
+
+import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.runtime.EventLoop;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Gauges of the engine's status, polled so that a scrape never waits. All are 0 on a follower. */
+final class ClusterMetrics {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private final QueryEngine engine;
+  private final EventLoop loop;
+  private final MeterRegistry registry;
+  private volatile @Nullable EngineStatus latest;
+
+  ClusterMetrics(QueryEngine engine, EventLoop loop, MeterRegistry registry) {
+    this.engine = engine;
+    this.loop = loop;
+    this.registry = registry;
+  }
+
+  void start() {
+    addGauge("bordermine.leader", _ -> 1);
+    addGauge("bordermine.active.queries", EngineStatus::activeQueryCount);
+    addGauge("bordermine.cut.timestamp.seconds", status -> status.cutTimeMillis() / 1e3);
+    addGauge("bordermine.plan.tiers", status -> status.tiers().size());
+    addGauge(
+        "bordermine.plan.tracked.itemsets",
+        status ->
+            status.tiers().stream()
+                .mapToDouble(EngineStatus.TierStatus::trackedItemsetCount)
+                .sum());
+    for (EngineStatus.SiteHealth health : EngineStatus.SiteHealth.values()) {
+      addGauge(
+          "bordermine.sites",
+          status ->
+              (double) status.sites().stream().filter(site -> site.health() == health).count(),
+          "health",
+          health.name().toLowerCase(Locale.ROOT));
+    }
+    pollStatus();
+  }
+
+  private void addGauge(String name, ToDoubleFunction<EngineStatus> value, String... tags) {
+    Gauge.builder(
+            name,
+            () -> {
+              EngineStatus status = latest;
+              return status == null ? 0 : value.applyAsDouble(status);
+            })
+        .tags(tags)
+        .register(registry);
+  }
+
+  private void pollStatus() {
+    loop.whenComplete(engine.getStatus(), this::recordStatus, _ -> recordStatus(null));
+  }
+
+  private void recordStatus(@Nullable EngineStatus status) {
+    latest = status;
+    loop.schedule(POLL_INTERVAL, this::pollStatus);
+  }
+}
