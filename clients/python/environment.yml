@@ -1,0 +1,16 @@
+# The tools that ./test needs.
+channels:
+  - conda-forge
+dependencies:
+  - python=3.12
+  - hatchling
+  - httpx
+  - mlxtend
+  - mypy
+  - pandas
+  - pandas-stubs
+  - pip
+  - pyarrow
+  - pytest
+  - python-build
+  - ruff

@@ -1,0 +1,298 @@
+"""The client of one cluster."""
+
+import datetime
+import json
+import os
+import ssl
+import time
+from collections import deque
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from itertools import repeat
+from pathlib import Path
+from typing import Any, Self, Unpack
+from urllib.parse import quote
+
+import httpx
+import pandas as pd
+
+from bordermine.answer import Answer, parse_answer
+from bordermine.baskets import (
+    Baskets,
+    decode_one_hot,
+    encode_batches,
+    format_items,
+    group_receipt_lines,
+    read_date_column,
+    read_text_column,
+)
+from bordermine.errors import InvalidInputError, create_input_error
+from bordermine.records import (
+    Change,
+    ItemsetCounts,
+    LogEntry,
+    QueryOptions,
+    WatchOptions,
+    WriteReply,
+    encode_options,
+)
+from bordermine.transport import NodeGroup, iter_json_lines
+
+_DEFAULT_QUERY_TIMEOUT_MS = 300_000
+_DEFAULT_RETRY_SECONDS = 60.0
+
+
+class Client:
+    """A blocking client that repeats failed requests and fails over between coordinators.
+
+    Args:
+        query_urls: The URLs of the coordinators.
+        site_urls: The URLs of each site's nodes. Only writes and logs need them.
+        token: The access token. Defaults to the environment variable ``BORDERMINE_TOKEN``.
+        ca_file: A PEM certificate to trust. Defaults to ``BORDERMINE_CA_FILE``.
+        retry_seconds: How long to repeat a failing request.
+    """
+
+    def __init__(
+        self,
+        query_urls: str | Sequence[str],
+        site_urls: Mapping[str, Sequence[str]] | None = None,
+        *,
+        token: str | None = None,
+        ca_file: str | Path | None = None,
+        retry_seconds: float = _DEFAULT_RETRY_SECONDS,
+    ) -> None:
+        token = (token or os.environ.get("BORDERMINE_TOKEN", "")).strip()
+        # The HTTP library's error for an invalid header value would print the token.
+        if not (token.isascii() and token.isprintable()):
+            raise create_input_error("token must be one line of ASCII text")
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"} if token else {},
+            verify=ssl.create_default_context(
+                cafile=ca_file or os.environ.get("BORDERMINE_CA_FILE")
+            ),
+            # HTTP_PROXY would send baskets out of their site.
+            trust_env=False,
+        )
+        urls = [query_urls] if isinstance(query_urls, str) else query_urls
+        self._coordinators = NodeGroup(self._http, urls, retry_seconds)
+        self._sites = {
+            site: NodeGroup(self._http, node_urls, retry_seconds)
+            for site, node_urls in (site_urls or {}).items()
+        }
+
+    @classmethod
+    def from_cluster_file(
+        cls,
+        path: str | Path,
+        *,
+        token: str | None = None,
+        retry_seconds: float = _DEFAULT_RETRY_SECONDS,
+    ) -> Self:
+        """Create a client from ``cluster.json`` or its directory."""
+        file = Path(path, "cluster.json") if Path(path).is_dir() else Path(path)
+        cluster = json.loads(file.read_bytes())
+        process_urls = {process["id"]: process["url"] for process in cluster["processes"]}
+        return cls(
+            cluster["queryUrls"],
+            {
+                site["id"]: [
+                    process_urls[node]
+                    for node in (site["primary"], site["replica"], *site.get("spares", ()))
+                ]
+                for site in cluster["sites"]
+            },
+            token=token,
+            ca_file=file.parent / cluster["caFile"] if cluster.get("caFile") else None,
+            retry_seconds=retry_seconds,
+        )
+
+    @property
+    def sites(self) -> list[str]:
+        return sorted(self._sites)
+
+    def insert_baskets(
+        self,
+        baskets: Baskets | pd.DataFrame,
+        *,
+        site: str,
+        batch_id: str,
+        date: datetime.date | None = None,
+    ) -> list[WriteReply]:
+        """Insert lists of items, or a one-hot frame such as ``TransactionEncoder`` produces.
+
+        Repeating a call changes nothing. Input above 4 MiB continues in the batches
+        ``BATCH_ID.1``, ``BATCH_ID.2`` and so on.
+        """
+        rows = decode_one_hot(baskets) if isinstance(baskets, pd.DataFrame) else baskets
+        return [
+            self._write_operation(
+                "PUT",
+                site,
+                f"{batch_id}.{index}" if index else batch_id,
+                params={"date": f"{date:%Y-%m-%d}"} if date else None,
+                headers={"Content-Type": "application/x-ndjson"},
+                content=body,
+            )
+            for index, body in enumerate(encode_batches(rows))
+        ]
+
+    def insert_receipts(
+        self,
+        frame: pd.DataFrame,
+        *,
+        batch_id: str,
+        basket_column: str,
+        item_column: str,
+        site: str | None = None,
+        site_column: str | None = None,
+        date_column: str | None = None,
+    ) -> list[WriteReply]:
+        """Insert a frame with one row per item, in any row order.
+
+        A basket is the rows with equal site, date and ``basket_column``. With ``date_column``,
+        each date is its own batch, ``BATCH_ID.YYYY-MM-DD``.
+        """
+        if (site is None) == (site_column is None):
+            raise create_input_error("pass exactly one of site and site_column")
+        frame = frame.dropna(how="all")
+        groups = group_receipt_lines(
+            frame,
+            basket_column,
+            item_column,
+            read_text_column(frame, site_column, required=True)
+            if site_column
+            else repeat(site or ""),
+            read_date_column(frame, date_column) if date_column else repeat(None),
+        )
+        for group_site, _ in groups:
+            self._get_site(group_site)
+        return [
+            reply
+            for (group_site, date), baskets in groups.items()
+            for reply in self.insert_baskets(
+                baskets,
+                site=group_site,
+                batch_id=f"{batch_id}.{date}" if date else batch_id,
+                date=date,
+            )
+        ]
+
+    def expire_batch(self, site: str, batch_id: str) -> WriteReply:
+        return self._write_operation("DELETE", site, batch_id)
+
+    def read_log(self, site: str, from_sequence: int = 1) -> list[LogEntry]:
+        body = self._get_site(site).fetch_bytes(
+            "GET", f"/v1/sites/{site}/log", params={"from": from_sequence}
+        )
+        return [
+            LogEntry(line["sequence"], line["type"], line["batchId"], line["basketCount"])
+            for line in map(json.loads, body.splitlines())
+        ]
+
+    def run_query(self, **options: Unpack[QueryOptions]) -> Answer:
+        """Wait for the exact answer. Pass ``min_support``, ``min_count`` or ``top_k``."""
+        answers = self._stream_answers(encode_options(options) | {"exactOnly": True})
+        return deque(answers, maxlen=1).pop()
+
+    def iter_answers(self, **options: Unpack[QueryOptions]) -> Generator[Answer, None, None]:
+        """Yield improving approximate answers, then the exact one. Closing cancels the query."""
+        return self._stream_answers(encode_options(options))
+
+    def count_itemsets(self, itemsets: Baskets) -> ItemsetCounts:
+        """Count itemsets exactly, frequent or not, in total and per site."""
+        request = {"itemsets": [format_items(itemset) for itemset in itemsets]}
+        reply = self._coordinators.fetch_json("POST", "/v1/counts", json=request)
+        rows = {frozenset(row["items"]): row for row in reply["itemsets"]}
+        return ItemsetCounts(
+            cut=reply["cut"],
+            basket_count=reply["basketCount"],
+            site_basket_counts=reply["siteBasketCounts"],
+            counts={itemset: row["count"] for itemset, row in rows.items()},
+            site_counts=pd.DataFrame(
+                [row["siteCounts"] for row in rows.values()], index=list(rows)
+            ),
+        )
+
+    def watch_itemsets(self, **options: Unpack[WatchOptions]) -> Generator[Change, None, None]:
+        """Yield the frequent itemsets as one change, then every later change, across failures."""
+        request = encode_options(options)
+        frequent: set[frozenset[str]] = set()
+        for line in self._coordinators.stream_values(
+            "POST", "/v1/watch", lambda: {"json": request}, iter_json_lines
+        ):
+            if line["status"] == "heartbeat":
+                continue
+            listed = {frozenset(row["items"]): row["count"] for row in line["added"]}
+            added = {itemset: count for itemset, count in listed.items() if itemset not in frequent}
+            if line["status"] == "snapshot":
+                removed = frequent - listed.keys()
+            else:
+                removed = {frozenset(row["items"]) for row in line["removed"]}
+            frequent.difference_update(removed)
+            frequent.update(added)
+            is_first_line = "resumeToken" not in request
+            request["resumeToken"] = line["resumeToken"]
+            if is_first_line or added or removed:
+                yield Change(line["cut"], added, removed)
+
+    def get_status(self) -> dict[str, Any]:
+        """Return the reply of ``GET /v1/status``."""
+        return self._coordinators.fetch_json("GET", "/v1/status")
+
+    def get_catalog(self) -> pd.DataFrame:
+        items = self._coordinators.fetch_json("GET", "/v1/catalog")["items"]
+        return pd.DataFrame(items, columns=["code", "name", "category"])
+
+    def replace_catalog(self, frame: pd.DataFrame) -> None:
+        """Upload the columns ``code`` and, where present, ``name`` and ``category``."""
+        items = [{"code": code} for code in read_text_column(frame, "code", required=True)]
+        for name in {"name", "category"}.intersection(frame.columns):
+            for item, cell in zip(
+                items, read_text_column(frame, name, required=False), strict=True
+            ):
+                if cell:
+                    item[name] = cell
+        self._coordinators.fetch_json("PUT", "/v1/catalog", json={"items": items})
+
+    def close(self) -> None:
+        self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _stream_answers(self, fields: dict[str, Any]) -> Generator[Answer, None, None]:
+        request = {"limit": 0, "timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | fields
+        start_time: float | None = None
+
+        def get_arguments() -> dict[str, Any]:
+            nonlocal start_time
+            if start_time is None:
+                start_time = time.monotonic()
+                return {"json": request}
+            elapsed_ms = int((time.monotonic() - start_time) * 1000)
+            return {"json": request | {"timeoutMs": max(1, request["timeoutMs"] - elapsed_ms)}}
+
+        def read_answers(response: httpx.Response) -> Iterator[Answer]:
+            for line in iter_json_lines(response):
+                yield (answer := parse_answer(line, self._coordinators))
+                if answer.is_exact:
+                    return
+
+        return self._coordinators.stream_values("POST", "/v1/queries", get_arguments, read_answers)
+
+    def _get_site(self, site: str) -> NodeGroup:
+        if site not in self._sites:
+            raise InvalidInputError("NOT_FOUND", f"the cluster has no site {site!r}")
+        return self._sites[site]
+
+    def _write_operation(
+        self, method: str, site: str, batch_id: str, **arguments: Any
+    ) -> WriteReply:
+        path = f"/v1/sites/{site}/batches/{quote(batch_id, safe='')}"
+        reply = self._get_site(site).fetch_json(method, path, **arguments)
+        return WriteReply(
+            site, batch_id, reply["sequence"], reply["basketCount"], reply["duplicate"]
+        )

@@ -1,0 +1,117 @@
+"""Keyword arguments and replies. Names are those of the HTTP API in snake case."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from decimal import Decimal
+from numbers import Integral
+from typing import Any, Literal, TypedDict
+
+import pandas as pd
+
+from bordermine.baskets import format_items
+
+Item = str | int
+Number = float | Decimal | str
+"""A string may be a percentage such as ``"0.05%"``."""
+
+
+class Filters(TypedDict, total=False):
+    kind: Literal["all", "closed", "maximal"]
+    min_length: int
+    max_length: int
+    include: Iterable[Item]
+    exclude: Iterable[Item]
+    include_category: Iterable[str]
+    exclude_category: Iterable[str]
+    search: str
+
+
+class WatchOptions(Filters, total=False):
+    min_support: Number
+    min_count: int
+
+
+class QueryOptions(WatchOptions, total=False):
+    top_k: int
+    timeout_ms: int
+    allow_lag: Literal["none", "slow", "unreachable"]
+
+
+class ResultOptions(Filters, total=False):
+    offset: int
+    limit: int
+    names: bool
+
+
+class RuleOptions(ResultOptions, total=False):
+    min_confidence: Number
+    min_lift: Number
+    min_leverage: Number
+    min_conviction: Number
+    antecedent: Iterable[Item]
+    consequent: Iterable[Item]
+    max_antecedent_length: int
+    max_consequent_length: int
+    sort: Literal["support", "confidence", "lift", "leverage", "conviction"]
+
+
+_LIST_OPTIONS = frozenset(
+    ["include", "exclude", "include_category", "exclude_category", "antecedent", "consequent"]
+)
+
+
+def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Convert keyword arguments to API fields. The server rejects unknown names."""
+    fields: dict[str, Any] = {}
+    for name, value in options.items():
+        first_word, *other_words = name.split("_")
+        field = first_word + "".join(map(str.title, other_words))
+        if value is None:
+            continue
+        if name in _LIST_OPTIONS:
+            fields[field] = format_items([value] if isinstance(value, Item) else value)
+        elif isinstance(value, Integral):
+            fields[field] = value if isinstance(value, bool) else int(value)
+        else:
+            # The shortest decimal form of a float is the literal that the caller wrote.
+            fields[field] = str(value)
+    return fields
+
+
+@dataclass(frozen=True)
+class WriteReply:
+    """The acknowledgement of one batch. ``duplicate`` means that nothing changed."""
+
+    site: str
+    batch_id: str
+    sequence: int
+    basket_count: int
+    duplicate: bool
+
+
+@dataclass(frozen=True)
+class LogEntry:
+    sequence: int
+    type: Literal["insert", "expire"]
+    batch_id: str
+    basket_count: int
+
+
+@dataclass(frozen=True)
+class Change:
+    """The itemsets that became frequent, with their counts at ``cut``, or ceased to be."""
+
+    cut: dict[str, int]
+    added: dict[frozenset[str], int]
+    removed: set[frozenset[str]]
+
+
+@dataclass(frozen=True, eq=False)
+class ItemsetCounts:
+    """Exact counts at ``cut``. ``site_counts`` has a row per itemset and a column per site."""
+
+    cut: dict[str, int]
+    basket_count: int
+    site_basket_counts: dict[str, int]
+    counts: dict[frozenset[str], int]
+    site_counts: pd.DataFrame

@@ -1,0 +1,143 @@
+"""HTTP requests with retry and failover. Every request of the API is idempotent."""
+
+import ipaddress
+import itertools
+import json
+import random
+import ssl
+import time
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import closing
+from typing import Any, TypeVar
+
+import httpx
+
+from bordermine.errors import BordermineError, UnavailableError, create_input_error, parse_error
+
+T = TypeVar("T")
+
+_CONNECT_TIMEOUT_SECONDS = 5.0
+# Above the heartbeat interval of a watch. It doubles after each timeout, so a slow query ends.
+_INITIAL_READ_TIMEOUT_SECONDS = 15.0
+_MAX_BACKOFF_SECONDS = 0.5
+_MAX_REDIRECTS = 3
+
+
+class NodeGroup:
+    """Nodes that serve the same requests. A failed request is repeated at the next node."""
+
+    def __init__(self, http: httpx.Client, urls: Sequence[str], retry_seconds: float) -> None:
+        self._http = http
+        self._urls = [httpx.URL(url).join("/") for url in urls]
+        self._retry_seconds = retry_seconds
+        self._preferred_index = 0
+
+    def fetch_bytes(self, method: str, path: str, **arguments: Any) -> bytes:
+        """Return the response body. ``arguments`` are those of ``httpx.Client.build_request``."""
+        (body,) = self.stream_values(method, path, lambda: arguments, lambda reply: [reply.read()])
+        return body
+
+    def fetch_json(self, method: str, path: str, **arguments: Any) -> dict[str, Any]:
+        reply: dict[str, Any] = json.loads(self.fetch_bytes(method, path, **arguments))
+        return reply
+
+    def stream_values(
+        self,
+        method: str,
+        path: str,
+        get_arguments: Callable[[], dict[str, Any]],
+        read_response: Callable[[httpx.Response], Iterable[T]],
+    ) -> Generator[T, None, None]:
+        """Yield from ``read_response``. Both callbacks are called again for each attempt."""
+        if not self._urls:
+            raise create_input_error("query_urls is empty")
+        read_timeout = _INITIAL_READ_TIMEOUT_SECONDS
+        failure_count = 0
+        deadline = 0.0
+        for url_index in itertools.count(self._preferred_index):
+            url = self._urls[url_index % len(self._urls)].join(path)
+            timeout = httpx.Timeout(read_timeout, connect=_CONNECT_TIMEOUT_SECONDS)
+            delay = min(0.05 * (failure_count + 1), _MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
+            try:
+                arguments = {"timeout": timeout, **get_arguments()}
+                with closing(self._send_request(method, url, arguments)) as response:
+                    if not response.is_success:
+                        retry_after = response.headers.get("Retry-After", "")
+                        delay += int(retry_after) if retry_after.isdecimal() else 0
+                        raise _parse_error_response(response)
+                    if (node_url := response.url.join("/")) in self._urls:
+                        self._preferred_index = self._urls.index(node_url)
+                    for value in read_response(response):
+                        failure_count = 0
+                        yield value
+                    return
+            except UnavailableError as error:
+                failure = error
+            except httpx.TransportError as error:
+                _raise_if_untrusted(url, error)
+                if isinstance(error, httpx.ReadTimeout):
+                    read_timeout *= 2
+                failure = UnavailableError("UNAVAILABLE", f"{method} {url} failed: {error!r}")
+            if failure_count == 0:
+                deadline = time.monotonic() + self._retry_seconds
+            failure_count += 1
+            remaining_seconds = max(0.0, deadline - time.monotonic())
+            if remaining_seconds == 0 and failure_count >= len(self._urls):
+                raise failure
+            time.sleep(min(delay, remaining_seconds))
+
+    def _send_request(
+        self, method: str, url: httpx.URL, arguments: dict[str, Any]
+    ) -> httpx.Response:
+        """Follow redirects here, because httpx drops the token when the origin changes."""
+        for _ in range(_MAX_REDIRECTS + 1):
+            if "Authorization" in self._http.headers and not _is_confidential(url):
+                raise create_input_error(f"a token is not sent without TLS; use https for {url}")
+            request = self._http.build_request(method, url, **arguments)
+            response = self._http.send(request, stream=True)
+            if not response.has_redirect_location:
+                return response
+            response.close()
+            url = url.join(response.headers["Location"])
+        raise UnavailableError("UNAVAILABLE", f"more than {_MAX_REDIRECTS} redirects")
+
+
+def iter_json_lines(response: httpx.Response) -> Iterator[dict[str, Any]]:
+    """Yield the lines of a stream that the caller ends, and raise its error line."""
+    # Response.iter_lines also splits at U+2028, which an item may contain.
+    buffer = bytearray()
+    for chunk in response.iter_bytes():
+        buffer += chunk
+        if b"\n" in chunk:
+            *lines, buffer = buffer.split(b"\n")
+            for line in map(json.loads, filter(bytearray.strip, lines)):
+                if "error" in line:
+                    raise parse_error(line["error"])
+                yield line
+    raise UnavailableError("UNAVAILABLE", f"the stream from {response.url} ended early")
+
+
+def _parse_error_response(response: httpx.Response) -> BordermineError:
+    try:
+        return parse_error(json.loads(response.read())["error"])
+    except (ValueError, KeyError, TypeError):
+        # Proxies send their own error pages.
+        code = "UNAVAILABLE" if response.status_code in (502, 503, 504) else "INTERNAL"
+        return parse_error({"code": code, "message": f"HTTP status {response.status_code}"})
+
+
+def _raise_if_untrusted(url: httpx.URL, error: BaseException | None) -> None:
+    while error is not None:
+        if isinstance(error, ssl.SSLCertVerificationError):
+            message = f"the certificate of {url.host} is not trusted; pass ca_file"
+            raise BordermineError("UNAUTHENTICATED", message) from error
+        error = error.__cause__ or error.__context__
+
+
+def _is_confidential(url: httpx.URL) -> bool:
+    if url.scheme == "https" or url.host == "localhost":
+        return True
+    try:
+        return ipaddress.ip_address(url.host).is_loopback
+    except ValueError:
+        return False

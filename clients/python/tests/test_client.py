@@ -1,0 +1,127 @@
+import json
+import os
+import signal
+from contextlib import closing
+from pathlib import Path
+
+import pandas as pd
+import pytest
+from conftest import ROOT, run_command
+from mlxtend.frequent_patterns import association_rules, fpgrowth
+
+from bordermine import Client, InvalidInputError
+
+MEASURES = ["support", "confidence", "lift", "leverage", "conviction"]
+
+
+def fetch_counts(client: Client) -> dict[str, int]:
+    frame = client.run_query(min_count=1, allow_lag="none").fetch_itemsets()
+    keys = (",".join(sorted(items)) for items in frame["itemsets"])
+    return dict(zip(keys, frame["count"], strict=True))
+
+
+def index_rules(rules: pd.DataFrame) -> pd.DataFrame:
+    sides = zip(rules["antecedents"], rules["consequents"], strict=True)
+    keys = [f"{sorted(left)} {sorted(right)}" for left, right in sides]
+    return rules[MEASURES].set_axis(keys).sort_index()
+
+
+def test_repeated_insert_counts_once(client: Client) -> None:
+    baskets: list[list[object]] = [["a\u2028b", 4011, 4011.0, None], [], ["04011"]]
+    for duplicate in (False, True):
+        (reply,) = client.insert_baskets(baskets, site="site-000", batch_id="till 1?")
+        assert (reply.basket_count, reply.duplicate) == (2, duplicate)
+    with pytest.raises(InvalidInputError, match="BATCH_CONFLICT"):
+        client.insert_baskets([["tea"]], site="site-000", batch_id="till 1?")
+    assert fetch_counts(client) == {"04011": 1, "4011": 1, "a\u2028b": 1, "4011,a\u2028b": 1}
+    counts = client.count_itemsets([[4011], ["tea"]])
+    assert counts.site_counts.to_numpy().tolist() == [[1, 0], [0, 0]]
+
+
+def test_large_input_is_split_into_batches(client: Client) -> None:
+    replies = client.insert_baskets([["x" * 1000]] * 5000, site="site-000", batch_id="large")
+    assert [reply.batch_id for reply in replies] == ["large", "large.1"]
+    assert fetch_counts(client) == {"x" * 1000: 5000}
+
+
+def test_one_hot_frame_and_decimal_threshold(client: Client) -> None:
+    frame = pd.DataFrame({"tea": [True] * 7 + [False] * 93, "rye": [0] * 7 + [1] * 93})
+    client.insert_baskets(frame, site="site-001", batch_id="one-hot")
+    *approximate, exact = client.iter_answers(min_support=0.07, allow_lag="none")
+    assert (exact.is_exact, exact.min_count) == (True, 7)
+    assert exact.fetch_itemsets()["support"].tolist() == [0.93, 0.07]
+    assert exact.fetch_itemsets(include="tea")["count"].tolist() == [7]
+    assert exact.fetch_rules().empty
+    assert all("upper_bound" in answer.fetch_itemsets() for answer in approximate)
+    client.replace_catalog(pd.DataFrame({"code": ["tea"], "name": ["Green tea"]}))
+    assert client.get_catalog()["name"].tolist() == ["Green tea"]
+    top = client.run_query(top_k=1, search="green").fetch_itemsets(names=True)
+    assert top["names"].tolist() == [{"Green tea"}]
+
+
+def test_invalid_input_inserts_nothing(client: Client) -> None:
+    frame = pd.DataFrame({"id": [1], "item": ["tea"], "date": ["01/02/2024"]})
+    with pytest.raises(InvalidInputError, match="list of items"):
+        client.insert_baskets(["tea jam"], site="site-000", batch_id="invalid")
+    with pytest.raises(InvalidInputError, match="insert_receipts"):
+        client.insert_baskets(frame, site="site-000", batch_id="invalid")
+    with pytest.raises(InvalidInputError, match="ISO 8601"):
+        client.insert_receipts(
+            frame,
+            site="site-000",
+            batch_id="invalid",
+            basket_column="id",
+            item_column="item",
+            date_column="date",
+        )
+    with pytest.raises(InvalidInputError, match="minSupport"):
+        client.run_query(min_support=50)
+    assert fetch_counts(client) == {}
+
+
+@pytest.mark.parametrize(
+    ("file", "basket_column"),
+    [
+        ("docs/examples/receipts.csv", "Receipt"),
+        ("../shared/data/bread_basket.csv.gz", "Transaction"),
+    ],
+)
+def test_rules_equal_those_of_mlxtend(client: Client, file: str, basket_column: str) -> None:
+    if not (ROOT / file).exists():
+        pytest.skip(f"{file} is absent")
+    lines = pd.read_csv(ROOT / file).sample(frac=1, random_state=1)
+    lines["site"] = "site-00" + (lines[basket_column] % 2).astype(str)
+    client.insert_receipts(
+        lines,
+        batch_id=basket_column,
+        basket_column=basket_column,
+        item_column="Item",
+        site_column="site",
+        date_column="Date",
+    )
+    one_hot = pd.crosstab(lines[basket_column], lines["Item"].astype(str).str.strip()) > 0
+    itemsets = fpgrowth(one_hot, min_support=0.0005, use_colnames=True)
+    expected = index_rules(association_rules(itemsets, min_threshold=0.1001))
+    assert len(expected) > 50
+
+    answer = client.run_query(min_support="0.05%", allow_lag="none")
+    pd.testing.assert_frame_equal(index_rules(answer.fetch_rules(min_confidence=0.1001)), expected)
+    derived = association_rules(answer.fetch_itemsets(), min_threshold=0.1001)
+    pd.testing.assert_frame_equal(index_rules(derived), expected)
+
+
+def test_watch_and_query_survive_coordinator_restart(
+    client: Client, cluster_directory: Path
+) -> None:
+    client.insert_baskets([["tea"]] * 3, site="site-000", batch_id="before")
+    assert fetch_counts(client) == {"tea": 3}
+    with closing(client.watch_itemsets(min_support=0.5)) as changes:
+        assert next(changes).added == {frozenset(["tea"]): 3}
+        processes = json.loads((cluster_directory / "cluster.json").read_text())["processes"]
+        pid_files = {process["id"]: Path(process["pidFile"]) for process in processes}
+        os.kill(int(pid_files[client.get_status()["coordinator"]].read_text()), signal.SIGKILL)
+        client.insert_baskets([["jam"]] * 9, site="site-001", batch_id="after")
+        run_command(ROOT / "bin/bordermine", "cluster", "start", "--data-dir", cluster_directory)
+        change = next(changes)
+    assert (change.added, change.removed) == ({frozenset(["jam"]): 9}, {frozenset(["tea"])})
+    assert fetch_counts(client) == {"jam": 9, "tea": 3}
