@@ -150,8 +150,8 @@ final class BorderCounts {
     return Plan.computeExcess(previous + difference, quota) - Plan.computeExcess(previous, quota);
   }
 
-  /** Replaces the suspects' bounds by their exact counts. Returns the change. */
-  Report resolveSuspects(SparseVector counts) {
+  /** Replaces the bounds of {@code keys} by their exact counts. Returns the change. */
+  Report resolveSuspects(long[] keys, SparseVector counts) {
     VectorBuilder excesses = new VectorBuilder();
     VectorBuilder insertions = new VectorBuilder();
     for (int index = 0; index < counts.size(); index++) {
@@ -162,7 +162,7 @@ final class BorderCounts {
       }
     }
     explicit.insertAll(insertions.build());
-    implicit.clearSuspects();
+    Arrays.stream(keys).forEach(implicit::removeSuspect);
     return new Report(SparseVector.EMPTY, excesses.build(), SparseVector.EMPTY);
   }
 

@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -17,7 +18,9 @@ import java.util.Arrays;
 final class ImplicitBounds {
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
-  private int watermark;
+  private static final int UNKNOWN = -1;
+
+private int watermark;
 
   /** Bounds every implicit candidate that is not a suspect. */
   private int commonBound;
@@ -27,9 +30,10 @@ final class ImplicitBounds {
 
   private PagedCounters sketch = new PagedCounters();
   private Long2IntOpenHashMap suspects = new Long2IntOpenHashMap();
+private int cachedMaxSuspectBound = UNKNOWN;
 
-  /** The number of candidates that have become suspects since the last recount. */
-  private long suspectTotal;
+  /** How many candidates have become suspects that an empty sketch would have absorbed. */
+  private long overflowCount;
 
   /** Returns the watermark. While it is 0, every implicit candidate has a count of 0. */
   int getWatermark() {
@@ -49,7 +53,7 @@ final class ImplicitBounds {
 
   /** Records a change of the count of an implicit candidate. */
   void addDifference(long key, int difference, long quota) {
-    if (!suspects.isEmpty() && suspects.containsKey(key)) {
+    cachedMaxSuspectBound = UNKNOWN; if (!suspects.isEmpty() && suspects.containsKey(key)) {
       suspects.addTo(key, difference);
     } else if (difference > 0 && commonBound != Integer.MAX_VALUE) {
       long hash = key * HASH_MULTIPLIER;
@@ -61,7 +65,7 @@ final class ImplicitBounds {
         commonBound = Math.max(commonBound, bound);
       } else {
         suspects.put(key, bound);
-        suspectTotal++;
+        overflowCount += 2L * (watermark + difference) <= watermark + quota ? 1 : 0;
       }
     }
   }
@@ -75,46 +79,41 @@ final class ImplicitBounds {
   /** Forces a recount. */
   void discardBounds() {
     commonBound = Integer.MAX_VALUE;
-    clearSuspects();
+    suspects = new Long2IntOpenHashMap();
   }
 
   int getCommonBound() {
     return commonBound;
   }
 
-  int findMaxSuspectBound() {
-    return suspects.values().intStream().max().orElse(0);
+  int findMaxSuspectBound() { if (cachedMaxSuspectBound == UNKNOWN) { cachedMaxSuspectBound = suspects.values().intStream().max().orElse(0); } return cachedMaxSuspectBound; }
+
+  long getOverflowCount() {
+    return overflowCount;
   }
 
-  long getSuspectTotal() {
-    return suspectTotal;
-  }
+  /**
+ * Returns, in ascending order, the suspects whose bound has come three quarters of the way from the watermark to the quota. Most others result from collisions in the sketch. Those are spread over all items, so counting them would cost as much as a recount.
+ */
+long[] listUrgentSuspects(long quota) { return suspects.long2IntEntrySet().stream().filter(entry -> isUrgent(entry.getIntValue(), quota)).mapToLong(Long2IntMap.Entry::getLongKey).sorted().toArray(); }
 
-  /** Returns the keys of the suspects in ascending order. */
-  long[] listSuspects() {
-    long[] keys = suspects.keySet().toLongArray();
-    Arrays.sort(keys);
-    return keys;
-  }
+boolean isUrgent(int bound, long quota) { return 4L * bound > watermark + 3 * quota; }
 
-  /** Removes a key that is no longer a candidate. */
+  /** Removes a key that is now tracked, explicit or known to be at most the watermark. */
   void removeSuspect(long key) {
-    suspects.remove(key);
+    suspects.remove(key); cachedMaxSuspectBound = UNKNOWN;
   }
 
-  /** Call it once each suspect is explicit or known to be at most the watermark. */
-  void clearSuspects() {
-    suspects = new Long2IntOpenHashMap();
-  }
+  
 
   void writeTo(DataOutput output) throws IOException {
     output.writeInt(watermark);
     output.writeInt(commonBound);
     output.writeInt(cellCount);
-    output.writeLong(suspectTotal);
+    output.writeLong(overflowCount);
     sketch.writeTo(output);
     output.writeInt(suspects.size());
-    for (long key : listSuspects()) {
+    for (long key : suspects.keySet().longStream().sorted().toArray()) {
       output.writeLong(key);
       output.writeInt(suspects.get(key));
     }
@@ -125,7 +124,7 @@ final class ImplicitBounds {
     bounds.watermark = input.readInt();
     bounds.commonBound = input.readInt();
     bounds.cellCount = input.readInt();
-    bounds.suspectTotal = input.readLong();
+    bounds.overflowCount = input.readLong();
     bounds.sketch = PagedCounters.readFrom(input);
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       bounds.suspects.put(input.readLong(), input.readInt());
@@ -140,7 +139,7 @@ final class ImplicitBounds {
     copy.cellCount = cellCount;
     copy.sketch = sketch.copy();
     copy.suspects = suspects.clone();
-    copy.suspectTotal = suspectTotal;
+    copy.overflowCount = overflowCount;
     return copy;
   }
 

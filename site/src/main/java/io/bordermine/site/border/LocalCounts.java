@@ -243,9 +243,9 @@ final class LocalCounts {
   }
 
   private void resolveSuspects(ScanContext context) {
-    long[] keys = counts.getImplicitBounds().listSuspects();
+    long[] keys = counts.getImplicitBounds().listUrgentSuspects(counts.getQuota());
     recordChange(
-        counts.resolveSuspects(
+        counts.resolveSuspects(keys, 
             window.scanWindow(
                 position.sequence(),
                 "suspects",
@@ -278,12 +278,12 @@ final class LocalCounts {
   boolean hasLooseBounds() {
     ImplicitBounds implicit = counts.getImplicitBounds();
     return isRecountDue()
-        || 4L * implicit.findMaxSuspectBound() > implicit.getWatermark() + 3 * counts.getQuota();
+        || implicit.isUrgent(implicit.findMaxSuspectBound(), counts.getQuota());
   }
 
   private boolean isRecountDue() {
     ImplicitBounds implicit = counts.getImplicitBounds();
-    return implicit.getSuspectTotal() > budget.getSuspectLimit() / 8
+    return implicit.getOverflowCount() > budget.getSuspectLimit() / 8
         || (implicit.getWatermark() > 0 && counts.getQuota() < peakQuota - peakQuota / 8);
   }
 
