@@ -72,6 +72,10 @@ public final class CountList {
     counts[size++] = count;
   }
 
+  void clear() {
+    size = 0;
+  }
+
   void addAll(CountList other) {
     reserveCapacity(size + other.size);
     System.arraycopy(other.keys, 0, keys, size, other.size);

@@ -1,6 +1,5 @@
 package io.bordermine.counting;
 
-import io.bordermine.core.BordermineException;
 import io.bordermine.core.plan.Plan;
 import java.util.List;
 
@@ -23,15 +22,10 @@ public final class PlanCounter {
     System.arraycopy(itemCodes, 0, codes, 1, itemCodes.length);
   }
 
-  /**
-   * Counts all tracked itemsets, all untracked items, and the candidates above {@code watermark}.
-   *
-   * @throws BordermineException {@code RESULT_TOO_LARGE} for more than {@code maxCandidates}
-   */
-  public PlanCounts count(
-      List<Segment> segments, long watermark, long maxCandidates, ScanContext context) {
+  /** Counts all tracked itemsets and untracked items, and sends the candidates to {@code sink}. */
+  public PlanCounts count(List<Segment> segments, CandidateSink sink, ScanContext context) {
     Scan scan = new Scan(segments, dictionary, context);
-    PlanCounts counts = countScope(scan, new PlanScope.Complete(plan), watermark, maxCandidates);
+    PlanCounts counts = countScope(scan, new PlanScope.Complete(plan), sink);
     int[] itemCounts = scan.countItems();
     for (int code : codes) {
       itemCounts[code] = 0;
@@ -45,43 +39,34 @@ public final class PlanCounter {
   }
 
   /**
-   * Counts only {@code trackedIndexes} and the candidates above {@code watermark} that have an
-   * operand which {@code base} does not expand.
+   * Counts only {@code trackedIndexes} and the candidates that have an operand which {@code base}
+   * does not expand.
    *
    * @param base a predecessor of this counter's plan, or the plan itself for no candidates
-   * @throws BordermineException {@code RESULT_TOO_LARGE} for more than {@code maxCandidates}
    */
   public PlanCounts countAdded(
       Plan base,
       int[] trackedIndexes,
       List<Segment> segments,
-      long watermark,
-      long maxCandidates,
+      CandidateSink sink,
       ScanContext context) {
     return countScope(
         new Scan(segments, dictionary, context),
         new IncrementalScope(base, plan, trackedIndexes, new long[0]),
-        watermark,
-        maxCandidates);
+        sink);
   }
 
   /** Returns the non-zero counts of the candidates with {@code candidateKeys}, which ascend. */
   public CountList countCandidates(
       long[] candidateKeys, List<Segment> segments, ScanContext context) {
     PlanScope scope = new IncrementalScope(plan, plan, new int[0], candidateKeys);
-    return countScope(new Scan(segments, dictionary, context), scope, 0, candidateKeys.length)
-        .candidates();
+    CandidateCollector collector = new CandidateCollector(0);
+    countScope(new Scan(segments, dictionary, context), scope, collector);
+    return collector.getCandidates();
   }
 
-  private PlanCounts countScope(Scan scan, PlanScope scope, long watermark, long maxCandidates) {
-    OutputLimit limit =
-        new OutputLimit(
-            maxCandidates,
-            () ->
-                "more than %d candidates have a count above %d"
-                    .formatted(maxCandidates, watermark));
-
-    PlanGuide total = new PlanGuide(plan, scope, watermark, limit);
+  private PlanCounts countScope(Scan scan, PlanScope scope, CandidateSink sink) {
+    PlanGuide total = new PlanGuide(plan, scope, sink);
     total.reportCount(Plan.ROOT, scan.getBasketCount());
     Extensions items = new Extensions();
     for (int offset = plan.getChildStart(Plan.ROOT);
@@ -100,11 +85,11 @@ public final class PlanCounter {
       total.addOperand(index, rank, items);
     }
     for (PlanGuide guide :
-        scan.searchItemsets(items, codes, () -> new PlanGuide(plan, scope, watermark, limit))) {
+        scan.searchItemsets(items, codes, () -> new PlanGuide(plan, scope, sink))) {
       total.tracked.addAll(guide.tracked);
-      total.candidates.addAll(guide.candidates);
+      guide.flushCandidates();
     }
-    limit.checkTotal(total.candidates.size());
-    return new PlanCounts(scan.getBasketCount(), total.tracked, total.candidates, new CountList());
+
+    return new PlanCounts(scan.getBasketCount(), total.tracked, new CountList());
   }
 }

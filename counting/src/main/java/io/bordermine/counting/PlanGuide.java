@@ -4,19 +4,22 @@ import io.bordermine.core.plan.Plan;
 
 /** Follows a plan. A node is a plan index, and a rank is a plan item id plus 1. */
 final class PlanGuide implements SearchGuide {
+  /** A chunk of candidates can be sorted within the L2 cache. */
+  private static final int CHUNK_SIZE = 1 << 15;
+
   final CountList tracked = new CountList();
-  final CountList candidates = new CountList();
 
   private final Plan plan;
   private final PlanScope scope;
-  private final int watermark;
-  private final OutputLimit limit;
+  private final CandidateSink sink;
+  private final CountList candidates = new CountList();
+  private int watermark;
 
-  PlanGuide(Plan plan, PlanScope scope, long watermark, OutputLimit limit) {
+  PlanGuide(Plan plan, PlanScope scope, CandidateSink sink) {
     this.plan = plan;
     this.scope = scope;
-    this.watermark = Math.clamp(watermark, 0, Integer.MAX_VALUE);
-    this.limit = limit;
+    this.sink = sink;
+    this.watermark = sink.getWatermark();
   }
 
   @Override
@@ -36,10 +39,18 @@ final class PlanGuide implements SearchGuide {
       int rank = ranks[index];
       if (row[rank] > watermark && scope.includesCandidate(node, rank - 1)) {
         candidates.add(Plan.createKey(node, rank - 1), row[rank]);
-        limit.recordElement(candidates.size());
       }
       row[rank] = 0;
     }
+    if (candidates.size() >= CHUNK_SIZE) {
+      flushCandidates();
+    }
+  }
+
+  void flushCandidates() {
+    sink.acceptCandidates(candidates);
+    candidates.clear();
+    watermark = sink.getWatermark();
   }
 
   @Override

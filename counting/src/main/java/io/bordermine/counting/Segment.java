@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Gatherers;
 
 /**
  * The baskets of one batch as immutable off-heap dictionary codes.
@@ -24,33 +23,13 @@ public final class Segment {
   private static final int PAGE_ENTRY_COUNT = 1 << 13;
   private static final Cleaner CLEANER = Cleaner.create();
 
-  private final Arena arena;
-  private final Cleaner.Cleanable deallocation;
+  private final Arena arena = Arena.ofShared();
+  private final Cleaner.Cleanable deallocation = CLEANER.register(this, arena::close);
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<Page> pages = new ArrayList<>(1);
   private int basketCount;
 
-  @SuppressWarnings("MustBeClosedChecker") // The deallocation closes the arena.
-  private Segment() {
-    arena = Arena.ofShared();
-    deallocation = CLEANER.register(this, arena::close);
-  }
-
-  /** Creates a view, which owns no memory. */
-  private Segment(List<Page> sharedPages) {
-    arena = Arena.global();
-    deallocation = () -> {};
-    pages.addAll(sharedPages);
-    basketCount = sharedPages.stream().mapToInt(Page::basketCount).sum();
-  }
-
-  /** Regroups {@code segments} into views of up to {@code maxPages} pages of about 8,000 items. */
-  public static List<Segment> slice(List<Segment> segments, int maxPages) {
-    return listPages(segments).stream()
-        .gather(Gatherers.windowFixed(maxPages))
-        .map(Segment::new)
-        .toList();
-  }
+  private Segment() {}
 
   /** Encodes {@code batch} and adds its new items to {@code dictionary}. */
   public static Segment encode(BasketBatch batch, ItemDictionary dictionary) {
@@ -121,7 +100,7 @@ public final class Segment {
   }
 
   private void addPage(PageBuffer buffer, int entryCount, int pageBasketCount) {
-    pages.add(new Page(this, buffer.writeEntries(entryCount, arena), entryCount, pageBasketCount));
+    pages.add(new Page(this, buffer.writeEntries(entryCount, arena), entryCount));
     basketCount += pageBasketCount;
   }
 
@@ -173,5 +152,5 @@ public final class Segment {
    * @param owner keeps the cleaner from freeing {@code memory} during a scan
    * @param entryCount the number of items and separators
    */
-  record Page(Segment owner, MemorySegment memory, int entryCount, int basketCount) {}
+  record Page(Segment owner, MemorySegment memory, int entryCount) {}
 }

@@ -18,7 +18,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class PlanCounterTest {
-  private static final long NO_LIMIT = Long.MAX_VALUE;
 
   @Property(tries = 150, seed = "1")
   void matchesReferenceWhilePlanGrows(@ForAll long seed) {
@@ -32,10 +31,11 @@ class PlanCounterTest {
       int watermark = random.nextInt(3);
       ScanContext context = TestBaskets.createContext(random);
 
-      PlanCounts all = counter.count(baskets.segments, watermark, NO_LIMIT, context);
+      CandidateCollector collector = new CandidateCollector(watermark);
+      PlanCounts all = counter.count(baskets.segments, collector, context);
       assertTracked(baskets, plan, IntStream.range(0, plan.size()).toArray(), all);
       assertCandidates(
-          baskets, plan, listCandidates(Plan.EMPTY, plan), watermark, all.candidates());
+          baskets, plan, listCandidates(Plan.EMPTY, plan), watermark, collector.getCandidates());
       TreeMap<Long, Long> untracked = new TreeMap<>();
       for (String item : baskets.basketsByItem.keySet()) {
         if (!plan.getItemNames().contains(item)) {
@@ -53,10 +53,11 @@ class PlanCounterTest {
 
       int[] indexes =
           random.ints(random.nextInt(1 << random.nextInt(9)), 0, plan.size()).distinct().toArray();
-      PlanCounts added =
-          counter.countAdded(base, indexes, baskets.segments, watermark, NO_LIMIT, context);
+      collector = new CandidateCollector(watermark);
+      PlanCounts added = counter.countAdded(base, indexes, baskets.segments, collector, context);
       assertTracked(baskets, plan, indexes, added);
-      assertCandidates(baskets, plan, listCandidates(base, plan), watermark, added.candidates());
+      assertCandidates(
+          baskets, plan, listCandidates(base, plan), watermark, collector.getCandidates());
     }
   }
 

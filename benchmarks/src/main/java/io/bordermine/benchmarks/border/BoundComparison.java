@@ -4,6 +4,7 @@ import static io.bordermine.counting.ScanContext.SEQUENTIAL;
 import static io.bordermine.workload.generator.Chain.WINDOW_INTERVALS;
 
 import io.bordermine.core.plan.Plan;
+import io.bordermine.counting.CandidateCollector;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.PlanCounter;
@@ -51,21 +52,13 @@ public final class BoundComparison implements Runnable {
             .mapToObj(sequence -> Segment.encode(log.readBatch(sequence), dictionary))
             .toList();
     LongSet explicitKeys =
-        new LongOpenHashSet(
-            counter
-                .count(window, quota / 2, Long.MAX_VALUE, SEQUENTIAL)
-                .candidates()
-                .toVector()
-                .keys());
+        new LongOpenHashSet(countCandidates(counter, window, quota / 2).toVector().keys());
     System.out.printf("quota %d, %d explicit candidates%n", quota, explicitKeys.size());
     int[] prefixIncreases = new int[plan.size()];
     for (int batch = 1; batch <= BATCH_COUNT; batch++) {
       long sequence = log.insertBatch(BatchKey.createRegular(0, WINDOW_INTERVALS + batch, 1));
       Segment segment = Segment.encode(log.readBatch(sequence), dictionary);
-      addIncrements(
-          counter.count(List.of(segment), 0, Long.MAX_VALUE, SEQUENTIAL).candidates(),
-          explicitKeys,
-          prefixIncreases);
+      addIncrements(countCandidates(counter, List.of(segment), 0), explicitKeys, prefixIncreases);
       if (batch >= 16 && Integer.bitCount(batch) == 1) {
         System.out.printf(
             "%d batches: %d prefix bounds are above the quota; the summary has used %d of a slack of %d%n",
@@ -75,6 +68,13 @@ public final class BoundComparison implements Runnable {
             slack);
       }
     }
+  }
+
+  private static CountList countCandidates(
+      PlanCounter counter, List<Segment> segments, long watermark) {
+    CandidateCollector collector = new CandidateCollector(watermark);
+    counter.count(segments, collector, SEQUENTIAL);
+    return collector.getCandidates();
   }
 
   private void addIncrements(CountList increments, LongSet explicitKeys, int[] prefixIncreases) {

@@ -4,12 +4,12 @@ import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.CandidateCollector;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ItemsetLookup;
 import io.bordermine.counting.ItemsetMiner;
 import io.bordermine.counting.PlanCounter;
-import io.bordermine.counting.PlanCounts;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import io.bordermine.formats.FimiParser;
@@ -96,12 +96,13 @@ public final class ScanBenchmark implements Runnable {
         selectItems(
             measureOnce(
                     "items",
-                    () -> new PlanCounter(Plan.EMPTY, dictionary).count(window, 0, 0, context))
+                    () ->
+                        new PlanCounter(Plan.EMPTY, dictionary)
+                            .count(window, new CandidateCollector(0), context))
                 .untrackedItems());
     while (delta.expandedIndexes().length > 0) {
       Plan plan = base.extend(delta);
-      SparseVector candidates =
-          countRound(base, plan, delta.expandedIndexes()).candidates().toVector();
+      SparseVector candidates = countRound(base, plan, delta.expandedIndexes()).toVector();
       long[] keys =
           IntStream.range(0, candidates.size())
               .filter(index -> candidates.values()[index] >= minCount)
@@ -129,19 +130,21 @@ public final class ScanBenchmark implements Runnable {
     return new PlanDelta(0, names, new long[0], IntStream.rangeClosed(1, names.size()).toArray());
   }
 
-  private PlanCounts countRound(Plan base, Plan plan, int[] addedIndexes) {
-    return measureOnce(
+  private CountList countRound(Plan base, Plan plan, int[] addedIndexes) {
+    CandidateCollector collector = new CandidateCollector(minCount / 2);
+    measureOnce(
         "round that expands " + addedIndexes.length,
         () ->
             new PlanCounter(plan, dictionary)
-                .countAdded(base, addedIndexes, window, minCount / 2, NO_LIMIT, context));
+                .countAdded(base, addedIndexes, window, collector, context));
+    return collector.getCandidates();
   }
 
   private void measurePlan(Plan plan) {
     PlanCounter counter = new PlanCounter(plan, dictionary);
     measureOnce(
         "scan of a plan of " + plan.size(),
-        () -> counter.count(window, minCount / 2, NO_LIMIT, context));
+        () -> counter.count(window, new CandidateCollector(minCount / 2), context));
     List<List<String>> pair = List.of(plan.getItemNames().stream().limit(2).toList());
     measureOnce("lookup of one pair", () -> ItemsetLookup.count(window, dictionary, pair, context));
     measureMedian(
@@ -149,16 +152,14 @@ public final class ScanBenchmark implements Runnable {
         index ->
             counter.count(
                 List.of(window.get(index * window.size() / UPDATE_COUNT)),
-                0,
-                NO_LIMIT,
+                new CandidateCollector(0),
                 ScanContext.SEQUENTIAL));
     measureMedian(
         "update with one basket",
         index ->
             counter.count(
                 List.of(Segment.sample(List.of(window.get(index)), 1)),
-                0,
-                NO_LIMIT,
+                new CandidateCollector(0),
                 ScanContext.SEQUENTIAL));
   }
 

@@ -5,6 +5,7 @@ import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.PlanCounts;
+import io.bordermine.protocol.wire.RefusalReason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -22,6 +23,9 @@ final class BorderCounts {
   private final CandidateTable explicit;
   private final ImplicitBounds implicit;
   private long quota;
+
+  /** The number of explicit candidates after the last {@link #raiseWatermark}. */
+  private long retainedCount;
 
   BorderCounts(long quota) {
     this(
@@ -57,14 +61,29 @@ final class BorderCounts {
     return implicit;
   }
 
+  int getWatermark() {
+    return implicit.getWatermark();
+  }
+
+  long getRetainedCount() {
+    return retainedCount;
+  }
+
   /** Stores the result of a window scan for itemsets that have no counters yet. */
-  void addScanResult(PlanCounts counts, int watermark) {
-    if (watermark > implicit.getWatermark()) {
-      raiseWatermark(watermark);
-    }
+  void addScanResult(PlanCounts counts) {
     addCounts(counts.tracked(), tracked);
     addCounts(counts.untrackedItems(), untrackedItems);
-    explicit.insertAll(counts.candidates().toVector());
+  }
+
+  /** Stores those exact counts of implicit or new candidates that are above the watermark. */
+  void addCandidates(SparseVector counts) {
+    VectorBuilder insertions = new VectorBuilder();
+    for (int index = 0; index < counts.size(); index++) {
+      if (counts.values()[index] > getWatermark()) {
+        insertions.add(counts.keys()[index], counts.values()[index]);
+      }
+    }
+    explicit.insertAll(insertions.build());
   }
 
   private static void addCounts(CountList counts, PagedCounters target) {
@@ -77,6 +96,7 @@ final class BorderCounts {
   void raiseWatermark(int watermark) {
     explicit.retainAbove(watermark);
     implicit.raiseWatermark(watermark);
+    retainedCount = explicit.size();
   }
 
   /** Moves the count of the item with dictionary code {@code code} to plan index {@code index}. */
@@ -98,40 +118,34 @@ final class BorderCounts {
   /**
    * Adds ({@code sign} 1) or removes ({@code sign} -1) the counts of baskets. Returns the change.
    */
-  Report applyBaskets(PlanCounts counts, int sign) {
-    SparseVector differences = toDifferences(counts.tracked(), sign);
+  Report updateCounts(PlanCounts counts, int sign) {
+    SparseVector differences = counts.tracked().toVector();
     for (int index = 0; index < differences.size(); index++) {
+      differences.values()[index] *= sign;
       tracked.add((int) differences.keys()[index], (int) differences.values()[index]);
     }
     return new Report(
-        differences,
-        updateCandidates(toDifferences(counts.candidates(), sign)),
-        updateItems(toDifferences(counts.untrackedItems(), sign)));
+        differences, SparseVector.EMPTY, updateItems(counts.untrackedItems().toVector(), sign));
   }
 
-  private static SparseVector toDifferences(CountList counts, int sign) {
-    SparseVector vector = counts.toVector();
-    Arrays.setAll(vector.values(), index -> sign * vector.values()[index]);
-    return vector;
-  }
-
-  private SparseVector updateItems(SparseVector differences) {
+  private SparseVector updateItems(SparseVector differences, int sign) {
     VectorBuilder excessChanges = new VectorBuilder();
     for (int index = 0; index < differences.size(); index++) {
       int code = (int) differences.keys()[index];
-      int difference = (int) differences.values()[index];
+      int difference = sign * (int) differences.values()[index];
       excessChanges.add(
           code, computeExcessChange(untrackedItems.add(code, difference), difference));
     }
     return excessChanges.build();
   }
 
-  private SparseVector updateCandidates(SparseVector differences) {
+  /** Does the same as {@link #updateCounts} for candidates. */
+  Report updateCandidates(SparseVector differences, int sign) {
     VectorBuilder excessChanges = new VectorBuilder();
     VectorBuilder insertions = new VectorBuilder();
     for (int index = 0; index < differences.size(); index++) {
       long key = differences.keys()[index];
-      int difference = (int) differences.values()[index];
+      int difference = sign * (int) differences.values()[index];
       int previous = explicit.addIfPresent(key, difference);
       if (previous != CandidateTable.ABSENT) {
         excessChanges.add(key, computeExcessChange(previous, difference));
@@ -143,7 +157,7 @@ final class BorderCounts {
       }
     }
     explicit.insertAll(insertions.build());
-    return excessChanges.build();
+    return new Report(SparseVector.EMPTY, excessChanges.build(), SparseVector.EMPTY);
   }
 
   private long computeExcessChange(long previous, int difference) {
@@ -153,15 +167,10 @@ final class BorderCounts {
   /** Replaces the bounds of {@code keys} by their exact counts. Returns the change. */
   Report resolveSuspects(long[] keys, SparseVector counts) {
     VectorBuilder excesses = new VectorBuilder();
-    VectorBuilder insertions = new VectorBuilder();
     for (int index = 0; index < counts.size(); index++) {
-      long count = counts.values()[index];
-      if (count > implicit.getWatermark()) {
-        insertions.add(counts.keys()[index], count);
-        excesses.add(counts.keys()[index], Plan.computeExcess(count, quota));
-      }
+      excesses.add(counts.keys()[index], Plan.computeExcess(counts.values()[index], quota));
     }
-    explicit.insertAll(insertions.build());
+    addCandidates(counts);
     Arrays.stream(keys).forEach(implicit::removeSuspect);
     return new Report(SparseVector.EMPTY, excesses.build(), SparseVector.EMPTY);
   }
@@ -181,6 +190,10 @@ final class BorderCounts {
     return new Report(SparseVector.EMPTY, excesses.build(), itemExcesses.build());
   }
 
+  Report createFullReport() {
+    return createReport(Plan.ROOT, _ -> true, Long.MAX_VALUE);
+  }
+
   private CountVisitor collectQuotaChanges(long oldQuota, VectorBuilder changes) {
     return (key, count) ->
         changes.add(key, Plan.computeExcess(count, quota) - Plan.computeExcess(count, oldQuota));
@@ -190,7 +203,7 @@ final class BorderCounts {
    * Reports the counts from plan index {@code firstIndex} on and the excesses of the candidates
    * that {@code filter} accepts. It includes the item excesses if it includes the root.
    */
-  Report createReport(int firstIndex, LongPredicate filter) {
+  Report createReport(int firstIndex, LongPredicate filter, long maxExcessCount) {
     VectorBuilder counts = new VectorBuilder();
     VectorBuilder excesses = new VectorBuilder();
     VectorBuilder itemExcesses = new VectorBuilder();
@@ -198,10 +211,21 @@ final class BorderCounts {
         0, (index, count) -> counts.add(index, index < firstIndex ? 0 : count));
     explicit.visitCountsAbove(
         quota,
-        (key, count) -> excesses.add(key, filter.test(key) ? Plan.computeExcess(count, quota) : 0));
+        (key, count) ->
+            excesses.add(
+                key,
+                excesses.size() <= maxExcessCount && filter.test(key)
+                    ? Plan.computeExcess(count, quota)
+                    : 0));
     if (firstIndex == Plan.ROOT) {
       untrackedItems.visitCountsAbove(
           quota, (code, count) -> itemExcesses.add(code, Plan.computeExcess(count, quota)));
+    }
+    if ((long) excesses.size() + itemExcesses.size() > maxExcessCount) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "more than max_excess_count=%d candidates exceed the quota of %d"
+              .formatted(maxExcessCount, quota));
     }
     return new Report(counts.build(), excesses.build(), itemExcesses.build());
   }
@@ -237,8 +261,11 @@ final class BorderCounts {
   }
 
   BorderCounts copy() {
-    return new BorderCounts(
-        quota, tracked.copy(), untrackedItems.copy(), explicit.copy(), implicit.copy());
+    BorderCounts copy =
+        new BorderCounts(
+            quota, tracked.copy(), untrackedItems.copy(), explicit.copy(), implicit.copy());
+    copy.retainedCount = retainedCount;
+    return copy;
   }
 
   long getByteSize() {

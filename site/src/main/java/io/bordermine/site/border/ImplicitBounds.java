@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 
 /**
  * Upper bounds on the counts of the candidates that are not explicit.
@@ -20,7 +19,7 @@ final class ImplicitBounds {
 
   private static final int UNKNOWN = -1;
 
-private int watermark;
+  private int watermark;
 
   /** Bounds every implicit candidate that is not a suspect. */
   private int commonBound;
@@ -30,7 +29,7 @@ private int watermark;
 
   private PagedCounters sketch = new PagedCounters();
   private Long2IntOpenHashMap suspects = new Long2IntOpenHashMap();
-private int cachedMaxSuspectBound = UNKNOWN;
+  private int cachedMaxSuspectBound = UNKNOWN;
 
   /** How many candidates have become suspects that an empty sketch would have absorbed. */
   private long overflowCount;
@@ -53,7 +52,8 @@ private int cachedMaxSuspectBound = UNKNOWN;
 
   /** Records a change of the count of an implicit candidate. */
   void addDifference(long key, int difference, long quota) {
-    cachedMaxSuspectBound = UNKNOWN; if (!suspects.isEmpty() && suspects.containsKey(key)) {
+    cachedMaxSuspectBound = UNKNOWN;
+    if (!suspects.isEmpty() && suspects.containsKey(key)) {
       suspects.addTo(key, difference);
     } else if (difference > 0 && commonBound != Integer.MAX_VALUE) {
       long hash = key * HASH_MULTIPLIER;
@@ -86,25 +86,39 @@ private int cachedMaxSuspectBound = UNKNOWN;
     return commonBound;
   }
 
-  int findMaxSuspectBound() { if (cachedMaxSuspectBound == UNKNOWN) { cachedMaxSuspectBound = suspects.values().intStream().max().orElse(0); } return cachedMaxSuspectBound; }
+  int findMaxSuspectBound() {
+    if (cachedMaxSuspectBound == UNKNOWN) {
+      cachedMaxSuspectBound = suspects.values().intStream().max().orElse(0);
+    }
+    return cachedMaxSuspectBound;
+  }
 
   long getOverflowCount() {
     return overflowCount;
   }
 
   /**
- * Returns, in ascending order, the suspects whose bound has come three quarters of the way from the watermark to the quota. Most others result from collisions in the sketch. Those are spread over all items, so counting them would cost as much as a recount.
- */
-long[] listUrgentSuspects(long quota) { return suspects.long2IntEntrySet().stream().filter(entry -> isUrgent(entry.getIntValue(), quota)).mapToLong(Long2IntMap.Entry::getLongKey).sorted().toArray(); }
+   * Returns, in ascending order, the suspects whose bound has come three quarters of the way from
+   * the watermark to the quota. Most others result from collisions in the sketch. Those are spread
+   * over all items, so counting them would cost as much as a recount.
+   */
+  long[] listUrgentSuspects(long quota) {
+    return suspects.long2IntEntrySet().stream()
+        .filter(entry -> isUrgent(entry.getIntValue(), quota))
+        .mapToLong(Long2IntMap.Entry::getLongKey)
+        .sorted()
+        .toArray();
+  }
 
-boolean isUrgent(int bound, long quota) { return 4L * bound > watermark + 3 * quota; }
+  boolean isUrgent(int bound, long quota) {
+    return 4L * bound > watermark + 3 * quota;
+  }
 
   /** Removes a key that is now tracked, explicit or known to be at most the watermark. */
   void removeSuspect(long key) {
-    suspects.remove(key); cachedMaxSuspectBound = UNKNOWN;
+    suspects.remove(key);
+    cachedMaxSuspectBound = UNKNOWN;
   }
-
-  
 
   void writeTo(DataOutput output) throws IOException {
     output.writeInt(watermark);

@@ -1,10 +1,8 @@
 package io.bordermine.site.border;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
-import io.bordermine.counting.PlanCounts;
+import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
@@ -19,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * One plan's counts at one log position, and the scans that move them to another position or a
  * larger plan. One thread uses an instance at a time.
  *
- * <p>Each step scans first and modifies the counters afterwards. A method that fails in a scan, by
- * cancellation for example, therefore leaves a consistent state and may be called again.
+ * <p>A method that is cancelled or throws a {@link RefusalException} leaves a consistent state, and
+ * may be called again.
  */
 final class LocalCounts {
   /**
@@ -28,19 +26,11 @@ final class LocalCounts {
    */
   private static final int STEP_BASKETS = 4096;
 
-  /** A step is counted in slices of this many segment pages, which bounds temporary memory. */
-  private static final int SLICE_PAGES = 4;
-
-  private static final long MAX_SLICE_CANDIDATES = 3_000_000;
-
   /** A move over up to this many baskets is short: it never becomes a recount to save time. */
   private static final long SHORT_MOVE_BASKETS = 50_000;
 
   /** How many baskets a window scan counts in the time that an update takes for one. */
-  private static final int UPDATE_COST_RATIO = 8;
-
-  /** The limit on the candidates above the quota, which are explicit whatever the budget. */
-  private static final long MAX_EXCESS_COUNT = 20_000_000;
+  private static final int UPDATE_COST_RATIO = 16;
 
   private final Window window;
   private final MemoryBudget budget;
@@ -52,17 +42,13 @@ final class LocalCounts {
   /** The highest quota since the last recount. */
   private long peakQuota;
 
-  /** The explicit candidates left when the watermark could not rise further, and otherwise 0. */
-  private long compactedCount;
+  /** The size of the counters when the current operation began, as the budget knows it. */
+  private long chargedBytes;
 
   /** The position that {@link #changes} is relative to; null while changes are not recorded. */
   private @Nullable SitePosition changeOrigin;
 
-  private Report changes = Report.EMPTY;
-
-  private interface Scanner {
-    PlanCounts scan(List<Segment> segments, int watermark, long maxCandidates);
-  }
+  private ReportSum changes = new ReportSum();
 
   /** Creates the counts of the empty log. */
   LocalCounts(PreparedPlan prepared, Window window, MemoryBudget budget, BorderMetrics metrics) {
@@ -132,7 +118,7 @@ final class LocalCounts {
     if (!moveTo(to, longRunning, context)) {
       return null;
     }
-    Report result = changes;
+    Report result = changes.computeSum();
     if (result.getByteSize() > getByteSize() / 4) {
       stopRecording();
     }
@@ -141,11 +127,12 @@ final class LocalCounts {
 
   private void stopRecording() {
     changeOrigin = null;
-    changes = Report.EMPTY;
+    changes = new ReportSum();
   }
 
   /** Makes all excesses exact at {@code target}. Returns false as {@link #refresh} returns null. */
   boolean moveTo(SitePosition target, boolean longRunning, ScanContext context) {
+    chargedBytes = getByteSize();
     long maxBaskets =
         Math.max(SHORT_MOVE_BASKETS, longRunning ? target.getBasketCount() / UPDATE_COST_RATIO : 0);
     if (countChangedBaskets(position, target) <= maxBaskets && applyOperations(target, context)) {
@@ -189,17 +176,25 @@ final class LocalCounts {
     return false;
   }
 
-  /** Returns false if a batch has been reclaimed or a slice holds too many candidates. */
+  /** Returns false if a batch has been reclaimed. */
   private boolean applyStep(SitePosition next, ScanContext context) {
     Window.Difference difference = window.computeDifference(position.sequence(), next.sequence());
     counts.getImplicitBounds().initializeSketch(computeSketchSize(next.getBasketCount()));
     try {
-      return window.readBatches(
-          difference.added(),
-          context,
-          added ->
-              window.readBatches(
-                  difference.removed(), context, removed -> applySegments(added, removed, next)));
+      position =
+          window.readBatches(
+              difference.added(),
+              context,
+              added ->
+                  window.readBatches(
+                      difference.removed(),
+                      context,
+                      removed -> {
+                        updateCounts(added, 1);
+                        updateCounts(removed, -1);
+                        return next;
+                      }));
+      return true;
     } catch (RefusalException e) {
       if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
         throw e;
@@ -208,27 +203,27 @@ final class LocalCounts {
     }
   }
 
-  private boolean applySegments(List<Segment> added, List<Segment> removed, SitePosition next) {
-    try {
-      Segment.slice(added, SLICE_PAGES).forEach(slice -> applySlice(slice, 1));
-      Segment.slice(removed, SLICE_PAGES).forEach(slice -> applySlice(slice, -1));
-      position = next;
-      return true;
-    } catch (BordermineException e) {
-      // The counters are between two positions, so only a recount may follow.
-      counts.getImplicitBounds().discardBounds();
-      return false;
+  /** Is not cancellable, because a step must apply wholly. */
+  private void updateCounts(List<Segment> segments, int sign) {
+    if (!segments.isEmpty()) {
+      ScanSink sink = new ScanSink(() -> 0, candidates -> updateCandidates(candidates, sign));
+      recordChange(
+          counts.updateCounts(
+              prepared.counter().count(segments, sink, ScanContext.SEQUENTIAL), sign));
+      metrics.recordUpdate(Segment.countBaskets(segments));
     }
   }
 
-  /** Is not cancellable, because a step must apply wholly. */
-  private void applySlice(Segment slice, int sign) {
-    PlanCounts sliceCounts =
-        prepared.counter().count(List.of(slice), 0, MAX_SLICE_CANDIDATES, ScanContext.SEQUENTIAL);
-    recordChange(counts.applyBaskets(sliceCounts, sign));
+  private void updateCandidates(SparseVector candidates, int sign) {
+    recordChange(counts.updateCandidates(candidates, sign));
     counts.getImplicitBounds().limitSuspects(budget.getSuspectLimit());
-    enforceBudget();
-    metrics.recordUpdate(slice.getBasketCount());
+    try {
+      budget.enforceLimit(counts, chargedBytes);
+    } catch (RefusalException e) {
+      // The counters are between two positions, so only a recount may follow.
+      counts.getImplicitBounds().discardBounds();
+      throw e;
+    }
   }
 
   private int computeSketchSize(long basketCount) {
@@ -238,14 +233,15 @@ final class LocalCounts {
 
   private void recordChange(Report change) {
     if (changeOrigin != null) {
-      changes = changes.add(change);
+      changes.add(change);
     }
   }
 
   private void resolveSuspects(ScanContext context) {
     long[] keys = counts.getImplicitBounds().listUrgentSuspects(counts.getQuota());
     recordChange(
-        counts.resolveSuspects(keys, 
+        counts.resolveSuspects(
+            keys,
             window.scanWindow(
                 position.sequence(),
                 "suspects",
@@ -257,17 +253,15 @@ final class LocalCounts {
   /** Replaces all counters by a scan of the window at {@code target}. */
   void recount(SitePosition target, ScanContext context) {
     BorderCounts recounted = new BorderCounts(getPlan().getQuota(target.getBasketCount()));
-    scanWithinBudget(
-        prepared,
-        target,
-        recounted,
-        "recount",
-        context,
-        (segments, watermark, limit) ->
-            prepared.counter().count(segments, watermark, limit, context));
+    ScanSink sink = prepareScan(recounted, prepared, target);
+    recounted.addScanResult(
+        window.scanWindow(
+            target.sequence(),
+            "recount",
+            context,
+            segments -> prepared.counter().count(segments, sink, context)));
     if (changeOrigin != null) {
-      Report previous = counts.createReport(Plan.ROOT, _ -> true);
-      recordChange(recounted.createReport(Plan.ROOT, _ -> true).subtract(previous));
+      recordChange(recounted.createFullReport().subtract(counts.createFullReport()));
     }
     counts = recounted;
     position = target;
@@ -277,8 +271,7 @@ final class LocalCounts {
   /** Returns whether {@link #tightenBounds} should run before a refresh has to wait for a scan. */
   boolean hasLooseBounds() {
     ImplicitBounds implicit = counts.getImplicitBounds();
-    return isRecountDue()
-        || implicit.isUrgent(implicit.findMaxSuspectBound(), counts.getQuota());
+    return isRecountDue() || implicit.isUrgent(implicit.findMaxSuspectBound(), counts.getQuota());
   }
 
   private boolean isRecountDue() {
@@ -309,20 +302,19 @@ final class LocalCounts {
     int[] unknownIndexes = trackKnownItemsets(successor.plan(), extended);
     if (unknownIndexes.length > 0
         || !PlanRelations.includesExpansions(getPlan(), successor.plan())) {
-      scanWithinBudget(
-          successor,
-          position,
-          extended,
-          "expansion",
-          context,
-          (segments, watermark, limit) ->
-              successor
-                  .counter()
-                  .countAdded(getPlan(), unknownIndexes, segments, watermark, limit, context));
+      ScanSink sink = prepareScan(extended, successor, position);
+      extended.addScanResult(
+          window.scanWindow(
+              position.sequence(),
+              "expansion",
+              context,
+              segments ->
+                  successor
+                      .counter()
+                      .countAdded(getPlan(), unknownIndexes, segments, sink, context)));
     }
     prepared = successor;
     counts = extended;
-    enforceBudget();
   }
 
   /** Returns the new plan indexes whose counts are unknown. */
@@ -341,61 +333,23 @@ final class LocalCounts {
   }
 
   /** Reports the counts and the excesses that this plan has and {@code base} lacks. */
-  Report reportExpansion(Plan base) {
+  Report reportExpansion(Plan base, long maxExcessCount) {
     return counts.createReport(
         base.getVersion() == Plan.EMPTY.getVersion() ? Plan.ROOT : base.size(),
-        key -> !PlanRelations.isJoin(base, key));
+        key -> !PlanRelations.isJoin(base, key),
+        maxExcessCount);
   }
 
-  /** Scans at the lowest watermark whose result fits, and adds the result to {@code target}. */
-  private void scanWithinBudget(
-      PreparedPlan scannedPlan,
-      SitePosition scannedPosition,
-      BorderCounts target,
-      String cause,
-      ScanContext context,
-      Scanner scanner) {
-    int nextWatermark = target.getImplicitBounds().getWatermark();
-    if (nextWatermark == 0
-        && MemoryBudget.estimateOccurringCandidates(scannedPlan, scannedPosition.getBasketCount())
-            > budget.getEntryLimit(0, getByteSize())) {
-      nextWatermark = MemoryBudget.getNextWatermark(0, target.getQuota());
-    }
-    while (true) {
-      int watermark = nextWatermark;
-      boolean isLastAttempt = watermark >= target.getQuota();
-      long limit =
-          isLastAttempt ? MAX_EXCESS_COUNT : budget.getEntryLimit(watermark, getByteSize());
-      try {
-        target.addScanResult(
-            window.scanWindow(
-                scannedPosition.sequence(),
-                cause,
-                context,
-                segments -> scanner.scan(segments, watermark, limit)),
-            watermark);
-        return;
-      } catch (BordermineException e) {
-        if (isLastAttempt || e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
-          throw e;
-        }
-        nextWatermark = MemoryBudget.getNextWatermark(watermark, target.getQuota());
-      }
-    }
-  }
-
-  /** Removes explicit candidates until a margin below the limit is free. */
-  private void enforceBudget() {
-    int watermark = counts.getImplicitBounds().getWatermark();
-    long limit = budget.getEntryLimit(watermark, getByteSize());
-    if (counts.getExplicitCount() <= Math.max(limit, 2 * compactedCount)) {
-      return;
-    }
-    counts.raiseWatermark(watermark);
-    while (counts.getExplicitCount() > limit - limit / 8 && watermark < counts.getQuota()) {
-      watermark = MemoryBudget.getNextWatermark(watermark, counts.getQuota());
-      counts.raiseWatermark(watermark);
-    }
-    compactedCount = watermark < counts.getQuota() ? 0 : counts.getExplicitCount();
+  /** Returns a sink that adds candidates to {@code target} within the budget. */
+  private ScanSink prepareScan(
+      BorderCounts target, PreparedPlan plan, SitePosition scannedPosition) {
+    chargedBytes = getByteSize();
+    budget.prepareScan(target, plan.joinCount(), scannedPosition.getBasketCount(), chargedBytes);
+    return new ScanSink(
+        target::getWatermark,
+        candidates -> {
+          target.addCandidates(candidates);
+          budget.enforceLimit(target, chargedBytes);
+        });
   }
 }

@@ -1,18 +1,22 @@
 package io.bordermine.site.border;
 
-/** Turns one copy's memory budget into limits and watermarks. Thread-safe. */
+import io.bordermine.protocol.wire.RefusalReason;
+
+/** Keeps one copy's counts within its memory budget by raising their watermarks. Thread-safe. */
 final class MemoryBudget {
   /** An entry takes up to 4 bytes, and one plan may take half of the free budget. */
   private static final int BUDGET_BYTES_PER_ENTRY = 8;
 
-  /** Bounds the output of one scan, which is several times larger than the stored entries. */
-  private static final long MAX_ENTRIES = 8_000_000;
+  /** Candidates above the quota are explicit whatever the budget, up to this number. */
+  private static final long MAX_ENTRIES = 32_000_000;
 
   /**
-   * At watermark 0, a batch's new candidates cause a copy of most of the table, so a larger table
-   * slows down every refresh. See journal/border-maintenance.md.
+   * From this quota on, bounds rarely need a scan, and more than {@link #PREFERRED_ENTRIES} entries
+   * only slow down refreshes. See journal/border-maintenance.md.
    */
-  private static final long MAX_ENTRIES_AT_WATERMARK_ZERO = 5_000_000;
+  private static final long MIN_QUOTA_FOR_BOUNDS = 16;
+
+  private static final long PREFERRED_ENTRIES = 5_000_000;
 
   /** A low estimate of the distinct candidates in a basket, for a large plan. */
   private static final int CANDIDATES_PER_BASKET = 32;
@@ -32,27 +36,61 @@ final class MemoryBudget {
     usedBytes = bytes;
   }
 
-  /** Returns the limit on the explicit candidates of a plan whose counts take {@code ownBytes}. */
-  long getEntryLimit(int watermark, long ownBytes) {
-    long freeBytes = Math.clamp(budgetBytes - usedBytes + ownBytes, budgetBytes / 8, budgetBytes);
-    return Math.min(
-        freeBytes / BUDGET_BYTES_PER_ENTRY,
-        watermark == 0 ? MAX_ENTRIES_AT_WATERMARK_ZERO : MAX_ENTRIES);
-  }
-
   long getSuspectLimit() {
     return Math.clamp(budgetBytes / 256, 16, 1 << 18);
   }
 
-  /** Returns the next of 1/2, 3/4 and all of {@code quota} that is above {@code watermark}. */
-  static int getNextWatermark(int watermark, long quota) {
-    long next =
-        watermark < quota / 2 ? quota / 2 : watermark < 3 * quota / 4 ? 3 * quota / 4 : quota;
-    return Math.toIntExact(next);
+  /** Leaves watermark 0 before a scan that would exceed the limit, which saves discarded output. */
+  void prepareScan(BorderCounts counts, long joinCount, long basketCount, long chargedBytes) {
+    long estimate = Math.min(joinCount, CANDIDATES_PER_BASKET * basketCount);
+    if (counts.getWatermark() == 0
+        && counts.getQuota() > 0
+        && estimate > getEntryLimit(counts, chargedBytes)) {
+      counts.raiseWatermark(getNextWatermark(counts));
+    }
   }
 
-  /** Estimates how many candidates occur, to avoid a scan that would exceed the limit. */
-  static long estimateOccurringCandidates(PreparedPlan plan, long basketCount) {
-    return Math.min(plan.joinCount(), CANDIDATES_PER_BASKET * basketCount);
+  /**
+   * Above the limit, removes explicit candidates until an eighth of it is free.
+   *
+   * @param chargedBytes the part of the used bytes that {@code counts} will replace
+   */
+  void enforceLimit(BorderCounts counts, long chargedBytes) {
+    long limit = getEntryLimit(counts, chargedBytes);
+    // Once the watermark cannot rise, a pass over the table is worthwhile only after much growth.
+    long trigger =
+        counts.getWatermark() < counts.getQuota()
+            ? limit
+            : Math.max(limit, 2 * counts.getRetainedCount());
+    if (counts.getExplicitCount() <= Math.min(trigger, MAX_ENTRIES)) {
+      return;
+    }
+    counts.raiseWatermark(counts.getWatermark());
+    while (counts.getExplicitCount() > getEntryLimit(counts, chargedBytes) * 7 / 8
+        && counts.getWatermark() < counts.getQuota()) {
+      counts.raiseWatermark(getNextWatermark(counts));
+    }
+    if (counts.getExplicitCount() > MAX_ENTRIES * 7 / 8) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "%d candidates exceed the quota of %d"
+              .formatted(counts.getExplicitCount(), counts.getQuota()));
+    }
+  }
+
+  private long getEntryLimit(BorderCounts counts, long chargedBytes) {
+    long freeBytes =
+        Math.clamp(budgetBytes - usedBytes + chargedBytes, budgetBytes / 8, budgetBytes);
+    boolean prefersBounds = counts.getWatermark() == 0 && counts.getQuota() >= MIN_QUOTA_FOR_BOUNDS;
+    return Math.min(
+        freeBytes / BUDGET_BYTES_PER_ENTRY, prefersBounds ? PREFERRED_ENTRIES : MAX_ENTRIES);
+  }
+
+  /** Returns the lowest of 1/2, 3/4 and all of the quota that is above the watermark. */
+  private static int getNextWatermark(BorderCounts counts) {
+    long quota = counts.getQuota();
+    int watermark = counts.getWatermark();
+    return Math.toIntExact(
+        watermark < quota / 2 ? quota / 2 : watermark < 3 * quota / 4 ? 3 * quota / 4 : quota);
   }
 }

@@ -152,24 +152,13 @@ final class PlanRegistry {
         .decodePlan(() -> base.extend(PlanCodec.decode(task.getDelta())), runtime.workers())
         .thenComposeAsync(plan -> buildCounts(plan, to, job), runtime.loop())
         .thenCompose(counts ->
-            supplyAsync(() -> counts.reportExpansion(base), runtime.workers())
+            supplyAsync(
+                    () ->
+                        counts.reportExpansion(
+                            base, Integer.toUnsignedLong(task.getMaxExcessCount())),
+                    runtime.workers())
                 .thenComposeAsync(
-                    report -> {
-                      checkExcessCount(report, task);
-                      return installCounts(slot, counts).thenApply(_ -> report);
-                    },
-                    runtime.loop()));
-  }
-
-  private static void checkExcessCount(Report report, ExpandTask task) {
-    long excessCount = (long) report.excesses().size() + report.itemExcesses().size();
-    long limit = Integer.toUnsignedLong(task.getMaxExcessCount());
-    if (excessCount > limit) {
-      throw new RefusalException(
-          RefusalReason.TOO_MANY_CANDIDATES,
-          "%d candidates exceed the quota, but max_excess_count is %d"
-              .formatted(excessCount, limit));
-    }
+                    report -> installCounts(slot, counts).thenApply(_ -> report), runtime.loop()));
   }
 
   CompletableFuture<?> installCounts(PlanSlot slot, LocalCounts counts) {

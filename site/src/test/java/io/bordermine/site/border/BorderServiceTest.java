@@ -187,7 +187,7 @@ class BorderServiceTest {
   }
 
   @Test
-  void basketWithMillionsOfCandidatesFallsBackToARecount() {
+  void basketWithMillionsOfCandidatesNeedsNoRecount() {
     List<String> names = IntStream.range(0, 2600).mapToObj(item -> "i" + item).toList();
     int[] expandedIndexes = IntStream.rangeClosed(1, names.size()).toArray();
     Plan plan =
@@ -203,7 +203,7 @@ class BorderServiceTest {
     assertEquals(20_001, report.counts().get(1L));
     assertEquals(
         Map.of(Plan.createKey(2, 0), Plan.computeExcess(20_001, 10_005)), report.excesses());
-    assertEquals(2, coordinator.getScanCount());
+    assertEquals(1, coordinator.getScanCount());
   }
 
   @Test

@@ -1,0 +1,23 @@
+package io.bordermine.site.border;
+
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.CandidateSink;
+import io.bordermine.counting.CountList;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+
+/** Sorts each chunk of candidates on the scanning thread, and serializes the callbacks. */
+record ScanSink(IntSupplier watermark, Consumer<SparseVector> consumer) implements CandidateSink {
+  @Override
+  public synchronized int getWatermark() {
+    return watermark.getAsInt();
+  }
+
+  @Override
+  public void acceptCandidates(CountList candidates) {
+    SparseVector sorted = candidates.toVector();
+    synchronized (this) {
+      consumer.accept(sorted);
+    }
+  }
+}
