@@ -1,5 +1,7 @@
 package io.bordermine.cli;
 
+import io.bordermine.cli.backup.BackupCommand;
+import io.bordermine.cli.backup.RestoreCommand;
 import io.bordermine.cli.client.CatalogCommand;
 import io.bordermine.cli.client.CountCommand;
 import io.bordermine.cli.client.QueryCommand;
@@ -44,6 +46,8 @@ public final class Main {
           MineCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           GenerateCommand.class,
           ReplayCommand.class,
           DemoCommand.class);

@@ -131,11 +131,11 @@ final class BatchReader {
 
     byte[] readAll(InputStream stream, long contentLength) throws IOException {
       // One spare byte tells the end of the stream from an excess.
-      long maxCapacity = (contentLength < 0 ? maxBodyBytes : contentLength) + 1;
+      long maxCapacity = contentLength < 0 ? maxBodyBytes + 1L : contentLength;
       byte[] bytes = new byte[0];
       int size = 0;
       while (size == bytes.length && size < maxCapacity) {
-        int capacity = (int) Math.min(maxCapacity, Math.max(MIN_BUFFER_BYTES, 4L * size));
+        int capacity = (int) Math.min(maxCapacity, Math.max(MIN_BUFFER_BYTES, 16L * size));
         if (!bufferedBytes.tryAcquire(capacity - reservedBytes)) {
           throw createOverloadedError();
         }
@@ -144,7 +144,7 @@ final class BatchReader {
         size += stream.readNBytes(bytes, size, capacity - size);
       }
       checkSize(size);
-      return Arrays.copyOf(bytes, size);
+      return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
 
     @Override

@@ -1,0 +1,62 @@
+package io.bordermine.cli.backup;
+
+import io.bordermine.cli.configuration.ClusterConfiguration;
+import io.bordermine.cli.configuration.SiteConfiguration;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.site.log.LogBackup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options that select one site copy on this machine. */
+final class SiteSelection {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Option(names = "--cluster", paramLabel = "FILE", required = true, description = "cluster.json.")
+  private Path clusterFile;
+
+  @Option(names = "--id", paramLabel = "ID", required = true, description = "The site process.")
+  private String processId;
+
+  @Option(names = "--site", paramLabel = "SITE", description = "Needed if it hosts several sites.")
+  private @Nullable String site;
+
+  Path resolveLogDirectory() {
+    var process = ClusterConfiguration.readFile(clusterFile).getProcess(processId);
+    return clusterFile
+        .toAbsolutePath()
+        .resolveSibling(process.dataDirectory())
+        .resolve("sites", resolveSite());
+  }
+
+  /** Copies the site's log and prints where it ends. */
+  void copyLog(Path source, Path target) throws IOException {
+    String siteId = resolveSite();
+    SitePosition tail = LogBackup.copyLog(siteId, source, target);
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "%s: sequence %d, %d baskets, in %s%n",
+            siteId, tail.sequence(), tail.getBasketCount(), target);
+  }
+
+  private String resolveSite() {
+    List<String> hosted =
+        ClusterConfiguration.readFile(clusterFile).listHostedSites(processId).stream()
+            .map(SiteConfiguration::id)
+            .toList();
+    if (site == null ? hosted.size() != 1 : !hosted.contains(site)) {
+      throw new BordermineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--site must name one of the sites of process " + processId + ": " + hosted);
+    }
+    return site == null ? hosted.getFirst() : site;
+  }
+}

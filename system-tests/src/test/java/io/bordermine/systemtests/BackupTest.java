@@ -1,0 +1,69 @@
+package io.bordermine.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+  private static final String SITE = "site-000";
+  private static final String PRIMARY = "site-000-primary";
+  private static final String REPLICA = "site-000-replica";
+  private static final RequestBody TWO_BASKETS = RequestBody.ofText("1 2\n1\n".getBytes(UTF_8));
+
+  @Test
+  void siteRestoredToBeforeItsPublishedSequenceNeedsTheOperator(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
+        BordermineClient client = cluster.createClient()) {
+      String clusterOption = "--cluster=" + cluster.getClusterFile();
+      Path backup = directory.resolve("backup");
+      client.insertBatch(SITE, "saved", null, TWO_BASKETS);
+      assertEquals(
+          "site-000: sequence 1, 2 baskets, in " + backup,
+          Commands.runBordermine("backup", clusterOption, "--id", REPLICA, backup)
+              .assertSuccess()
+              .strip());
+      client.insertBatch(SITE, "lost", null, TWO_BASKETS);
+      assertEquals(4, client.runQuery(Map.of("minCount", 1), _ -> {}).basketCount());
+
+      Object[] restore = {"restore", clusterOption, "--id", PRIMARY, backup};
+      Commands.runBordermine(restore).assertFailure(2, "already exists");
+      for (String processId : List.of(PRIMARY, REPLICA)) {
+        cluster.killProcess(processId);
+        cluster.wipeDisk(processId);
+      }
+      Commands.runBordermine(restore).assertSuccess();
+      cluster.launchProcess(PRIMARY);
+      cluster.launchProcess(REPLICA);
+      ClusterFixture.waitUntil(
+          "the site reports its missing sequence",
+          () -> {
+            Map<String, ?> query = Map.of("minCount", 1, "timeoutMs", 500);
+            ErrorCode code =
+                assertThrows(BordermineException.class, () -> client.runQuery(query, _ -> {}))
+                    .getCode();
+            assertTrue(
+                code == ErrorCode.SITE_UNREACHABLE || code == ErrorCode.TIMEOUT, code.name());
+            return (cluster.readLog(PRIMARY) + cluster.readLog(REPLICA))
+                .contains("lacks published sequence 2");
+          });
+
+      Commands.runBordermine("cluster", "restore-site", clusterOption, SITE).assertSuccess();
+      assertEquals(2, client.runQuery(Map.of("minCount", 1), _ -> {}).basketCount());
+      assertTrue(client.insertBatch(SITE, "saved", null, TWO_BASKETS).duplicate());
+      assertFalse(client.insertBatch(SITE, "lost", null, TWO_BASKETS).duplicate());
+    }
+  }
+}
