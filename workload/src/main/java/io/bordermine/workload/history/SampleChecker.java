@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,20 +38,21 @@ public final class SampleChecker {
             .distinct()
             .sorted(Comparator.comparingLong(ReceivedAnswer::receivedNanos))
             .toList();
-    Set<Itemset> itemsets = new HashSet<>();
+    Set<Itemset> itemsets = ConcurrentHashMap.newKeySet();
     IntStream.rangeClosed(1, maxItemCode).forEach(code -> itemsets.add(new Itemset(code)));
-    for (ReceivedAnswer answer : answers) {
-      List<Itemset> listed =
-          ListedItemset.streamResult(answer, source).map(ListedItemset::itemset).toList();
-      itemsets.addAll(listed);
-      if (answer.line().isExact()) {
-        itemsets.addAll(sampleBorder(listed));
-      }
-    }
+    answers.parallelStream()
+        .forEach(answer -> {
+          List<Itemset> listed =
+              ListedItemset.streamResult(answer, source).map(ListedItemset::itemset).toList();
+          itemsets.addAll(listed);
+          if (answer.line().isExact()) {
+            itemsets.addAll(sampleBorder(listed));
+          }
+        });
     // Sorted itemsets compress well.
     counter =
         new ItemsetCounter(
-            itemsets.stream()
+            itemsets.parallelStream()
                 .sorted(Comparator.comparing(Itemset::items, Arrays::compare))
                 .toList());
   }
