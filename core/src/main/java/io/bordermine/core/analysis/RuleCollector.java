@@ -17,7 +17,7 @@ final class RuleCollector {
   private final int offset;
   private final long capacity;
 
-  /** The lowest key kept once there are {@code capacity} rules; NaN until then. */
+  /** Keys up to this one cannot reach the page; NaN while any key can. */
   private double cutoff = Double.NaN;
 
   RuleCollector(int offset, int limit) {
@@ -48,6 +48,16 @@ final class RuleCollector {
       sortAndTruncate();
       cutoff = rules.getLast().key();
     }
+  }
+
+  /** Discards the rules, but goes on rejecting keys that they prove to be too low. */
+  void restartWithCutoff() {
+    sortAndTruncate();
+    if (!rules.isEmpty() && rules.size() == capacity) {
+      double lowestKey = rules.getLast().key();
+      cutoff = lowestKey == Double.NEGATIVE_INFINITY ? Double.NaN : Math.nextDown(lowestKey);
+    }
+    rules.clear();
   }
 
   private void sortAndTruncate() {

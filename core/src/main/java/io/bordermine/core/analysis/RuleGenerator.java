@@ -17,6 +17,7 @@ import java.util.function.IntConsumer;
  */
 public final class RuleGenerator {
   private static final int STEPS_PER_PROGRESS_CALL = 1 << 17;
+  private static final int SAMPLE_STRIDE = 16;
 
   /** Far above the rounding error of {@link RuleMeasure#computeValue}. */
   private static final double RELATIVE_TOLERANCE = 1e-12;
@@ -63,15 +64,22 @@ public final class RuleGenerator {
       throw Parameters.createError("rules need an exact result, but this result is approximate");
     }
     RuleGenerator generator = new RuleGenerator(source, query, onProgress);
+    // The highest lifts come last, with the lowest counts. A sample gives a cutoff from the start.
+    generator.splitItemsets(itemsets, SAMPLE_STRIDE);
+    generator.collector.restartWithCutoff();
+    generator.splitItemsets(itemsets, 1);
+    return generator.collector.createTable(source);
+  }
+
+  private void splitItemsets(ItemsetSelection itemsets, int stride) {
     int requiredItemCount =
         Set.copyOf(query.antecedent()).size() + Set.copyOf(query.consequent()).size();
-    for (int index = 0; index < itemsets.getRowCount(); index++) {
+    for (int index = 0; index < itemsets.getRowCount(); index += stride) {
       int row = itemsets.getRow(index);
-      if (requiredItemCount == 0 || generator.countRequiredItems(row) == requiredItemCount) {
-        generator.splitItemset(row, generator.getLength(row), row, row);
+      if (requiredItemCount == 0 || countRequiredItems(row) == requiredItemCount) {
+        splitItemset(row, getLength(row), row, row);
       }
     }
-    return generator.collector.createTable(source);
   }
 
   private BitSet findItemIds(List<String> names) {
