@@ -87,11 +87,12 @@ final class QueryCasesTest {
     return new String(client.callCoordinator(request, InputStream::readAllBytes), UTF_8)
         .lines()
         .map(JSON::readTree)
-        .map(
-            rule ->
-                Stream.of("antecedent/0 consequent/0 count confidence lift leverage conviction".split(" "))
-                    .map(field -> rule.at("/" + field).asString("undefined"))
-                    .collect(Collectors.joining(" ")))
+        .map(rule ->
+            Stream.of(
+                    "antecedent/0 consequent/0 count confidence lift leverage conviction"
+                        .split(" "))
+                .map(field -> rule.at("/" + field).asString("undefined"))
+                .collect(Collectors.joining(" ")))
         .sorted()
         .toList();
   }
@@ -106,7 +107,8 @@ final class QueryCasesTest {
           51x tea jam / 299949x rye | 0.00017 | jam tea:51, jam:51, rye:299949, tea:51
           2x tea / 8x rye | 0.25 | rye:8
           """)
-  void repeatedItemsCountOnceAndThresholdsAreExact(String baskets, String support, String expected) {
+  void repeatedItemsCountOnceAndThresholdsAreExact(
+      String baskets, String support, String expected) {
     insertBaskets(baskets);
     assertItemsets(expected, runQuery(support, "all"));
   }
@@ -156,7 +158,10 @@ final class QueryCasesTest {
   @Test
   void longBasketsAreRefusedAndTheClusterKeepsServing() {
     String items =
-        Stream.iterate(1, item -> item + 1).limit(45).map(" i%02d"::formatted).collect(Collectors.joining());
+        Stream.iterate(1, item -> item + 1)
+            .limit(45)
+            .map(" i%02d"::formatted)
+            .collect(Collectors.joining());
     insertBaskets("2x" + items + " / 8x rye");
     var error = assertThrows(BordermineException.class, () -> runQuery("0.2", "all"));
     assertEquals(ErrorCode.RESULT_TOO_LARGE, error.getCode());
@@ -174,7 +179,13 @@ final class QueryCasesTest {
   void emptyCsvCellsAreNotItems(@TempDir Path directory) throws Exception {
     String csv = "green tea,rye loaf,nan,oil\ngreen tea,,,\nnan,green tea,,\nrye loaf,,,\n";
     Path file = Files.writeString(directory.resolve("baskets.csv"), csv);
-    Commands.runBordermine("ingest", file, "--input-format=basket-csv", "--spread", "--cluster", cluster.getClusterFile())
+    Commands.runBordermine(
+            "ingest",
+            file,
+            "--input-format=basket-csv",
+            "--spread",
+            "--cluster",
+            cluster.getClusterFile())
         .assertSuccess();
     assertItemsets("green tea nan:2, green tea:3, nan:2, rye loaf:2", runQuery("0.5", "all"));
   }
@@ -182,7 +193,8 @@ final class QueryCasesTest {
   @Test
   void topKNeedsNoThreshold() {
     insertBaskets("2x tea jam / 3x tea rye / 400x rye / oil bag");
-    assertItemsets("jam tea:2, rye tea:3", client.runQuery(Map.of("topK", 2, "minLength", 2), _ -> {}));
+    assertItemsets(
+        "jam tea:2, rye tea:3", client.runQuery(Map.of("topK", 2, "minLength", 2), _ -> {}));
   }
 
   @Test
@@ -203,7 +215,8 @@ final class QueryCasesTest {
   @Test
   void watchReportsAnInsertWithoutAnyQuery() {
     insertBaskets("2x tea / jam");
-    var request = new ApiRequest("POST", "/v1/watch", RequestBody.ofJson(Map.of("minSupport", 0.5)));
+    var request =
+        new ApiRequest("POST", "/v1/watch", RequestBody.ofJson(Map.of("minSupport", 0.5)));
     JsonNode change =
         client.callCoordinator(
             request,

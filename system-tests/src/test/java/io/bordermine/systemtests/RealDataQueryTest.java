@@ -21,7 +21,14 @@ final class RealDataQueryTest {
   private static final List<String> KINDS = List.of("all", "closed", "maximal");
 
   @ParameterizedTest
-  @ValueSource(strings = {"groceries.csv.gz", "bread_basket.csv.gz", "mushroom.dat.gz", "retail.dat.gz", "kosarak.csv.gz"})
+  @ValueSource(
+      strings = {
+        "groceries.csv.gz",
+        "bread_basket.csv.gz",
+        "mushroom.dat.gz",
+        "retail.dat.gz",
+        "kosarak.csv.gz"
+      })
   void frequentClosedAndMaximalCountsMatch(String fileName, @TempDir Path directory)
       throws Exception {
     Path file = DATA_DIRECTORY.resolve(fileName);

@@ -12,11 +12,13 @@ import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.javalin.http.Header;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the itemsets and the rules of a stored result. */
@@ -25,6 +27,10 @@ final class ResultEndpoints {
   private static final long BYTES_PER_ITEMSET = 48;
 
   private static final long BYTES_PER_RULE = 128;
+
+  /** Matches the coding unless its quality is 0. */
+  private static final Pattern ACCEPTS_ZSTD =
+      Pattern.compile("(?i)\\bzstd\\b(?! *; *q=0[.0]* *(,|$))");
 
   private final ResultStore results;
   private final Supplier<ItemCatalog> catalog;
@@ -92,9 +98,16 @@ final class ResultEndpoints {
       context.header("X-Total-Count", Integer.toString(matches.getRowCount()));
       OutputStream output = openResponse(context, page.format());
       if (rows.isWholeTable()
+          && rows.getRowCount() > 0
           && page.format() == OutputFormat.NDJSON
           && page.nameCatalog() == null) {
-        sharedWriter.writeTable(rows.toTable(), basketCount, output);
+        boolean zstd =
+            ACCEPTS_ZSTD.matcher(String.valueOf(context.header(Header.ACCEPT_ENCODING))).find();
+        context.header(Header.VARY, Header.ACCEPT_ENCODING);
+        if (zstd) {
+          context.header(Header.CONTENT_ENCODING, "zstd");
+        }
+        sharedWriter.writeTable(rows.toTable(), basketCount, zstd, output);
       } else {
         var columns = ResultColumns.ofItemsets(rows.toTable(), basketCount, page.nameCatalog());
         page.format().write(columns, output);

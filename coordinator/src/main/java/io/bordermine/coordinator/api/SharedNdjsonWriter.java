@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import com.github.luben.zstd.Zstd;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.export.RowEncoder;
@@ -20,19 +21,26 @@ final class SharedNdjsonWriter {
   private static final int BLOCK_ROW_COUNT = 4096;
   private static final int PREFETCH_BLOCK_COUNT = 8;
 
+  private static final int ZSTD_LEVEL = 1;
+
+  private record Key(ItemsetTable table, boolean zstd) {}
+
   private final ResourceLimit memory;
-  private final Map<ItemsetTable, EncodedTable> activeTables = new HashMap<>();
+  private final Map<Key, EncodedTable> activeTables = new HashMap<>();
 
   SharedNdjsonWriter(long memoryBudgetBytes) {
     memory = new ResourceLimit(memoryBudgetBytes, "bytes of encoded results");
   }
 
-  void writeTable(ItemsetTable table, long basketCount, OutputStream output) throws IOException {
+  /** With {@code zstd}, each block is one Zstandard frame. */
+  void writeTable(ItemsetTable table, long basketCount, boolean zstd, OutputStream output)
+      throws IOException {
+    Key key = new Key(table, zstd);
     EncodedTable encoded;
     synchronized (activeTables) {
       encoded =
           activeTables.computeIfAbsent(
-              table, _ -> new EncodedTable(ResultColumns.ofItemsets(table, basketCount, null)));
+              key, _ -> new EncodedTable(ResultColumns.ofItemsets(table, basketCount, null), zstd));
       encoded.readerCount++;
     }
     try {
@@ -40,7 +48,7 @@ final class SharedNdjsonWriter {
     } finally {
       synchronized (activeTables) {
         if (--encoded.readerCount == 0) {
-          activeTables.remove(table);
+          activeTables.remove(key);
           encoded.releaseMemory();
         }
       }
@@ -49,6 +57,7 @@ final class SharedNdjsonWriter {
 
   private final class EncodedTable {
     private final RowEncoder encoder;
+    private final boolean zstd;
     private final int rowCount;
     private final Block[] blocks;
     private final ResourceLimit.Reservation reservation = memory.createReservation();
@@ -56,7 +65,8 @@ final class SharedNdjsonWriter {
     private volatile boolean caching = true;
     private int readerCount;
 
-    EncodedTable(ResultColumns columns) {
+    EncodedTable(ResultColumns columns, boolean zstd) {
+      this.zstd = zstd;
       encoder = RowEncoder.forNdjson(columns);
       rowCount = columns.getRowCount();
       blocks = new Block[Math.ceilDiv(rowCount, BLOCK_ROW_COUNT)];
@@ -102,6 +112,9 @@ final class SharedNdjsonWriter {
           return cached;
         }
         byte[] bytes = encoder.encodeRows(firstRow, Math.min(rowCount, firstRow + BLOCK_ROW_COUNT));
+        if (zstd) {
+          bytes = Zstd.compress(bytes, ZSTD_LEVEL);
+        }
         if (tryReserve(bytes.length)) {
           cached = bytes;
         }

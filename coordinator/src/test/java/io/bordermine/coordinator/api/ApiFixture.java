@@ -16,6 +16,7 @@ import io.bordermine.server.HttpServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -107,6 +108,12 @@ final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
 
   HttpResponse<String> sendGet(String target) throws Exception {
     return sendRequest("GET", target, "");
+  }
+
+  HttpResponse<InputStream> openDownload(String target, String acceptEncoding) throws Exception {
+    var request =
+        HttpRequest.newBuilder(getUrl().resolve(target)).header("Accept-Encoding", acceptEncoding);
+    return client.send(request.build(), BodyHandlers.ofInputStream());
   }
 
   HttpResponse<String> sendQuery() throws Exception {

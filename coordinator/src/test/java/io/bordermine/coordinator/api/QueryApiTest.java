@@ -2,10 +2,12 @@ package io.bordermine.coordinator.api;
 
 import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.github.luben.zstd.ZstdInputStream;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.io.IOException;
@@ -125,6 +127,19 @@ class QueryApiTest {
   @Test
   void rejectsOversizedBody() throws Exception {
     assertEquals(413, api.sendRequest("POST", "/v1/queries", " ".repeat(1048577)).statusCode());
+  }
+
+  @Test
+  void compressesAWholeResultOnlyForClientsThatAcceptZstd() throws Exception {
+    String result = api.createResult(createAnswer(10_000, true));
+
+    var plain = api.openDownload(result, "gzip, zstd;q=0");
+    var compressed = api.openDownload(result, "gzip, zstd;q=0.5");
+
+    assertEquals(Optional.of("zstd"), compressed.headers().firstValue("Content-Encoding"));
+    try (var decompressed = new ZstdInputStream(compressed.body())) {
+      assertArrayEquals(plain.body().readAllBytes(), decompressed.readAllBytes());
+    }
   }
 
   @Test

@@ -15,6 +15,9 @@ public final class TopKSearch {
   /** The number of frequent itemsets in sparse data grows like this power of 1 / minCount. */
   private static final double GROWTH_EXPONENT = 1.4;
 
+  /** Each attempt near the size limit is costly, so bisection stops within 1 / 16 of minCount. */
+  private static final int BISECTION_PRECISION = 16;
+
   private TopKSearch() {}
 
   /**
@@ -31,12 +34,12 @@ public final class TopKSearch {
     long tooLargeMinCount = 0;
     while (!isComplete(topK, matches)) {
       long minCount = matches.getSource().getMinCount();
-      if (minCount <= tooLargeMinCount + 1) {
+      if (minCount - tooLargeMinCount <= Math.max(1, minCount / BISECTION_PRECISION)) {
         throw new BordermineException(
             ErrorCode.RESULT_TOO_LARGE,
             ("topK is %d, but only %d itemsets match at minCount %d, and the frequent itemsets at"
-                    + " a lower minCount exceed the result size limit")
-                .formatted(topK, matches.getRowCount(), minCount));
+                    + " minCount %d exceed the result size limit")
+                .formatted(topK, matches.getRowCount(), minCount, tooLargeMinCount));
       }
       double step = Math.pow((double) topK / matches.getRowCount(), 1 / GROWTH_EXPONENT);
       long next = Math.max(1, (long) (minCount / Math.clamp(step, MIN_STEP, MAX_STEP)));

@@ -1,0 +1,560 @@
+openapi: 3.1.0
+info:
+  title: bordermine
+  version: "1"
+  description: >-
+    Operations tagged `coordinator` are served at every query URL, and those tagged `site` at the URL of a site's
+    primary. Either may answer with a 307 redirect. query-api.md and ingestion-api.md give the semantics.
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - token: []
+  - {}
+paths:
+  /v1/queries:
+    post:
+      tags: [coordinator]
+      summary: Stream approximate answers, then the exact answer or an error
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}
+      responses:
+        "200":
+          description: One object a line
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/Answer"}, {$ref: "#/components/schemas/Error"}]
+        default: {$ref: "#/components/responses/Error"}
+  /v1/results/{resultId}:
+    get:
+      tags: [coordinator]
+      summary: Download the itemsets of an answer
+      parameters:
+        - {$ref: "#/components/parameters/resultId"}
+        - {$ref: "#/components/parameters/format"}
+        - {$ref: "#/components/parameters/offset"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/names"}
+        - {$ref: "#/components/parameters/kind"}
+        - {$ref: "#/components/parameters/minLength"}
+        - {$ref: "#/components/parameters/maxLength"}
+        - {$ref: "#/components/parameters/include"}
+        - {$ref: "#/components/parameters/exclude"}
+        - {$ref: "#/components/parameters/includeCategory"}
+        - {$ref: "#/components/parameters/excludeCategory"}
+        - {$ref: "#/components/parameters/search"}
+      responses:
+        "200":
+          description: Itemsets by descending count or estimate
+          headers:
+            X-Total-Count: {description: Matching itemsets before paging, schema: {type: integer}}
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Itemset"}}
+            text/csv: {}
+            text/plain: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/results/{resultId}/rules:
+    get:
+      tags: [coordinator]
+      summary: Generate the association rules of an exact answer
+      parameters:
+        - {$ref: "#/components/parameters/resultId"}
+        - {$ref: "#/components/parameters/format"}
+        - {$ref: "#/components/parameters/offset"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/names"}
+        - {$ref: "#/components/parameters/kind"}
+        - {$ref: "#/components/parameters/minLength"}
+        - {$ref: "#/components/parameters/maxLength"}
+        - {$ref: "#/components/parameters/include"}
+        - {$ref: "#/components/parameters/exclude"}
+        - {$ref: "#/components/parameters/includeCategory"}
+        - {$ref: "#/components/parameters/excludeCategory"}
+        - {$ref: "#/components/parameters/search"}
+        - {name: minConfidence, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: minLift, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: minLeverage, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: minConviction, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: antecedent, in: query, schema: {type: array, items: {type: string}}}
+        - {name: consequent, in: query, schema: {type: array, items: {type: string}}}
+        - {name: maxAntecedentLength, in: query, schema: {type: integer, minimum: 1}}
+        - {name: maxConsequentLength, in: query, schema: {type: integer, minimum: 1}}
+        - {name: sort, in: query, schema: {enum: [support, confidence, lift, leverage, conviction], default: lift}}
+      responses:
+        "200":
+          description: Rules in descending order of `sort`
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Rule"}}
+            text/csv: {}
+            text/plain: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/counts:
+    post:
+      tags: [coordinator]
+      summary: Count itemsets in total and per site
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CountRequest"}}}
+      responses:
+        "200":
+          description: Exact counts at a fresh cut
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/watch:
+    post:
+      tags: [coordinator]
+      summary: Stream the itemsets that become or cease to be frequent
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WatchRequest"}}}
+      responses:
+        "200":
+          description: One object a line
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/WatchEvent"}, {$ref: "#/components/schemas/Heartbeat"}, {$ref: "#/components/schemas/Error"}]
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog:
+    get:
+      tags: [coordinator]
+      summary: Read the item catalog
+      responses:
+        "200":
+          description: The catalog
+          content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      tags: [coordinator]
+      summary: Replace the item catalog (administrator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}
+      responses:
+        "200":
+          description: The catalog is durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/CatalogReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      tags: [coordinator]
+      summary: Read the health of every site
+      responses:
+        "200":
+          description: The leader's view
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/membership:
+    get:
+      tags: [coordinator]
+      summary: Read the sites, their nodes and the log of changes
+      responses:
+        "200":
+          description: The membership
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/membership/sites/{site}:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    put:
+      tags: [coordinator]
+      summary: Add a site (administrator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SiteAddition"}}}
+      responses:
+        "200":
+          description: The new membership
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      tags: [coordinator]
+      summary: Retire a site (administrator)
+      responses:
+        "200":
+          description: The new membership
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/membership/sites/{site}/replace:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      tags: [coordinator]
+      summary: Replace one copy of a site (administrator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NodeReplacement"}}}
+      responses:
+        "200":
+          description: The new membership
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/membership/sites/{site}/restore:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      tags: [coordinator]
+      summary: Accept a site that was restored to before its published sequence (administrator)
+      responses:
+        "200":
+          description: The new membership
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /:
+    get:
+      tags: [coordinator]
+      summary: Open the web console
+      security: []
+      responses:
+        "200": {description: The page, content: {text/html: {}}}
+  /console/{file}:
+    get:
+      tags: [coordinator]
+      summary: Read a static file of the web console
+      security: []
+      parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: The file}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/batches/{batchId}:
+    parameters:
+      - {$ref: "#/components/parameters/site"}
+      - {name: batchId, in: path, required: true, schema: {type: string}}
+    put:
+      tags: [site]
+      summary: Insert a batch
+      parameters: [{name: date, in: query, schema: {type: string, format: date}}]
+      requestBody:
+        description: One basket a line, optionally compressed with gzip
+        content:
+          text/plain: {schema: {type: string}}
+          application/x-ndjson: {schema: {type: array, items: {type: string}}}
+      responses:
+        "200":
+          description: The operation is durable on both copies
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      tags: [site]
+      summary: Expire a batch
+      responses:
+        "200":
+          description: The operation is durable on both copies
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/log:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      tags: [site]
+      summary: List the committed operations
+      parameters: [{name: from, in: query, schema: {type: integer, default: 1}}]
+      responses:
+        "200":
+          description: One operation a line
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LogEntry"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/clock/confirm:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      tags: [site]
+      summary: Resume automatic expiry after a clock jump (administrator)
+      responses:
+        "200":
+          description: The accepted time
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClockReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/endpoints:
+    get:
+      tags: [coordinator, site]
+      summary: List the endpoints of this process
+      responses:
+        "200":
+          description: The endpoints
+          content: {application/json: {schema: {$ref: "#/components/schemas/Endpoints"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /health/ready:
+    get:
+      tags: [coordinator, site]
+      summary: Check that this process has caught up
+      security: []
+      responses:
+        "200": {description: The process is ready}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      tags: [coordinator, site]
+      summary: Read Prometheus metrics
+      responses:
+        "200": {description: The text exposition format, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: A local cluster needs no token.}
+  responses:
+    Error:
+      description: A failure. After a 503, repeat the request.
+      headers:
+        Retry-After: {description: Seconds to wait after a 503, schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  parameters:
+    site: {name: site, in: path, required: true, schema: {type: string}}
+    resultId: {name: resultId, in: path, required: true, schema: {type: string}}
+    format: {name: format, in: query, schema: {enum: [ndjson, csv, parquet, table], default: ndjson}}
+    offset: {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
+    names: {name: names, in: query, schema: {type: boolean, default: false}}
+    kind: {name: kind, in: query, schema: {enum: [all, closed, maximal], default: all}}
+    minLength: {name: minLength, in: query, schema: {type: integer, minimum: 1}}
+    maxLength: {name: maxLength, in: query, schema: {type: integer, minimum: 1}}
+    include: {name: include, in: query, schema: {type: array, items: {type: string}}}
+    exclude: {name: exclude, in: query, schema: {type: array, items: {type: string}}}
+    includeCategory: {name: includeCategory, in: query, schema: {type: array, items: {type: string}}}
+    excludeCategory: {name: excludeCategory, in: query, schema: {type: array, items: {type: string}}}
+    search: {name: search, in: query, schema: {type: string}}
+  schemas:
+    Decimal: {type: [number, string], description: A number or a percentage, examples: [0.0005, "0.05%"]}
+    CountsBySite: {type: object, additionalProperties: {type: integer, format: int64}}
+    Selection:
+      type: object
+      properties:
+        minSupport: {$ref: "#/components/schemas/Decimal"}
+        minCount: {type: integer, format: int64, minimum: 1}
+        names: {type: boolean, default: false}
+        kind: {enum: [all, closed, maximal], default: all}
+        minLength: {type: integer, minimum: 1}
+        maxLength: {type: integer, minimum: 1}
+        include: {type: array, items: {type: string}}
+        exclude: {type: array, items: {type: string}}
+        includeCategory: {type: array, items: {type: string}}
+        excludeCategory: {type: array, items: {type: string}}
+        search: {type: string}
+    Query:
+      description: Needs minSupport or minCount, but not both, or topK.
+      allOf: [{$ref: "#/components/schemas/Selection"}]
+      properties:
+        topK: {type: integer, minimum: 1}
+        limit: {type: integer, minimum: 0, default: 1000}
+        timeoutMs: {type: integer, minimum: 1, default: 300000}
+        allowLag: {enum: [none, slow, unreachable], default: slow}
+        exactOnly: {type: boolean, default: false}
+    WatchRequest:
+      description: Needs minSupport or minCount, but not both.
+      allOf: [{$ref: "#/components/schemas/Selection"}]
+      properties:
+        resumeToken: {type: string}
+    CutFields:
+      type: object
+      required: [cut, cutAgeMs, membership, basketCount]
+      properties:
+        cut: {$ref: "#/components/schemas/CountsBySite"}
+        cutAgeMs: {type: [integer, "null"]}
+        membership:
+          type: object
+          properties:
+            version: {type: integer, format: int64}
+            siteCount: {type: integer}
+            joinedVersions: {$ref: "#/components/schemas/CountsBySite"}
+        basketCount: {type: integer, format: int64}
+    AnswerFields:
+      allOf: [{$ref: "#/components/schemas/CutFields"}]
+      required: [minCount, laggingSites, unreachableSites]
+      properties:
+        minCount: {type: integer, format: int64}
+        laggingSites: {type: array, items: {type: string}}
+        unreachableSites: {type: array, items: {type: string}}
+    Answer:
+      allOf: [{$ref: "#/components/schemas/AnswerFields"}]
+      required: [status, resultId, itemsetCount, itemsets]
+      properties:
+        status: {enum: [approximate, exact]}
+        resultId: {type: string}
+        itemsetCount: {type: integer}
+        unlistedUpperBound: {type: integer, format: int64}
+        itemsets: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
+    Itemset:
+      description: An exact itemset has count, an approximate one has the bounds and estimate, and a removed one neither.
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {type: string}}
+        names: {type: array, items: {type: string}}
+        count: {type: integer, format: int64}
+        lowerBound: {type: integer, format: int64}
+        upperBound: {type: integer, format: int64}
+        estimate: {type: integer, format: int64}
+    Rule:
+      type: object
+      required: [antecedent, consequent, count, antecedentCount, consequentCount, support, confidence, lift, leverage, conviction]
+      properties:
+        antecedent: {type: array, items: {type: string}}
+        antecedentNames: {type: array, items: {type: string}}
+        consequent: {type: array, items: {type: string}}
+        consequentNames: {type: array, items: {type: string}}
+        count: {type: integer, format: int64}
+        antecedentCount: {type: integer, format: int64}
+        consequentCount: {type: integer, format: int64}
+        support: {type: number}
+        confidence: {type: number}
+        lift: {type: number}
+        leverage: {type: number}
+        conviction: {oneOf: [{type: number}, {const: Infinity}, {type: "null"}]}
+    WatchEvent:
+      allOf: [{$ref: "#/components/schemas/AnswerFields"}]
+      required: [status, resumeToken, added, removed]
+      properties:
+        status: {enum: [snapshot, change]}
+        resumeToken: {type: string}
+        added: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
+        removed: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
+    Heartbeat: {type: object, required: [status], properties: {status: {const: heartbeat}}}
+    CountRequest:
+      type: object
+      required: [itemsets]
+      properties:
+        itemsets: {type: array, minItems: 1, maxItems: 1000, items: {type: array, items: {type: string}}}
+        timeoutMs: {type: integer, minimum: 1, default: 300000}
+    Counts:
+      allOf: [{$ref: "#/components/schemas/CutFields"}]
+      required: [siteBasketCounts, itemsets]
+      properties:
+        siteBasketCounts: {$ref: "#/components/schemas/CountsBySite"}
+        itemsets:
+          type: array
+          items:
+            type: object
+            properties:
+              items: {type: array, items: {type: string}}
+              count: {type: integer, format: int64}
+              siteCounts: {$ref: "#/components/schemas/CountsBySite"}
+    Catalog:
+      type: object
+      required: [items]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            properties:
+              code: {type: string, minLength: 1}
+              name: {type: [string, "null"]}
+              category: {type: [string, "null"]}
+            required: [code]
+    CatalogReply: {type: object, properties: {itemCount: {type: integer}}}
+    Status:
+      allOf: [{$ref: "#/components/schemas/CutFields"}]
+      required: [coordinator, coordinatorUrls, activeQueryCount, tiers, sites]
+      properties:
+        coordinator: {type: string}
+        coordinatorUrls: {type: object, additionalProperties: {type: string}}
+        activeQueryCount: {type: integer}
+        tiers:
+          type: array
+          items:
+            type: object
+            properties:
+              floorSupport: {type: number}
+              trackedItemsetCount: {type: integer}
+              reportedCandidateCount: {type: integer}
+              ready: {type: boolean}
+        sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}
+    SiteStatus:
+      type: object
+      properties:
+        site: {type: string}
+        health: {enum: [healthy, slow, unreachable]}
+        publishedSequence: {type: integer, format: int64}
+        latestSequence: {type: integer, format: int64}
+        basketCount: {type: integer, format: int64}
+        blockingReason: {type: string}
+        copies:
+          type: array
+          items:
+            type: object
+            properties:
+              node: {type: string}
+              epoch: {type: integer, format: int64}
+              serving: {type: boolean}
+              sequence: {type: integer, format: int64}
+              silenceMs: {type: integer, format: int64}
+              problem: {type: string}
+    Node:
+      type: object
+      properties: {id: {type: string}, url: {type: string}, nodePort: {type: integer}}
+    SiteAddition:
+      type: object
+      required: [nodes]
+      properties:
+        nodes:
+          description: The primary, the replica, then any spares
+          type: array
+          minItems: 2
+          maxItems: 16
+          items: {$ref: "#/components/schemas/Node"}
+    NodeReplacement:
+      type: object
+      required: [node]
+      properties:
+        node: {type: string}
+        replacement: {$ref: "#/components/schemas/Node"}
+    Membership:
+      type: object
+      properties:
+        version: {type: integer, format: int64}
+        sites:
+          type: array
+          items:
+            type: object
+            properties:
+              site: {type: string}
+              joinedVersion: {type: integer, format: int64}
+              epoch: {type: integer, format: int64}
+              primary: {$ref: "#/components/schemas/Node"}
+              replica: {$ref: "#/components/schemas/Node"}
+              spares: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        changes:
+          type: array
+          items:
+            type: object
+            properties:
+              version: {type: integer, format: int64}
+              time: {type: string, format: date-time}
+              type: {type: string}
+              site: {type: string}
+              description: {type: string}
+    WriteReply:
+      type: object
+      required: [sequence, basketCount, duplicate]
+      properties:
+        sequence: {type: integer, format: int64}
+        basketCount: {type: integer, format: int64}
+        duplicate: {type: boolean}
+    LogEntry:
+      type: object
+      required: [sequence, type, batchId, basketCount]
+      properties:
+        sequence: {type: integer, format: int64}
+        type: {enum: [insert, expire]}
+        batchId: {type: string}
+        basketCount: {type: integer, format: int64}
+        date: {type: string, format: date}
+    ClockReply: {type: object, properties: {time: {type: string, format: date-time}}}
+    Endpoints:
+      type: array
+      items:
+        type: object
+        properties: {method: {type: string}, path: {type: string}, access: {type: string}}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        status: {const: error, description: Only in a stream}
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              enum: [INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, NOT_FOUND, BATCH_CONFLICT, RESULT_EXPIRED,
+                LIMIT_EXCEEDED, OUTSIDE_WINDOW, RESULT_TOO_LARGE, INTERNAL, REPLICA_UNAVAILABLE, SITE_UNREACHABLE,
+                UNAVAILABLE, OVERLOADED, TIMEOUT]
+            message: {type: string}
+            sites: {type: array, items: {type: string}}
