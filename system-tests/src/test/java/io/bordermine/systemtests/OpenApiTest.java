@@ -38,8 +38,7 @@ final class OpenApiTest {
 
   @AutoClose private final ClusterFixture cluster;
 
-  @AutoClose
-  private final HttpClient http = HttpClient.newHttpClient();
+  @AutoClose private final HttpClient http = HttpClient.newHttpClient();
 
   OpenApiTest(@TempDir Path directory) throws Exception {
     cluster = ClusterFixture.startCluster(directory, "--sites=1", "--coordinators=1");
