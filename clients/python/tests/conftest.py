@@ -32,7 +32,7 @@ def find_free_port_range() -> int:
 def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     directory = tmp_path_factory.mktemp("cluster")
     command = [ROOT / "bin/bordermine", "cluster"]
-    options = ["--sites=2", "--site-processes=2"]
+    options = ["--sites=2", "--site-processes=2", "--coordinators=3"]
     base_port = find_free_port_range()
     try:
         run_command(*command, "start", "--data-dir", directory, "--base-port", base_port, *options)

@@ -110,7 +110,7 @@ def test_rules_equal_those_of_mlxtend(client: Client, file: str, basket_column: 
     pd.testing.assert_frame_equal(index_rules(derived), expected)
 
 
-def test_watch_and_query_survive_coordinator_restart(
+def test_watch_and_query_survive_leader_failure(
     client: Client, cluster_directory: Path
 ) -> None:
     client.insert_baskets([["tea"]] * 3, site="site-000", batch_id="before")
@@ -121,7 +121,7 @@ def test_watch_and_query_survive_coordinator_restart(
         pid_files = {process["id"]: Path(process["pidFile"]) for process in processes}
         os.kill(int(pid_files[client.get_status()["coordinator"]].read_text()), signal.SIGKILL)
         client.insert_baskets([["jam"]] * 9, site="site-001", batch_id="after")
-        run_command(ROOT / "bin/bordermine", "cluster", "start", "--data-dir", cluster_directory)
         change = next(changes)
     assert (change.added, change.removed) == ({frozenset(["jam"]): 9}, {frozenset(["tea"])})
     assert fetch_counts(client) == {"jam": 9, "tea": 3}
+    run_command(ROOT / "bin/bordermine", "cluster", "start", "--data-dir", cluster_directory)

@@ -163,9 +163,22 @@ final class ReceiptGrouper implements Closeable {
   /** Shorter ids come first, which is numeric order: appended receipts follow the earlier ones. */
   private static int compareBaskets(Basket first, Basket second) {
     int order = Long.compare(first.dateSortKey, second.dateSortKey);
-    order = order != 0 ? order : first.key.site.compareTo(second.key.site);
+    order = order != 0 ? order : first.site.compareTo(second.site);
+    order = order != 0 ? order : Long.compare(first.idPrefix, second.idPrefix);
     order = order != 0 ? order : Integer.compare(first.key.id.length(), second.key.id.length());
     return order != 0 ? order : first.key.id.compareTo(second.key.id);
+  }
+
+  /** Packs the length and the first 8 characters. If prefixes differ, they order like the ids. */
+  private static long packPrefix(String id) {
+    long prefix = Math.min(id.length(), 127);
+    for (int index = 0; index < 8; index++) {
+      boolean saturated = (prefix & 127) == 127;
+      prefix =
+          prefix << 7
+              | (saturated ? 127 : index < id.length() ? Math.min(id.charAt(index), 127) : 0);
+    }
+    return prefix;
   }
 
   private record Key(int dateCode, String site, String id) {}
@@ -179,12 +192,19 @@ final class ReceiptGrouper implements Closeable {
   /** The lines of one basket that one run holds. */
   private static final class Basket {
     final Key key;
+
+    // Copied from the key, so that most comparisons cause no further cache miss.
+    final String site;
+    final long idPrefix;
+
     int[] items;
     int itemCount;
     long dateSortKey;
 
     Basket(Key key, int[] items, int itemCount) {
       this.key = key;
+      site = key.site;
+      idPrefix = packPrefix(key.id);
       this.items = items;
       this.itemCount = itemCount;
     }

@@ -107,7 +107,8 @@ final class ReaderFuzzTest {
             String.valueOf(alphabet.charAt(random.nextInt(alphabet.length()))));
       }
       Path file = Files.writeString(directory.resolve("input"), text, ISO_8859_1);
-      InputFormat format = random.nextBoolean() ? null : InputFormat.values()[random.nextInt(5)];
+      InputFormat format =
+          random.nextBoolean() ? null : List.of(InputFormat.values()).get(random.nextInt(5));
       try {
         assertFalse(
             readBaskets(file, createSettings(format, null)).stream()

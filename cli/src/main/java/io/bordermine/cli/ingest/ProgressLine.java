@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.cli.options.OutputOptions;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -7,7 +8,7 @@ import java.util.function.Supplier;
 final class ProgressLine implements AutoCloseable {
   private static final String ERASE_LINE = "\r\033[K";
 
-  private final boolean interactive = System.console() != null;
+  private final boolean interactive = OutputOptions.isTerminal();
   private final Thread thread;
   private boolean closed;
 

@@ -50,7 +50,13 @@ public final class OutputOptions {
   }
 
   public boolean isTerminalTable() {
-    return file == null && getFormat() == OutputFormat.TABLE && System.console() != null;
+    return file == null && getFormat() == OutputFormat.TABLE && isTerminal();
+  }
+
+  /** Returns whether standard input and output are a terminal. */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null without a terminal, unlike 22 to 24.
+  public static boolean isTerminal() {
+    return System.console() != null;
   }
 
   /** Prints {@code text} to standard output in UTF-8, whatever the locale. */

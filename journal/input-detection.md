@@ -1,0 +1,49 @@
+# Detecting the layout of a file
+
+**Problem.** Any text is a valid item, so a wrong reading never fails by itself: a header becomes a basket, a CSV row
+becomes one FIMI item, and receipt lines become two-item baskets.
+
+**Chosen.** Read without options only on positive evidence (a signature, known column names, one dominant separator).
+Otherwise refuse and name the option. Site and date columns are detected by default: grouping by receipt number alone
+silently merges the receipts of different stores and days.
+
+## Headers above baskets
+
+Known column names and text above numbers are easy. An unknown header has only statistical evidence: its values do not
+recur. The table has the percentage refused of 500 random slices of groceries.csv.
+
+| Rows | Format | Clean (false alarm) | Unknown 3-cell header | One-cell title, no empty row |
+|---|---|---|---|---|
+| 10 | detected | 6.8 | 55 | 28 |
+| 50 | detected | 2.4 | 98 | 49 |
+| 400 | detected | 0.0 | 100 | 100 |
+| 10 | stated | 0.0 | 0 | 0 |
+| 50 | stated | 2.4 | 97 | 50 |
+| 400 | stated | 0.6 | 100 | 100 |
+
+- The first rule for a stated format required that no other row be isolated. It found 35% of the titles at 400 rows.
+  Tolerating 2% of isolated rows finds all, and false alarms went from 0.2% to 0.6%.
+- The rule refused 2.2% of clean 400-row slices of retail, whose rare items do not recur. Numeric rows are now exempt.
+- `item1,item2` is not proof of a header: generated data uses such names. They must not occur in other rows.
+
+## Variants of sample files
+
+215 variants of six samples (separators, titles, line ends, date and number spellings) led to these changes: refusing
+`1.1E+01` in basket CSV and `4011.0` near `4011`; refusing an item column with no values; trimming the cells of JSON and
+Parquet tables. Letter case, full-width forms and decomposed accents still give different items, deliberately: items are
+opaque in the HTTP API, and normalizing only files would split one product between the two routes.
+
+## Speed
+
+Measured on 32 shared cores at a load average of 30 to 45, so only ratios are meaningful.
+
+| Input (kosarak, 8M items), one thread | Time |
+|---|---|
+| FIMI, 32 MB, warm, 4 runs | 214 to 326 ms |
+| Basket CSV, 32 MB, warm, 4 runs | 242 to 284 ms |
+| Receipt lines in order, 87 MB, 256 MiB heap | 6.3 s; 5.7 s with packed id prefixes |
+| Receipt lines shuffled, 256 MiB heap | 26.7 s; 20 to 22 s with packed id prefixes, also with a 2 GiB heap |
+
+Basket CSV uses the FIMI tokenizer up to the first quote and trims the dictionary instead of each cell, so it costs the
+same. Fully shuffled lines are the slowest case: nearly every line is its own object in the sort and the merge. Garbage
+collection is only 3.6 s of that. A columnar buffer with a radix sort is the next step, and has not been tried.
