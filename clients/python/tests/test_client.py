@@ -110,9 +110,7 @@ def test_rules_equal_those_of_mlxtend(client: Client, file: str, basket_column: 
     pd.testing.assert_frame_equal(index_rules(derived), expected)
 
 
-def test_watch_and_query_survive_leader_failure(
-    client: Client, cluster_directory: Path
-) -> None:
+def test_watch_and_query_survive_leader_failure(client: Client, cluster_directory: Path) -> None:
     client.insert_baskets([["tea"]] * 3, site="site-000", batch_id="before")
     assert fetch_counts(client) == {"tea": 3}
     with closing(client.watch_itemsets(min_support=0.5)) as changes:
