@@ -60,7 +60,9 @@ final class Checkpointer {
   private void addTiers(List<TierCheckpoint.Entry> entries) {
     for (TierCheckpoint.Entry entry : entries) {
       SitePosition[] cut = entry.counts().getCut();
-      tiers.add(new Tier(context, entry.floor(), entry.counts(), new String[cut.length], null));
+      tiers.add(
+          new Tier(
+              context, entry.floor(), entry.counts(), context.sites().listPrimaryNodes(), null));
       // An earlier session verified these positions.
       IntStream.range(0, cut.length).forEach(site -> prober.raiseVerified(site, cut[site]));
     }

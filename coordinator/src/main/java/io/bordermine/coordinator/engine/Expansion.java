@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,8 @@ final class Expansion {
   private final boolean isGrowth;
   private List<SharedPlan> plansInUse;
   private @Nullable Call call;
+  private @Nullable Speculation speculation;
+  private @Nullable Prediction prediction;
   private @Nullable Tier result;
   private @Nullable BordermineException failure;
   private boolean background;
@@ -74,7 +77,7 @@ final class Expansion {
     this.routing =
         new Call.Routing(
             replacedTier == null
-                ? new String[context.sites().size()]
+                ? context.sites().listPrimaryNodes()
                 : replacedTier.copyPreferredNodes(),
             RETRY_DELAY,
             ATTEMPTS_PER_COPY);
@@ -85,7 +88,28 @@ final class Expansion {
   }
 
   void start() {
-    planNextStep(CompletableFuture.completedFuture(null));
+    if (isGrowth) {
+      planNextStep();
+      return;
+    }
+    speculation = new Speculation(context, goal, counts.getCut(), routing);
+    call = speculation.getCall();
+    continueWith(
+        speculation.start(),
+        predicted -> {
+          speculation = null;
+          predicted.ifPresentOrElse(this::countPrediction, this::planNextStep);
+        });
+  }
+
+  private void countPrediction(Prediction predicted) {
+    prediction = predicted;
+    planner.narrowMargin();
+    sendStep(new Step(predicted.delta(), SharedPlan.EMPTY, predicted.plan()));
+  }
+
+  @Nullable Prediction getPrediction() {
+    return prediction;
   }
 
   Goal getGoal() {
@@ -146,21 +170,34 @@ final class Expansion {
 
   void cancel() {
     finished = true;
+    if (speculation != null) {
+      speculation.cancel();
+    }
     if (call != null) {
       call.cancel();
     }
     context.onProgress().run();
   }
 
-  private void planNextStep(CompletableFuture<?> previousStep) {
+  private void planNextStep() {
+    planStepAfter(CompletableFuture.completedFuture(null));
+  }
+
+  private void planStepAfter(CompletableFuture<?> previousStep) {
+    continueWith(
+        previousStep.thenApplyAsync(_ -> prepareStep(), context.runtime().backgroundWorkers()),
+        step -> step.ifPresentOrElse(this::sendStep, this::complete));
+  }
+
+  private <T> void continueWith(CompletableFuture<T> future, Consumer<T> action) {
     context
         .runtime()
         .loop()
         .whenComplete(
-            previousStep.thenApplyAsync(_ -> prepareStep(), context.runtime().backgroundWorkers()),
-            step -> {
+            future,
+            value -> {
               if (!finished) {
-                step.ifPresentOrElse(this::sendStep, this::complete);
+                action.accept(value);
               }
             },
             this::fail);
@@ -219,7 +256,7 @@ final class Expansion {
 
     void finishIfComplete() {
       if (requireNonNull(call).isComplete()) {
-        planNextStep(
+        planStepAfter(
             sum.computeSum()
                 .thenAccept(changes -> counts.extend(step.plan(), step.delta(), changes)));
       }
@@ -230,8 +267,8 @@ final class Expansion {
       LOGGER.info("{} refused an expansion step: {}", refusal.getSite(), refusal.getMessage());
       if (refusal.getReason() == RefusalReason.TOO_MANY_CANDIDATES) {
         requireNonNull(call).cancel();
-        planner.shrinkChunk();
-        start();
+        planner.shrinkChunk(step.delta());
+        planNextStep();
       } else if (refusal.getReason() == RefusalReason.HISTORY_RECLAIMED) {
         // The waiting queries start another expansion at a newer cut.
         cancel();
@@ -258,8 +295,10 @@ final class Expansion {
   }
 
   private void fail(Throwable cause) {
-    failure = Failures.toPublicError(cause);
-    cancel();
+    if (!finished) {
+      failure = Failures.toPublicError(cause);
+      cancel();
+    }
   }
 
   private long getElapsedMillis() {

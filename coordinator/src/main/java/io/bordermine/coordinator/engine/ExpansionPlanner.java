@@ -18,12 +18,14 @@ final class ExpansionPlanner {
   /** The margin below the threshold may always hold this many itemsets. */
   private static final int MIN_MARGIN_BUDGET = 150_000;
 
+  private static final double PREDICTED_TARGET_FACTOR = 1.1;
+
   private final TierCounts counts;
   private final long minCount;
   private final EngineSettings settings;
   private Floor floor;
   private int chunkSize = 1_000_000;
-  private int lastExpandedCount;
+  private double targetFactor = 1;
 
   /**
    * Plans the growth of {@code counts} until they are exact at the floor, or at least at {@code
@@ -74,19 +76,24 @@ final class ExpansionPlanner {
             .mapToLong(offset -> excesses.keys()[offset])
             .toArray();
     int[] expanded = selectExpansions(items.size(), keys);
-    lastExpandedCount = expanded.length;
+
     return items.isEmpty() && keys.length == 0 && expanded.length == 0
         ? Optional.empty()
         : Optional.of(new PlanDelta(counts.getPlan().getQuotaSupport(), items, keys, expanded));
   }
 
-  /** Makes the next step smaller than the last one, which a site has refused. */
-  void shrinkChunk() {
-    chunkSize = lastExpandedCount / 2;
+  /** Makes the next step smaller than one that a site has refused. */
+  void shrinkChunk(PlanDelta refused) {
+    chunkSize = refused.expandedIndexes().length / 2;
+  }
+
+  /** Leaves the many near misses of a prediction to background growth. */
+  void narrowMargin() {
+    targetFactor = PREDICTED_TARGET_FACTOR;
   }
 
   private long getTargetCount() {
-    return Math.min(minCount, floor.getCount(counts.getBasketCount()));
+    return Math.min(minCount, floor.scaleCount(targetFactor, counts.getBasketCount()));
   }
 
   /** On dense data a small margin can hold far more itemsets than the result itself. */

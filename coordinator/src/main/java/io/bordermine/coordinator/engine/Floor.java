@@ -44,7 +44,7 @@ record Floor(double support) {
     return threshold.getMinCount(basketCount) >= scaleCount(TOLERANCE, basketCount);
   }
 
-  private long scaleCount(double factor, long basketCount) {
+  long scaleCount(double factor, long basketCount) {
     return Math.max(1, (long) Math.ceil(factor * support * basketCount));
   }
 }

@@ -52,7 +52,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       ChildRegistry children,
       ClusterStateStore store,
       ClusterStateStore.LeaderState state) {
-    SiteDirectory sites = new SiteDirectory(runtime.loop(), children, state.membership());
+    SiteDirectory sites = new SiteDirectory(runtime.loop(), children, store, state.membership());
     this.children = children;
     this.context =
         new SessionContext(

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.plan.Plan;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The items of every itemset of a plan in result order, so that building a result only copies. */
@@ -51,7 +52,8 @@ final class PlanItemsets {
   }
 
   /**
-   * Builds a table of the itemsets at the plan indexes {@code rows}; the other arrays are by row.
+   * Builds a table of the itemsets at the plan indexes {@code rows}, with {@code counts} by plan
+   * index.
    */
   ItemsetTable createTable(int[] rows, long[] counts, ItemsetTable.@Nullable Bounds bounds) {
     int[] rowOffsets = new int[rows.length + 1];
@@ -65,6 +67,13 @@ final class PlanItemsets {
       System.arraycopy(
           items, sources[row], rowItems, rowOffsets[row], rowOffsets[row + 1] - rowOffsets[row]);
     }
-    return new ItemsetTable(itemNames, rowOffsets, rowItems, counts, bounds);
+    return new ItemsetTable(
+        itemNames, rowOffsets, rowItems, mapRows(rows, index -> counts[index]), bounds);
+  }
+
+  static long[] mapRows(int[] rows, IntToLongFunction function) {
+    long[] values = new long[rows.length];
+    Arrays.setAll(values, row -> function.applyAsLong(rows[row]));
+    return values;
   }
 }

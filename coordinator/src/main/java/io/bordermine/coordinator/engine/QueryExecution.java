@@ -40,12 +40,14 @@ final class QueryExecution extends Execution {
   private SitePosition @Nullable [] minimumCut;
 
   private @Nullable Expansion awaitedExpansion;
-  private @Nullable Approximation lastApproximation;
+  private @Nullable Basis lastBasis;
+  private @Nullable TierSnapshot lastSnapshot;
+  private long lastSnapshotMillis;
   private long nextApproximationNanos;
   private boolean answering;
 
   /** What an approximate answer was based on. Another one is sent when this changes. */
-  private record Approximation(double floorSupport, List<String> unreachableSites) {}
+  private record Basis(double floorSupport, boolean predicted, List<String> unreachableSites) {}
 
   QueryExecution(
       LeaderSession session,
@@ -189,19 +191,29 @@ final class QueryExecution extends Execution {
       return;
     }
     nextApproximationNanos = context.nanoTime() + APPROXIMATION_CHECK_INTERVAL.toNanos();
-    Approximation approximation =
-        new Approximation(
+    Prediction prediction = awaitedExpansion == null ? null : awaitedExpansion.getPrediction();
+    Basis basis =
+        new Basis(
             tier.map(source -> source.getFloor().support()).orElse(1.0),
+            prediction != null,
             sites.getNames(sites::isUnreachable));
-    if (approximation.equals(lastApproximation)) {
+    if (basis.equals(lastBasis)) {
       return;
     }
-    lastApproximation = approximation;
-    TierSnapshot snapshot =
-        tier.map(Tier::takeSnapshot)
-            .orElseGet(() ->
-                new TierSnapshot(
-                    context, new TierCounts(SharedPlan.EMPTY, sites.toPositions(Cut.EMPTY))));
+    // A newer snapshot of the same tier would pass the expansion's cut and so delay the exact
+    // answer.
+    if (lastSnapshot == null
+        || lastBasis == null
+        || lastBasis.floorSupport() != basis.floorSupport()) {
+      lastSnapshot =
+          tier.map(Tier::takeSnapshot)
+              .orElseGet(() ->
+                  new TierSnapshot(
+                      context, new TierCounts(SharedPlan.EMPTY, sites.toPositions(Cut.EMPTY))));
+      lastSnapshotMillis = tier.map(Tier::getCurrentAtMillis).orElse(0L);
+    }
+    lastBasis = basis;
+    TierSnapshot snapshot = lastSnapshot;
     SitePosition[] knownCut =
         tier.isPresent()
             ? snapshot.getCut()
@@ -211,9 +223,9 @@ final class QueryExecution extends Execution {
     SitePosition[] cut = Cuts.merge(getMinimumCut(), knownCut);
     sendAnswer(
         cut,
-        tier.map(Tier::getCurrentAtMillis).orElse(0L),
+        lastSnapshotMillis,
         List.of(),
-        minCount -> snapshot.getApproximateResult(minCount, cut));
+        minCount -> snapshot.getApproximateResult(minCount, cut, prediction));
   }
 
   private void sendAnswer(

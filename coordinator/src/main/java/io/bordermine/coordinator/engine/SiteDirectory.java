@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus.NodeStatus;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The member sites by index, and which of their copies can be asked. */
 final class SiteDirectory {
@@ -24,10 +26,13 @@ final class SiteDirectory {
 
   private final EventLoop loop;
   private final ChildRegistry children;
+  private final ClusterStateStore store;
   private final Membership membership;
   private final Map<String, Integer> indexes = new HashMap<>();
 
-  SiteDirectory(EventLoop loop, ChildRegistry children, Membership membership) {
+  SiteDirectory(
+      EventLoop loop, ChildRegistry children, ClusterStateStore store, Membership membership) {
+    this.store = store;
     this.loop = loop;
     this.children = children;
     this.membership = membership;
@@ -57,6 +62,17 @@ final class SiteDirectory {
 
   boolean isCurrentEpoch(int site, long epoch) {
     return epoch >= membership.members().get(site).epoch();
+  }
+
+  /** Returns each site's primary. Where sites share machines, the primaries are spread evenly. */
+  @Nullable String[] listPrimaryNodes() {
+    return membership.getSites().stream()
+        .map(site ->
+            store
+                .findAssignment(site)
+                .map(assignment -> assignment.getPrimary().getId())
+                .orElse(null))
+        .toArray(String[]::new);
   }
 
   List<SiteCopy> getServingCopies(int site) {

@@ -1,12 +1,11 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.Approximation.Widening;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.RecentMap;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +21,8 @@ final class TierSnapshot {
   /** The itemsets of an answer, and a bound on all others. */
   record Result(ItemsetTable itemsets, long unlistedUpperBound) {}
 
-  /** The baskets inserted and expired between the snapshot's cut and a later one. */
-  private record Widening(long inserted, long expired) {}
-
-  private record ResultKey(long minCount, @Nullable Widening widening) {}
+  private record ResultKey(
+      long minCount, @Nullable Widening widening, @Nullable SharedPlan predictedPlan) {}
 
   TierSnapshot(SessionContext context, TierCounts source) {
     this.context = context;
@@ -40,17 +37,23 @@ final class TierSnapshot {
    * Returns the result at the snapshot's cut, where the untracked bound is below {@code minCount}.
    */
   CompletableFuture<Result> getExactResult(long minCount) {
-    return getResult(new ResultKey(minCount, null), () -> buildExactResult(minCount));
+    return getResult(new ResultKey(minCount, null, null), () -> buildExactResult(minCount));
   }
 
   /** Returns bounds at {@code cut}, which must include the snapshot's cut. */
-  CompletableFuture<Result> getApproximateResult(long minCount, SitePosition[] cut) {
+  CompletableFuture<Result> getApproximateResult(
+      long minCount, SitePosition[] cut, @Nullable Prediction prediction) {
     Widening widening =
         new Widening(
             Cuts.countInserted(cut) - Cuts.countInserted(getCut()),
             Cuts.countExpired(cut) - Cuts.countExpired(getCut()));
-    return getResult(
-        new ResultKey(minCount, widening), () -> buildApproximateResult(minCount, widening));
+    Approximation approximation = new Approximation(counts, widening);
+    return prediction == null
+        ? getResult(
+            new ResultKey(minCount, widening, null), () -> approximation.listTracked(minCount))
+        : getResult(
+            new ResultKey(minCount, widening, prediction.plan()),
+            () -> approximation.listPredicted(prediction, minCount));
   }
 
   private CompletableFuture<Result> getResult(ResultKey key, Supplier<Result> builder) {
@@ -65,47 +68,6 @@ final class TierSnapshot {
       throw ResultLimit.createError(counts, minCount, context.settings());
     }
     return new Result(
-        counts
-            .getSharedPlan()
-            .getItemsets()
-            .createTable(rows, mapRows(rows, index -> totals[index]), null),
-        minCount - 1);
-  }
-
-  private Result buildApproximateResult(long minCount, Widening widening) {
-    long[] totals = counts.getTotals();
-    long basketCount = counts.getBasketCount() + widening.inserted() - widening.expired();
-    double growth = (double) basketCount / Math.max(1, counts.getBasketCount());
-    IntToLongFunction lower = index -> Math.max(0, totals[index] - widening.expired());
-    IntToLongFunction upper = index -> Math.min(basketCount, totals[index] + widening.inserted());
-    long[] estimates = new long[totals.length];
-    for (int index = 1; index < totals.length; index++) {
-      estimates[index] =
-          Math.clamp(
-              Math.round(totals[index] * growth),
-              lower.applyAsLong(index),
-              upper.applyAsLong(index));
-    }
-    int[] rows = PlanItemsets.selectRows(estimates, minCount);
-    long unlistedBound = counts.getUntrackedBound();
-    for (int index = 1; index < totals.length; index++) {
-      if (estimates[index] < minCount) {
-        unlistedBound = Math.max(unlistedBound, totals[index]);
-      }
-    }
-    ItemsetTable.Bounds bounds =
-        new ItemsetTable.Bounds(mapRows(rows, lower), mapRows(rows, upper));
-    return new Result(
-        counts
-            .getSharedPlan()
-            .getItemsets()
-            .createTable(rows, mapRows(rows, index -> estimates[index]), bounds),
-        Math.min(basketCount, unlistedBound + widening.inserted()));
-  }
-
-  private static long[] mapRows(int[] rows, IntToLongFunction function) {
-    long[] values = new long[rows.length];
-    Arrays.setAll(values, row -> function.applyAsLong(rows[row]));
-    return values;
+        counts.getSharedPlan().getItemsets().createTable(rows, totals, null), minCount - 1);
   }
 }

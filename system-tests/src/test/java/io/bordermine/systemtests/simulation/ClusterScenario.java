@@ -93,7 +93,7 @@ final class ClusterScenario {
   private void insertBatch() {
     Site site = faults.chooseElement(cluster.sites);
     firstItem += random.nextInt(8) == 0 ? 1 : 0;
-    int size = random.nextInt(random.nextBoolean() ? 4 : 60);
+    int size = random.nextInt(random.nextBoolean() ? 4 : random.nextInt(8) == 0 ? 600 : 60);
     List<List<String>> baskets =
         random.nextInt(8) == 0
             ? Collections.nCopies(size, createBasket())

@@ -1,0 +1,162 @@
+package io.bordermine.coordinator.engine;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SampleTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Predicts a plan from samples that a few sites mine, so that all sites scan their window once
+ * instead of once for each level. See journal/speculation.md.
+ */
+final class Speculation implements Call.Handler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Speculation.class);
+  private static final int MAX_SAMPLED_SITES = 32;
+
+  /**
+   * The quota within a sample, which sets the sample's size. Rarer itemsets never leave the site.
+   */
+  private static final int SAMPLE_QUOTA = 16;
+
+  /** Sampling pays only if a site's window is at least this many samples. */
+  private static final int MIN_WINDOW_RATIO = 2;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final SessionContext context;
+  private final Expansion.Goal goal;
+  private final double quotaSupport;
+  private final SampleSums sums;
+  private final Map<String, Long> pendingWeights = new HashMap<>();
+  private final List<Reply> replies = new ArrayList<>();
+  private final List<CompletableFuture<Void>> additions = new ArrayList<>();
+  private final CompletableFuture<Void> sampled = new CompletableFuture<>();
+  private final Call call;
+  private final int quorum;
+
+  Speculation(
+      SessionContext context, Expansion.Goal goal, SitePosition[] cut, Call.Routing routing) {
+    this.context = context;
+    this.goal = goal;
+    this.quotaSupport = goal.limits().alpha() * goal.floor().support();
+    this.sums = new SampleSums(quotaSupport);
+    int sampleSize = (int) (SAMPLE_QUOTA / quotaSupport);
+    SampleTask.Builder task =
+        SampleTask.newBuilder()
+            .setMinSupport(quotaSupport)
+            .setMinCount(SAMPLE_QUOTA + 1)
+            .setMaxBaskets(sampleSize)
+            .setMaxItemsets(goal.limits().maxReportedCandidates());
+    this.call =
+        new Call(
+            context,
+            Request.newBuilder().setSample(task).setBackground(goal.background()),
+            routing,
+            this);
+    selectSites(cut, sampleSize);
+    // The sites with the slowest links are not worth waiting for.
+    this.quorum = Math.ceilDiv(2 * pendingWeights.size(), 3);
+  }
+
+  /** Draws sites with a probability in proportion to their size. */
+  private void selectSites(SitePosition[] cut, int sampleSize) {
+    double[] drawTimes =
+        Arrays.stream(cut)
+            .mapToDouble(position ->
+                context.runtime().random().nextExponential() / position.getBasketCount())
+            .toArray();
+    long minWeight = Cuts.countBaskets(cut) / MAX_SAMPLED_SITES;
+    IntStream.range(0, cut.length)
+        .filter(site -> cut[site].getBasketCount() >= (long) MIN_WINDOW_RATIO * sampleSize)
+        .boxed()
+        .sorted(Comparator.comparingDouble(site -> drawTimes[site]))
+        .limit(MAX_SAMPLED_SITES)
+        .forEach(site -> {
+          pendingWeights.put(
+              context.sites().getName(site), Math.max(minWeight, cut[site].getBasketCount()));
+          call.addSite(site, SitePosition.ORIGIN, cut[site]);
+        });
+  }
+
+  /**
+   * Returns the prediction, or nothing if no site can be sampled or the plan would be too large.
+   */
+  CompletableFuture<Optional<Prediction>> start() {
+    call.start();
+    context.runtime().loop().schedule(TIMEOUT, this::finishSampling);
+    finishIfSufficient();
+    Executor executor = context.runtime().backgroundWorkers();
+    return sampled
+        .thenCompose(_ -> CompletableFuture.allOf(additions.toArray(CompletableFuture<?>[]::new)))
+        .thenComposeAsync(_ -> buildPrediction(executor), executor);
+  }
+
+  Call getCall() {
+    return call;
+  }
+
+  void cancel() {
+    sampled.cancel(false);
+  }
+
+  @Override
+  public void onReply(Reply reply, int[] sites) {
+    Long weight = pendingWeights.remove(reply.getRanges(0).getSite());
+    if (weight != null) {
+      replies.add(reply);
+      additions.add(
+          CompletableFuture.runAsync(
+              () -> sums.addSample(reply, weight), context.runtime().backgroundWorkers()));
+      finishIfSufficient();
+    }
+  }
+
+  @Override
+  public void onRefusal(Refusal refusal) {
+    pendingWeights.remove(refusal.getSite());
+    finishIfSufficient();
+  }
+
+  private void finishIfSufficient() {
+    if (replies.size() >= quorum || pendingWeights.isEmpty()) {
+      finishSampling();
+    }
+  }
+
+  private void finishSampling() {
+    call.cancel();
+    if (sampled.complete(null)) {
+      LOGGER.debug("Floor {}: received {} samples", goal.floor().support(), replies.size());
+    }
+  }
+
+  private CompletableFuture<Optional<Prediction>> buildPrediction(Executor executor) {
+    SampleSums.Selection selection = sums.selectItemsets(goal.floor().support(), replies.size());
+    LOGGER.debug(
+        "Floor {}: selected {} itemsets", goal.floor().support(), selection.hashes().length);
+    if (replies.isEmpty() || selection.hashes().length > goal.limits().maxTrackedItemsets() / 4) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    PredictionBuilder builder = new PredictionBuilder(selection);
+    return CompletableFuture.allOf(
+            replies.stream()
+                .map(reply ->
+                    CompletableFuture.runAsync(() -> builder.resolveItemsets(reply), executor))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> Optional.of(builder.build(quotaSupport)));
+  }
+}

@@ -1,0 +1,35 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A predicted plan saves steps, and a wrong prediction costs only time. */
+class SpeculationTest extends SimulatedClusterTest {
+  @Test
+  void predictedPlanNeedsOneStepAndGivesEstimates() {
+    startCluster(SimulatedCluster.Shape.createFlat(3).withAggregators(1));
+    insertAtEverySite("700x rye / 300x a b c d e f");
+    client.queryCounts("0.6");
+    long stepCount = cluster.sumCounter("bordermine.expansion.steps");
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(100), Duration.ofMillis(120));
+    List<Answer> answers = client.runQuery("0.1", AllowLag.NONE).answers;
+    assertEquals(
+        List.of(1, 64, 64),
+        answers.stream().map(answer -> answer.itemsets().getRowCount()).toList());
+    assertEquals(stepCount + 1, cluster.sumCounter("bordermine.expansion.steps"));
+  }
+
+  @Test
+  void itemsetsOfAnUnsampledSiteAreFound() {
+    startCluster(2);
+    client.insertBatch(0, "1000x rye");
+    client.insertBatch(1, "200x a b c d");
+    assertEquals(16, client.queryCounts("0.1").size());
+    assertEquals(1, cluster.sumCounter("bordermine.cross.site.replies", "task", "sample"));
+  }
+}
