@@ -70,6 +70,12 @@ final class ScenarioOptions {
       description = "Length of the timed part. Default: 60 at small scale, else 120.")
   private @Nullable Double durationSeconds;
 
+  @Option(
+      names = "--idle",
+      paramLabel = "SECONDS",
+      description = "Pause between the initial queries and the timed part. Default: 0.")
+  private double idleSeconds;
+
   @Option(names = "--analysts", paramLabel = "N", description = "Number of analysts. Default: 40.")
   private int analystCount = 40;
 
@@ -105,6 +111,7 @@ final class ScenarioOptions {
         checkMinimum("--sites", requireNonNullElse(siteCount, scale.siteCount), 1),
         checkMinimum("--baskets", requireNonNullElse(basketCount, scale.basketCount), 0),
         checkMinimum("--compression", requireNonNullElse(compression, scale.compression), 1),
+        checkMinimum("--idle", idleSeconds, 0),
         checkMinimum("--duration", requireNonNullElse(durationSeconds, scale.durationSeconds), 0),
         checkMinimum("--analysts", analystCount, 0),
         checkMinimum(

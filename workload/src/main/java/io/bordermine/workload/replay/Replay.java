@@ -61,6 +61,10 @@ public final class Replay implements AutoCloseable {
             .toList();
     int initialSteps = scenario.workload() == Scenario.Workload.GROWTH ? 1 : steps.size();
     steps.stream().limit(initialSteps).forEach(this::lowerThreshold);
+    if (scenario.idleSeconds() > 0) {
+      beginPhase("idle");
+      Tasks.sleepUntil(phaseStartNanos + (long) (scenario.idleSeconds() * 1e9));
+    }
     beginPhase("steady");
     long startNanos = System.nanoTime();
     sites.startStreaming();

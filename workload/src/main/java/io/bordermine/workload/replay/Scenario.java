@@ -7,6 +7,7 @@ import java.math.BigDecimal;
  * The parameters of one replay.
  *
  * @param compression simulated seconds of basket traffic for each real second
+ * @param idleSeconds the pause between the initial queries and the timed part
  * @param thinkSeconds an analyst's median pause between queries, in real seconds
  * @param minQueryCount analysts continue past {@code durationSeconds} until they have sent this
  *     many
@@ -17,6 +18,7 @@ public record Scenario(
     int siteCount,
     long basketCount,
     double compression,
+    double idleSeconds,
     double durationSeconds,
     int analystCount,
     double thinkSeconds,
@@ -40,6 +42,7 @@ public record Scenario(
         siteCount,
         basketCount,
         batchesPerSecond * Chain.INTERVAL_SECONDS,
+        0,
         3,
         0,
         0,
