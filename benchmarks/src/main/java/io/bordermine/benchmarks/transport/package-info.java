@@ -1,0 +1,2 @@
+/** Measurements of the node transport on loopback. */
+package io.bordermine.benchmarks.transport;
