@@ -27,6 +27,17 @@ final class JvmOptions {
   private static final String HEADER =
       "# Generated. Delete this line to keep your changes when the cluster is reconfigured.";
 
+  /** Keeps the heap close to the live data; see journal/process-model.md. */
+  private static final List<String> SMALL_FOOTPRINT_OPTIONS =
+      List.of(
+          "-XX:GCTimeRatio=2",
+          "-XX:MinHeapFreeRatio=5",
+          "-XX:MaxHeapFreeRatio=20",
+          "-XX:MaxNewSize=64m",
+          "-XX:G1PeriodicGCInterval=10000",
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:TrimNativeHeapInterval=10000");
+
   private JvmOptions() {}
 
   static Path getFile(Path directory, String processId) {
@@ -77,12 +88,9 @@ final class JvmOptions {
       ClusterConfiguration cluster, ProcessConfiguration process, double heapPercent) {
     List<String> options = new ArrayList<>(List.of(HEADER));
     options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
-    options.add("-XX:+ExitOnOutOfMemoryError");
+    options.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:+UseG1GC", "-Xms64m"));
     if (cluster.listHostedSites(process.id()).size() == 1) {
-      // The heap of one site holds few, large arrays; see journal/process-model.md.
-      options.addAll(List.of("-XX:+UseSerialGC", "-Xms64m"));
-    } else {
-      options.addAll(List.of("-XX:+UseG1GC", "-Xms128m"));
+      options.addAll(SMALL_FOOTPRINT_OPTIONS);
     }
     if (process.role() == Role.SITE) {
       // The default would limit the off-heap baskets to the size of the heap.

@@ -57,7 +57,7 @@ final class StartCommand implements Callable<Integer> {
     List<String> processIds = cluster.listLocalProcessIds();
     cluster.startProcesses(processIds, Duration.ofSeconds(timeoutSeconds));
     printMessage(
-        "%d processes are ready. Queries: %s. Cluster file: %s"
+        "Ready processes: %d. Queries: %s. Cluster file: %s"
             .formatted(
                 processIds.size(),
                 cluster.getConfiguration().queryUrls().getFirst(),
