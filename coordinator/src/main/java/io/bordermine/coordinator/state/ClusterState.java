@@ -66,6 +66,19 @@ final class ClusterState {
             new BordermineException(ErrorCode.NOT_FOUND, "site " + site + " is not a member"));
   }
 
+  Optional<MembershipEvent> findRetirement(String site) {
+    return members.events.reversed().stream()
+        .filter(event -> event.hasRetiredAssignment() && event.getSite().equals(site))
+        .findFirst();
+  }
+
+  /** Returns those of {@code sites} that have never been members. */
+  List<SiteNodes> listUnknownSites(List<SiteNodes> sites) {
+    return sites.stream()
+        .filter(nodes -> findSite(nodes.site()).isEmpty() && findRetirement(nodes.site()).isEmpty())
+        .toList();
+  }
+
   List<MembershipEvent> getEvents() {
     return members.events;
   }

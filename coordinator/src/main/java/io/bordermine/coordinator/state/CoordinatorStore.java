@@ -49,7 +49,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   /**
    * Reads the state of a single coordinator from its disk, blocking the caller.
    *
-   * @param initialSites the membership if none is stored yet
+   * @param initialSites the configured sites; those that have never been members are added
    */
   public static CoordinatorStore openSingle(
       NodeRuntime runtime, String id, List<SiteNodes> initialSites) throws IOException {
@@ -178,17 +178,25 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   }
 
   private void announceLeadership(List<Subscription> recipients) {
-    if (leaderTerm != null && log.getState().isInitialized()) {
+    if (leaderTerm != null && isMembershipComplete()) {
       LeaderState state = leaderTerm.getLeaderState();
       recipients.forEach(
           recipient -> recipient.executor.execute(() -> recipient.listener.onLeading(state)));
     }
   }
 
+  /** A single coordinator's old disk may lack an added site, which answers must not omit. */
+  private boolean isMembershipComplete() {
+    ClusterState state = log.getState();
+    return log instanceof LocalStateLog
+        ? state.listUnknownSites(initialSites).isEmpty()
+        : state.isInitialized();
+  }
+
   private void initializeMembership() {
-    if (leaderTerm != null && !log.getState().isInitialized()) {
+    if (leaderTerm != null && !isMembershipComplete()) {
       Tasks.addCallbacks(
-          changeMembership(editor -> editor.createCluster(initialSites)),
+          changeMembership(editor -> editor.addConfiguredSites(initialSites)),
           loop,
           _ -> {},
           _ -> loop.schedule(RETRY_DELAY, this::initializeMembership));

@@ -85,8 +85,10 @@ final class LeaderTerm {
     while (inFlight.isEmpty() && !commands.isEmpty()) {
       Command command = commands.remove();
       try {
+        StateChange.Builder change = command.createChange.apply(log.getState());
+        // The position of a site that returns from retirement may come from an old disk.
         appendChange(
-            command.createChange.apply(log.getState()).setVerified(!possiblyStale),
+            change.setVerified(!possiblyStale && change.getPositionsCount() == 0),
             List.of(command.result));
       } catch (BordermineException e) {
         command.result.completeExceptionally(e);

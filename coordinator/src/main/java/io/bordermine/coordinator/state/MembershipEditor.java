@@ -7,6 +7,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,12 +17,22 @@ import java.util.Set;
  * has already been made gives an empty entry, so that a client can repeat a request.
  */
 record MembershipEditor(ClusterState state, long timeMillis) {
-  StateChange.Builder createCluster(List<SiteNodes> sites) {
-    if (state.isInitialized()) {
+  /** Creates the cluster, or adds the configured sites that have never been members. */
+  StateChange.Builder addConfiguredSites(List<SiteNodes> configured) {
+    List<SiteNodes> sites = state.listUnknownSites(configured);
+    if (sites.isEmpty()) {
       return StateChange.newBuilder();
     }
     return StateChange.newBuilder()
-        .addEvents(createEvent("create", "", "created the cluster with " + sites.size() + " sites"))
+        .addEvents(
+            state.isInitialized()
+                ? createEvent(
+                    "add",
+                    "",
+                    "added "
+                        + sites.stream().map(SiteNodes::site).toList()
+                        + " from the configuration")
+                : createEvent("create", "", "created the cluster with " + sites.size() + " sites"))
         .addAllSites(sites.stream().map(site -> site.toRecord(getNextVersion(), 0)).toList());
   }
 
@@ -37,28 +48,33 @@ record MembershipEditor(ClusterState state, long timeMillis) {
           "site " + site + " is already a member, with other nodes");
       return StateChange.newBuilder();
     }
-    SiteRecord record =
-        findRetirement(site)
-            .map(retired -> restoreRoles(nodes, retired))
-            .orElse(nodes.toRecord(getNextVersion(), 0));
-    return updateSite("add", "added", record);
+    return state
+        .findRetirement(site)
+        .map(retirement -> addRetiredSite(nodes, retirement))
+        .orElseGet(() -> updateSite("add", "added", nodes.toRecord(getNextVersion(), 0)));
   }
 
   /** Other roles would let an outdated or empty node overwrite the retired site's data. */
-  private SiteRecord restoreRoles(SiteNodes nodes, SiteAssignment retired) {
+  private StateChange.Builder addRetiredSite(SiteNodes nodes, MembershipEvent retirement) {
+    SiteAssignment retired = retirement.getRetiredAssignment();
     List<String> ids = List.of(retired.getPrimary().getId(), retired.getReplica().getId());
     List<NodeEndpoint> copies = ids.stream().flatMap(id -> nodes.findNode(id).stream()).toList();
     checkArgument(
         copies.size() == 2,
         "site %s was retired with its copies on nodes %s; include both, or use a new site id"
             .formatted(nodes.site(), ids));
-    return nodes
-        .assignCopies(copies.get(0), copies.get(1))
-        .toRecord(getNextVersion(), retired.getEpoch() + 1);
+    SiteRecord record =
+        nodes
+            .assignCopies(copies.get(0), copies.get(1))
+            .toRecord(getNextVersion(), retired.getEpoch() + 1);
+    int siteIndex = -1 - Collections.binarySearch(state.getMembership().getSites(), nodes.site());
+    return updateSite("add", "added again", record)
+        .addSiteIndexes(siteIndex)
+        .addPositions(retirement.getRetiredPosition());
   }
 
   StateChange.Builder retireSite(String site) {
-    if (state.findSite(site).isEmpty() && findRetirement(site).isPresent()) {
+    if (state.findSite(site).isEmpty() && state.findRetirement(site).isPresent()) {
       return StateChange.newBuilder();
     }
     SiteAssignment assignment = state.getSite(site).getAssignment();
@@ -102,13 +118,6 @@ record MembershipEditor(ClusterState state, long timeMillis) {
     if (!condition) {
       throw new BordermineException(ErrorCode.INVALID_ARGUMENT, message);
     }
-  }
-
-  private Optional<SiteAssignment> findRetirement(String site) {
-    return state.getEvents().reversed().stream()
-        .filter(event -> event.hasRetiredAssignment() && event.getSite().equals(site))
-        .map(MembershipEvent::getRetiredAssignment)
-        .findFirst();
   }
 
   private long getPublishedSequence(String site) {

@@ -157,7 +157,11 @@ final class RecordingClient {
 
   /** Checks every write and answer so far. All sites must be healthy. */
   CheckReport.Totals checkHistory() {
-    History history = new History();
+    return checkHistory(new History());
+  }
+
+  /** Checks them against a {@code history} that declares when sites were not members. */
+  CheckReport.Totals checkHistory(History history) {
     writes.forEach(history::addWrite);
     queries.forEach(history::addQuery);
     CheckReport report =

@@ -8,6 +8,7 @@ import io.bordermine.coordinator.aggregation.Aggregator;
 import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.coordinator.engine.MiningEngine;
 import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.SiteNodes;
 import io.bordermine.core.Membership;
 import io.bordermine.protocol.Uplink;
@@ -31,12 +32,16 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A whole cluster of production nodes in one simulation. */
@@ -53,6 +58,8 @@ final class SimulatedCluster {
   final @Nullable ConsensusModel consensus;
   private final Map<String, Runnable> starters = new LinkedHashMap<>();
   private final Shape shape;
+  private final boolean spares;
+  private final Supplier<Uplink.Parents> nextParents;
 
   record Shape(
       int siteCount,
@@ -82,23 +89,56 @@ final class SimulatedCluster {
     }
   }
 
-  record Site(String id, Copy primary, Copy replica) {
+  /** The roles follow the highest epoch that any of the nodes has stored. */
+  record Site(String id, List<Copy> nodes) {
+    Copy primary() {
+      return findAssignedNode(SiteAssignment::getPrimary).orElse(nodes.get(0));
+    }
+
+    Copy replica() {
+      return findAssignedNode(SiteAssignment::getReplica).orElse(nodes.get(1));
+    }
+
+    SiteAssignment getAssignment() {
+      return Collections.max(
+          nodes.stream().map(node -> node.getIngestion().getLog().getAssignment()).toList(),
+          Comparator.comparingLong(SiteAssignment::getEpoch));
+    }
+
+    private Optional<Copy> findAssignedNode(Function<SiteAssignment, NodeEndpoint> role) {
+      String host = role.apply(getAssignment()).getId();
+      return nodes.stream().filter(node -> node.machine.getHost().equals(host)).findFirst();
+    }
+
+    SiteNodes toSiteNodes() {
+      List<NodeEndpoint> endpoints =
+          nodes.stream().map(node -> createEndpoint(node.machine.getHost())).toList();
+      return new SiteNodes(
+          id, endpoints.get(0), endpoints.get(1), endpoints.subList(2, nodes.size()));
+    }
+
     List<Copy> getCopies() {
-      return List.of(primary, replica);
+      return List.of(primary(), replica());
     }
 
     boolean isHealthy() {
-      return primary.isHealthy() && replica.isHealthy();
+      return primary().isHealthy() && replica().isHealthy();
     }
   }
 
   SimulatedCluster(long seed, Shape shape) {
+    this(seed, shape, false);
+  }
+
+  /** With {@code spares}, each site has a third node, and a single coordinator is required. */
+  SimulatedCluster(long seed, Shape shape, boolean spares) {
+    this.spares = spares;
     this.simulation = new Simulation(seed);
     this.shape = shape;
     List<Address> coordinatorAddresses = createAddresses("coordinator-", shape.coordinatorCount());
     List<Address> aggregatorAddresses = createAddresses("aggregator-", shape.aggregatorCount());
     Uplink.Parents allCoordinators = new Uplink.Parents(coordinatorAddresses, true);
-    Supplier<Uplink.Parents> nextParents =
+    nextParents =
         () -> {
           Collections.rotate(aggregatorAddresses, 1);
           return aggregatorAddresses.isEmpty()
@@ -110,12 +150,7 @@ final class SimulatedCluster {
       starters.put(address.host(), () -> new Aggregator(machine.start(), allCoordinators).start());
     }
     for (int index = 0; index < shape.siteCount(); index++) {
-      String id = "site-%03d".formatted(index);
-      sites.add(
-          new Site(
-              id,
-              new Copy(id, "-primary", nextParents.get()),
-              new Copy(id, "-replica", nextParents.get())));
+      createSite();
     }
     consensus =
         shape.coordinatorCount() == 1
@@ -125,6 +160,19 @@ final class SimulatedCluster {
     coordinatorAddresses.forEach(address -> coordinators.add(new Coordinator(address.host())));
     starters.values().forEach(Runnable::run);
     waitUntilHealthy();
+  }
+
+  /** Creates the stopped nodes of a site. A running coordinator does not know it. */
+  Site createSite() {
+    String id = "site-%03d".formatted(sites.size());
+    sites.add(
+        new Site(
+            id,
+            Stream.of("-primary", "-replica", "-spare")
+                .limit(spares ? 3 : 2)
+                .map(suffix -> new Copy(id, suffix, nextParents.get()))
+                .toList()));
+    return sites.getLast();
   }
 
   void startIfStopped(SimulatedNode machine) {
@@ -184,7 +232,7 @@ final class SimulatedCluster {
             node =
                 new SiteNode(
                     machine.start(),
-                    new SiteSettings(host, assignment, false, 0, LOG),
+                    new SiteSettings(host, assignment, spares, 0, LOG),
                     new BorderService.Settings(
                         site, host, parents, shape.borderBytes(), new SharedResources()),
                     meters);
@@ -210,6 +258,7 @@ final class SimulatedCluster {
   final class Coordinator {
     final SimulatedNode machine;
     private @Nullable MiningEngine engine;
+    private @Nullable MembershipService membership;
 
     Coordinator(String host) {
       machine = simulation.addNode(host);
@@ -218,15 +267,7 @@ final class SimulatedCluster {
 
     private void start() {
       NodeRuntime runtime = machine.start();
-      List<SiteNodes> members =
-          sites.stream()
-              .map(site ->
-                  new SiteNodes(
-                      site.id(),
-                      createEndpoint(site.id() + "-primary"),
-                      createEndpoint(site.id() + "-replica"),
-                      List.of()))
-              .toList();
+      List<SiteNodes> members = sites.stream().map(Site::toSiteNodes).toList();
       try {
         ClusterStateStore store =
             consensus != null
@@ -234,9 +275,17 @@ final class SimulatedCluster {
                 : CoordinatorStore.openSingle(runtime, machine.getHost(), members);
         engine = new MiningEngine(runtime, shape.engine(), store, meters);
         engine.start();
+        if (spares) {
+          membership = new MembershipService((CoordinatorStore) store, engine);
+          membership.start();
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    MembershipService getMembership() {
+      return requireNonNull(membership);
     }
 
     MiningEngine getEngine() {

@@ -1,0 +1,100 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.core.Threshold;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import io.bordermine.workload.history.History;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random membership changes and automatic replacements under random faults. The properties {@code
+ * firstSeed} and {@code seedCount} select the runs.
+ */
+class MembershipFaultsTest {
+  @Test
+  void everyPromiseHoldsWhileTheMembershipChanges() {
+    long firstSeed = Long.getLong("firstSeed", 0);
+    long seedCount = Long.getLong("seedCount", 100);
+    long epochCount =
+        LongStream.range(firstSeed, firstSeed + seedCount)
+            .parallel()
+            .map(MembershipFaultsTest::runSeed)
+            .sum();
+    System.out.printf("%d seeds: %d epochs%n", seedCount, epochCount);
+    assertTrue(epochCount >= seedCount / 2);
+  }
+
+  private static long runSeed(long seed) {
+    try {
+      return runScenario(
+          new SimulatedCluster(seed, Shape.createFlat(2).withAggregators((int) (seed % 3)), true));
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError(
+          "repeat with: mvn test -pl system-tests -am -Dtest=MembershipFaultsTest -DseedCount=1 -DfirstSeed="
+              + seed,
+          e);
+    }
+  }
+
+  private static long runScenario(SimulatedCluster cluster) {
+    Site transientSite = cluster.createSite();
+    RecordingClient client = new RecordingClient(cluster);
+    FaultInjector faults = new FaultInjector(cluster);
+    faults.healAll();
+    Simulation simulation = cluster.simulation;
+    RandomGenerator random = simulation.getRandom();
+    for (int step = 0; step < 150; step++) {
+      Site site = faults.chooseElement(cluster.sites);
+      MembershipService membership = cluster.getLeader().getMembership();
+      switch (random.nextInt(20)) {
+        case 0, 1 -> faults.injectFault();
+        case 2 -> faults.healAll();
+        case 3, 4 -> faults.healOneMachine();
+        case 5, 6 -> {
+          var _ =
+              switch (random.nextInt(4)) {
+                case 0 -> membership.addSite(transientSite.toSiteNodes());
+                case 1 -> membership.retireSite(transientSite.id());
+                default ->
+                    membership.replaceNode(
+                        site.id(), faults.chooseElement(site.nodes()).machine.getHost(), null);
+              };
+        }
+        case 7, 8, 9, 10, 11 ->
+            client.sendQuery(
+                cluster.getLeader().getEngine(),
+                Threshold.parseSupport("0.1"),
+                faults.chooseElement(List.of(AllowLag.values())),
+                Duration.ofSeconds(20));
+        default -> {
+          List<String> basket =
+              random.ints(3, 0, 6).distinct().mapToObj(item -> "item-" + item).toList();
+          var _ = client.sendWrite(site, client.createBatch(site, List.of(basket)), true);
+        }
+      }
+      simulation.runFor(Duration.ofMillis(random.nextInt(random.nextInt(10) == 0 ? 25_000 : 100)));
+    }
+    faults.healAll();
+    simulation.runFor(Duration.ofSeconds(30));
+    simulation.waitFor(
+        cluster.getLeader().getMembership().addSite(transientSite.toSiteNodes()),
+        SimulatedCluster.TIMEOUT);
+    History history = new History();
+    history.allowAbsence(transientSite.id(), 0, simulation.getNanoTime());
+    simulation.runFor(Duration.ofSeconds(30));
+    cluster.waitUntilHealthy();
+    client.insertBatch(0, "tea jam");
+    client.queryCounts("0.1");
+    client.checkHistory(history);
+    return cluster.sites.stream().mapToLong(site -> site.getAssignment().getEpoch()).sum();
+  }
+}

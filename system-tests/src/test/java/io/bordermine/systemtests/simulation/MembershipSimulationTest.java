@@ -1,0 +1,184 @@
+package io.bordermine.systemtests.simulation;
+
+import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.server.ErrorResponses;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Membership changes in a cluster whose sites have spares. */
+class MembershipSimulationTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, Shape.createFlat(2), true);
+  private final Simulation simulation = cluster.simulation;
+  private final RecordingClient client = new RecordingClient(cluster);
+  private final Site site = cluster.sites.getFirst();
+  private final Copy firstPrimary = site.nodes().get(0);
+  private final Copy firstReplica = site.nodes().get(1);
+  private final Copy spare = site.nodes().get(2);
+
+  private MembershipService.Snapshot callService(
+      Function<MembershipService, CompletableFuture<MembershipService.Snapshot>> call) {
+    return simulation.waitFor(call.apply(cluster.getLeader().getMembership()), TIMEOUT);
+  }
+
+  private ErrorCode getErrorCode(
+      Function<MembershipService, CompletableFuture<MembershipService.Snapshot>> call) {
+    return ErrorResponses.toPublicError(
+            assertThrows(CompletionException.class, () -> callService(call)))
+        .getCode();
+  }
+
+  private void waitForEpoch(long epoch, Duration timeout) {
+    assertTrue(
+        simulation.runUntil(
+            () -> site.getAssignment().getEpoch() == epoch && site.isHealthy(), timeout),
+        site::toString);
+  }
+
+  private void restartWithEmptyDisk(SimulatedNode machine) {
+    machine.crash();
+    machine.getDisk().wipe();
+    cluster.startIfStopped(machine);
+  }
+
+  @Test
+  void spareReplacesPausedPrimaryWhichIsFencedAndBecomesTheNextSpare() {
+    client.insertBatch(0, "tea");
+    firstPrimary.machine.pause();
+    CompletableFuture<Void> fencedWrite =
+        client.sendWrite(site, client.createBatch(site, List.of(List.of("jam"))), true);
+    waitForEpoch(1, Duration.ofSeconds(20));
+    assertEquals(List.of(firstReplica, spare), site.getCopies());
+    client.insertBatch(0, "tea");
+
+    firstPrimary.machine.resume();
+    assertThrows(CompletionException.class, () -> simulation.waitFor(fencedWrite, TIMEOUT));
+    firstReplica.machine.losePower();
+    waitForEpoch(2, Duration.ofSeconds(20));
+    assertEquals(List.of(spare, firstPrimary), site.getCopies());
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+    client.checkHistory();
+  }
+
+  @Test
+  void copyThatOnlyLostItsUplinkIsNotReplaced() {
+    simulation.getNetwork().cutLink(firstPrimary.machine.getHost(), "coordinator-0");
+    simulation.runFor(MINUTE);
+    assertEquals(1, callService(MembershipService::readMembership).version());
+  }
+
+  @Test
+  void copyIsNotReplacedWhileItsPeerMayHaveAnOldDisk() {
+    client.insertBatch(0, "tea");
+    firstPrimary.machine.crash();
+    restartWithEmptyDisk(firstReplica.machine);
+    simulation.runFor(MINUTE);
+    assertEquals(
+        ErrorCode.REPLICA_UNAVAILABLE,
+        getErrorCode(
+            service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null)));
+    assertEquals(0, site.getAssignment().getEpoch());
+    cluster.startIfStopped(firstPrimary.machine);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void survivorThatLosesItsDiskDoesNotPairWithTheEmptySpare() {
+    client.insertBatch(0, "tea");
+    firstPrimary.machine.crash();
+    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
+    simulation.waitUntil(() -> site.getAssignment().getEpoch() == 1, MINUTE);
+    restartWithEmptyDisk(firstReplica.machine);
+    simulation.getNetwork().clearFaults();
+    simulation.runFor(MINUTE);
+    assertTrue(
+        firstReplica.toString().contains("sequence 1 was committed"), firstReplica::toString);
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+
+    firstReplica.machine.crash();
+    firstReplica.machine.getDisk().restoreSnapshot(firstPrimary.machine.getDisk().takeSnapshot());
+    cluster.startIfStopped(firstReplica.machine);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void coordinatorWithEmptyDiskAdoptsTheCopiesOfTheSite() {
+    client.insertBatch(0, "tea");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(
+          2,
+          callService(
+                  service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null))
+              .version());
+    }
+    waitForEpoch(1, MINUTE);
+    client.insertBatch(0, "tea");
+    restartWithEmptyDisk(cluster.getLeader().machine);
+    waitForEpoch(2, MINUTE);
+    assertEquals(List.of(firstReplica, spare), site.getCopies());
+
+    restartWithEmptyDisk(cluster.getLeader().machine);
+    restartWithEmptyDisk(spare.machine);
+    waitForEpoch(3, MINUTE);
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void retiredSiteReturnsWithTheRolesThatHoldItsData() {
+    callService(service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null));
+    waitForEpoch(1, MINUTE);
+    client.insertBatch(0, "tea");
+    client.insertBatch(1, "jam");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(3, callService(service -> service.retireSite(site.id())).version());
+    }
+    assertEquals(Map.of("jam", 1L), client.queryCounts("0.1"));
+    assertEquals(ErrorCode.NOT_FOUND, getErrorCode(service -> service.retireSite("unknown")));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(4, callService(service -> service.addSite(site.toSiteNodes())).version());
+    }
+    assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
+    assertEquals(List.of(firstReplica, spare), site.getCopies());
+  }
+
+  @Test
+  void restoredSiteIsRefusedUntilItJoinsAsNewMember() {
+    client.insertBatch(0, "tea");
+    SimulatedDisk.Snapshot backup = firstPrimary.machine.getDisk().takeSnapshot();
+    client.insertBatch(0, "jam");
+    assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
+    for (Copy copy : site.getCopies()) {
+      copy.machine.crash();
+      copy.machine.getDisk().restoreSnapshot(backup);
+      cluster.startIfStopped(copy.machine);
+    }
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+
+    callService(service -> service.restoreSite(site.id()));
+    waitForEpoch(1, MINUTE);
+    client.insertBatch(0, "rye");
+    var stream = client.runQuery("0.1", AllowLag.NONE);
+    assertEquals(Map.of("tea", 1L, "rye", 1L), stream.getCounts());
+    assertEquals(2, stream.getExactAnswer().membership().members().getFirst().joinedVersion());
+  }
+}
