@@ -3,7 +3,9 @@ package io.bordermine.coordinator;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.List;
+import java.util.Optional;
 
 /** The leading coordinator's view of the cluster. */
 public record EngineStatus(
@@ -48,12 +50,15 @@ public record EngineStatus(
    * @param serving whether the copy is connected and answers requests
    * @param silenceMillis the time since its last heartbeat
    * @param problem why it cannot serve or cannot accept writes; empty when it is healthy
+   * @param newerAssignment an assignment that the copy holds and this coordinator has lost
    */
   public record NodeStatus(
       String node,
       long epoch,
       boolean serving,
       long sequence,
+      long loggedSequence,
       long silenceMillis,
-      String problem) {}
+      String problem,
+      Optional<SiteAssignment> newerAssignment) {}
 }

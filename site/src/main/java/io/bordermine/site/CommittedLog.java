@@ -4,6 +4,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one copy's log that may be served to coordinators. All methods are thread-safe. */
@@ -37,9 +38,15 @@ public interface CommittedLog {
   void observeCoordinatorTime(long timeMillis);
 
   /**
-   * Adopts the coordinators' assignment if its epoch is higher. Call it on the site's event loop.
+   * Adopts the coordinators' assignment unless its epoch is lower. Call it on the site's event
+   * loop.
    */
   void assign(SiteAssignment assignment);
+
+  /** Returns this copy's assignment if the last one that a coordinator sent has a lower epoch. */
+  default Optional<SiteAssignment> findNewerAssignment() {
+    return Optional.empty();
+  }
 
   /**
    * The state of a copy.

@@ -8,6 +8,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -105,8 +107,10 @@ final class SiteDirectory {
                 copy.status().getEpoch(),
                 isServing(site, copy),
                 copy.status().getCommitted().getSequence(),
+                copy.status().getLoggedSequence(),
                 TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.heardNanos()),
-                copy.isConnected() ? copy.status().getProblem() : "not connected"))
+                copy.isConnected() ? copy.status().getProblem() : "not connected",
+                Optional.of(copy.status().getNewerAssignment()).filter(SiteAssignment::hasPrimary)))
         .toList();
   }
 

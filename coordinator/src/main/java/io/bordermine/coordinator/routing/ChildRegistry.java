@@ -73,6 +73,19 @@ public final class ChildRegistry {
   /** Sets the listener. Without one, only heartbeats have an effect. */
   public void setListener(@Nullable Listener listener) {
     this.listener = listener;
+    // The membership may have changed, and the next heartbeat is up to one interval away.
+    runtime.loop().execute(() -> streamCopies().forEach(this::sendAssignmentIfNeeded));
+  }
+
+  private void sendAssignmentIfNeeded(SiteCopy copy) {
+    CopyStatus status = copy.status();
+    assignments
+        .apply(status.getSite())
+        .filter(assignment ->
+            !status.getProblem().isEmpty()
+                || status.hasNewerAssignment()
+                || status.getEpoch() != assignment.getEpoch())
+        .ifPresent(copy.link()::sendAssignment);
   }
 
   /** Returns the copies of {@code site} that have ever connected, ordered by node id. */
@@ -156,10 +169,7 @@ public final class ChildRegistry {
                   : now);
       copies.put(status.getNode(), copy);
       nodesBySite.put(status.getSite(), status.getNode());
-      assignments
-          .apply(status.getSite())
-          .filter(assignment -> !status.hasCommitted() || status.getEpoch() < assignment.getEpoch())
-          .ifPresent(link::sendAssignment);
+      sendAssignmentIfNeeded(copy);
       if (listener != null
           && (previous == null || !sameLink || !previous.status().equals(status))) {
         listener.onCopyChanged(copy);

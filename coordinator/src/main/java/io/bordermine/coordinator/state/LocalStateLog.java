@@ -43,8 +43,9 @@ final class LocalStateLog implements StateLog {
   private void replayFile(String name) throws IOException {
     try (Disk.File file = runtime.disk().open(name)) {
       long offset = 0;
-      Optional<byte[]> payload;
-      while ((payload = Frames.readFrame(file, offset)).isPresent()) {
+      for (var payload = Frames.readFrame(file, 0);
+          payload.isPresent();
+          payload = Frames.readFrame(file, offset)) {
         state = state.applyChange(StateChange.parseFrom(payload.get()));
         offset += Frames.HEADER_BYTES + payload.get().length;
       }

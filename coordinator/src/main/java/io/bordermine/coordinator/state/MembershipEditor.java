@@ -54,7 +54,7 @@ record MembershipEditor(ClusterState state, long timeMillis) {
         .orElseGet(() -> updateSite("add", "added", nodes.toRecord(getNextVersion(), 0)));
   }
 
-  /** Other roles would let an outdated or empty node overwrite the retired site's data. */
+  /** Any other assignment could let an outdated or empty node overwrite the retired site's data. */
   private StateChange.Builder addRetiredSite(SiteNodes nodes, MembershipEvent retirement) {
     SiteAssignment retired = retirement.getRetiredAssignment();
     List<String> ids = List.of(retired.getPrimary().getId(), retired.getReplica().getId());
@@ -66,7 +66,10 @@ record MembershipEditor(ClusterState state, long timeMillis) {
     SiteRecord record =
         nodes
             .assignCopies(copies.get(0), copies.get(1))
-            .toRecord(getNextVersion(), retired.getEpoch() + 1);
+            .toRecord(getNextVersion(), retired.getEpoch())
+            .toBuilder()
+            .setAssignment(retired)
+            .build();
     int siteIndex = -1 - Collections.binarySearch(state.getMembership().getSites(), nodes.site());
     return updateSite("add", "added again", record)
         .addSiteIndexes(siteIndex)
@@ -89,9 +92,10 @@ record MembershipEditor(ClusterState state, long timeMillis) {
         .addRetiredSites(site);
   }
 
-  StateChange.Builder restoreSite(String site, long reportedEpoch) {
-    SiteRecord current = state.getSite(site);
-    long epoch = Math.max(current.getAssignment().getEpoch(), reportedEpoch) + 1;
+  StateChange.Builder restoreSite(SiteRecord current) {
+    requireUnchanged(current);
+    String site = current.getAssignment().getSite();
+    long epoch = current.getAssignment().getEpoch() + 1;
     return updateSite(
         "restore",
         "restored as a new member, discarding published sequence " + getPublishedSequence(site),
@@ -99,19 +103,16 @@ record MembershipEditor(ClusterState state, long timeMillis) {
   }
 
   StateChange.Builder reassignSite(SiteObservation.Reassignment change) {
-    SiteObservation observation = change.observation();
-    String site = change.nodes().site();
-    if (!state.getSite(site).equals(observation.record())) {
+    requireUnchanged(change.observed());
+    return updateSite("replace", change.reason(), change.next());
+  }
+
+  private void requireUnchanged(SiteRecord observed) {
+    String site = observed.getAssignment().getSite();
+    if (!state.getSite(site).equals(observed)) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE, "the nodes of site " + site + " changed concurrently");
     }
-    SiteRecord.Builder next =
-        change
-            .nodes()
-            .toRecord(observation.record().getJoinedVersion(), observation.getHighestEpoch() + 1)
-            .toBuilder();
-    next.getAssignmentBuilder().setMinSequence(observation.getCommittedSequence());
-    return updateSite("replace", change.reason(), next.build());
   }
 
   static void checkArgument(boolean condition, String message) {

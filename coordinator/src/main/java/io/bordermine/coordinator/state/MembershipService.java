@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,19 +59,32 @@ public final class MembershipService {
   /** Forgets the published position of {@code site}, which joins again as a new member. */
   public CompletableFuture<Snapshot> restoreSite(String site) {
     return observeSite(site)
-        .thenCompose(observation ->
-            changeMembership(editor -> editor.restoreSite(site, observation.getHighestEpoch())));
+        .thenCompose(observation -> {
+          observation.requireConfirmedEpoch(observation.listCopies());
+          return changeMembership(editor -> editor.restoreSite(observation.record()));
+        });
   }
 
   /** Replaces {@code nodeId} by {@code replacement}, or by a running spare if that is null. */
   public CompletableFuture<Snapshot> replaceNode(
       String site, String nodeId, @Nullable NodeEndpoint replacement) {
+    Supplier<CompletableFuture<Snapshot>> retryLater =
+        () ->
+            CompletableFuture.runAsync(() -> {}, task -> loop.schedule(CHECK_INTERVAL, task))
+                .thenCompose(_ -> replaceNode(site, nodeId, replacement));
     return observeSite(site)
-        .thenCompose(observation ->
-            observation
-                .planReplacement(nodeId, replacement)
-                .map(this::reassignSite)
-                .orElseGet(this::readMembership));
+        .thenCompose(observation -> {
+          if (observation.isReplacementInProgress()) {
+            return retryLater.get();
+          }
+          return observation
+              .planReplacement(nodeId, replacement)
+              .map(change ->
+                  change.next().hasPending()
+                      ? reassignSite(change).thenCompose(_ -> retryLater.get())
+                      : reassignSite(change))
+              .orElseGet(this::readMembership);
+        });
   }
 
   private CompletableFuture<Snapshot> reassignSite(SiteObservation.Reassignment change) {
@@ -129,8 +143,8 @@ public final class MembershipService {
                     .findSite(site.site())
                     .flatMap(
                         record -> createObservation(record, site.copies()).planAutomaticChange())
+                    .map(this::reassignSite)
                     .stream())
-            .map(this::reassignSite)
             .toArray(CompletableFuture<?>[]::new);
     Tasks.addCallbacks(
         CompletableFuture.allOf(changes), loop, _ -> scheduleCheck(), _ -> scheduleCheck());

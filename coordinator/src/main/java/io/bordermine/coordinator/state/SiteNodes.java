@@ -41,7 +41,7 @@ public record SiteNodes(
   SiteNodes assignCopies(NodeEndpoint newPrimary, NodeEndpoint newReplica) {
     List<NodeEndpoint> others = new ArrayList<>(spares);
     others.addAll(List.of(primary, replica));
-    others.removeAll(List.of(newPrimary, newReplica));
+    others.removeIf(node -> List.of(newPrimary.getId(), newReplica.getId()).contains(node.getId()));
     return new SiteNodes(site, newPrimary, newReplica, List.copyOf(others));
   }
 

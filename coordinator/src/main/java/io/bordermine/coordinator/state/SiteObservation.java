@@ -5,14 +5,19 @@ import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the nodes of one site report, and which reassignment that permits. A copy is replaced only
- * while the other one serves at the current epoch, because only that proves that it holds every
- * acknowledged operation. This survivor becomes the primary.
+ * What the nodes of one site report, and which reassignment that permits.
+ *
+ * <p>A replacement takes two epochs. The first is <em>frozen</em>: the copies stop replicating. A
+ * survivor that still serves in it holds every acknowledged operation, and no more can follow. The
+ * second makes it the primary of a new replica, with its sequence as the minimum for both.
  *
  * @param leadershipMillis how long this coordinator has led, which is the silence of a node that it
  *     has never heard
@@ -23,60 +28,24 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
 
   private static final long LIVE_SILENCE_MILLIS = 5_000;
 
-  record Reassignment(SiteObservation observation, SiteNodes nodes, String reason) {}
-
-  long getHighestEpoch() {
-    return reports.stream()
-        .mapToLong(NodeStatus::epoch)
-        .reduce(record.getAssignment().getEpoch(), Math::max);
-  }
-
-  long getCommittedSequence() {
-    return reports.stream()
-        .filter(this::isServing)
-        .mapToLong(NodeStatus::sequence)
-        .reduce(record.getAssignment().getMinSequence(), Math::max);
-  }
+  /** A change of a site from {@code observed} to {@code next}, with its log line. */
+  record Reassignment(SiteRecord observed, SiteRecord next, String reason) {}
 
   Optional<Reassignment> planAutomaticChange() {
-    SiteNodes nodes = SiteNodes.fromRecord(record);
-    List<NodeEndpoint> serving = nodes.listNodes().stream().filter(this::isServing).toList();
-    // A single coordinator forgets replacements when it loses its disk.
-    boolean outdated = getHighestEpoch() > record.getAssignment().getEpoch();
-    if (outdated && serving.size() == 2) {
-      return createReassignment(
-          nodes.assignCopies(serving.get(0), serving.get(1)),
-          "adopted the copies that serve at epoch " + getHighestEpoch());
+    if (isRecordOutdated()) {
+      return planAdoption();
     }
-    // A survivor without a problem still replicates: its peer has only lost its uplink.
-    if (serving.size() != 1 || findReport(serving.getFirst()).orElseThrow().problem().isEmpty()) {
-      return Optional.empty();
-    }
-    NodeEndpoint survivor = serving.getFirst();
-    if (outdated) {
-      return nodes.listNodes().stream()
-          .filter(node ->
-              leadershipMillis >= DEAD_SILENCE_MILLIS && !node.equals(survivor) && isLive(node))
-          .findFirst()
-          .flatMap(node ->
-              createReassignment(
-                  nodes.assignCopies(survivor, node),
-                  "adopted the copy that serves at epoch " + getHighestEpoch()));
-    }
-    return nodes
-        .findPeer(survivor.getId())
-        .filter(this::isDead)
-        .flatMap(dead ->
-            findLiveSpare()
-                .flatMap(spare ->
-                    createReassignment(
-                        nodes.assignCopies(survivor, spare),
-                        "automatically replaced silent node " + dead.getId())));
+    return planEndOfFreeze().or(this::planReplacementOfDeadCopy).or(this::planRollback);
+  }
+
+  /** Returns whether the site is frozen and an automatic change is about to end that. */
+  boolean isReplacementInProgress() {
+    return record.hasPending() && isLive(record.getPending().getAssignment().getPrimary());
   }
 
   /** Plans an operator's replacement of {@code nodeId}; empty if it has already been made. */
   Optional<Reassignment> planReplacement(String nodeId, @Nullable NodeEndpoint requested) {
-    SiteNodes nodes = SiteNodes.fromRecord(record);
+    SiteNodes nodes = getNodes();
     Optional<NodeEndpoint> peer = nodes.findPeer(nodeId);
     boolean known = requested != null && nodes.listNodes().contains(requested);
     boolean sameId = requested != null && requested.getId().equals(nodeId);
@@ -96,32 +65,137 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
                     new BordermineException(
                         ErrorCode.INVALID_ARGUMENT,
                         "site " + nodes.site() + " has no running spare; name a replacement"));
-    String reason =
-        "replaced node " + nodeId + " by " + replacement.getId() + " at " + replacement.getUrl();
+    String summary =
+        "node " + nodeId + " by " + replacement.getId() + " at " + replacement.getUrl();
     boolean isSpare = peer.isPresent() && nodes.spares().contains(replacement);
     MembershipEditor.checkArgument(
         sameId || isSpare || nodes.findNode(replacement.getId()).isEmpty(),
         "site " + nodes.site() + " already has a node " + replacement.getId());
     SiteNodes changed = isSpare ? nodes : nodes.substituteNode(nodeId, replacement);
     if (sameId || peer.isEmpty()) {
+      requireConfirmedEpoch(peer.map(List::of).orElse(listCopies()));
       // No role changes, so the node recovers as after any restart.
-      return createReassignment(changed, reason);
+      return createReassignment(createNextEpoch(changed), "replaced " + summary);
     }
     if (!isServing(peer.get())) {
       throw new BordermineException(
           ErrorCode.REPLICA_UNAVAILABLE,
-          "node "
-              + nodeId
-              + " may hold the only complete copy, because node "
-              + peer.get().getId()
-              + " is not serving",
+          "node %s may hold the only complete copy, because node %s is not serving"
+              .formatted(nodeId, peer.get().getId()),
           List.of(nodes.site()));
     }
-    return createReassignment(changed.assignCopies(peer.get(), replacement), reason);
+    return planFreeze(changed.assignCopies(peer.get(), replacement), "replacing " + summary);
   }
 
-  private Optional<Reassignment> createReassignment(SiteNodes nodes, String reason) {
-    return Optional.of(new Reassignment(this, nodes, reason));
+  /** An epoch that continued an outdated record could let a former copy overwrite the log. */
+  void requireConfirmedEpoch(List<NodeEndpoint> nodes) {
+    if (isRecordOutdated() || !nodes.stream().allMatch(node -> hasCurrentReport(node, _ -> true))) {
+      throw new BordermineException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "nodes %s must be running at epoch %d"
+              .formatted(nodes.stream().map(NodeEndpoint::getId).toList(), getEpoch()),
+          List.of(getNodes().site()));
+    }
+  }
+
+  private boolean isRecordOutdated() {
+    return reports.stream().anyMatch(report -> report.epoch() > getEpoch());
+  }
+
+  /** A single coordinator forgets replacements when it loses its disk, but the site does not. */
+  private Optional<Reassignment> planAdoption() {
+    return reports.stream()
+        .flatMap(report -> report.newerAssignment().stream())
+        .filter(newer -> newer.getSite().equals(getNodes().site()) && newer.getEpoch() > getEpoch())
+        .max(Comparator.comparingLong(SiteAssignment::getEpoch))
+        .flatMap(newer ->
+            createReassignment(
+                createNextEpoch(getNodes().assignCopies(newer.getPrimary(), newer.getReplica()))
+                    .setAssignment(newer),
+                "adopted the assignment that the site reports"));
+  }
+
+  private Optional<Reassignment> planReplacementOfDeadCopy() {
+    SiteNodes nodes = getNodes();
+    NodeEndpoint survivor = isServing(nodes.primary()) ? nodes.primary() : nodes.replica();
+    NodeEndpoint peer = nodes.findPeer(survivor.getId()).orElseThrow();
+    // A survivor without a problem still replicates: its peer has only lost its uplink.
+    if (!hasCurrentReport(survivor, report -> report.serving() && !report.problem().isEmpty())
+        || findReport(peer).map(NodeStatus::silenceMillis).orElse(leadershipMillis)
+            < DEAD_SILENCE_MILLIS) {
+      return Optional.empty();
+    }
+    return findLiveSpare()
+        .flatMap(spare ->
+            planFreeze(
+                nodes.assignCopies(survivor, spare),
+                "automatically replacing silent node " + peer.getId()));
+  }
+
+  private Optional<Reassignment> planFreeze(SiteNodes target, String reason) {
+    SiteRecord.Builder next = createNextEpoch(getNodes()).setPending(createNextEpoch(target));
+    next.getAssignmentBuilder().setFrozen(true);
+    return createReassignment(next, reason);
+  }
+
+  private Optional<Reassignment> planEndOfFreeze() {
+    if (!record.getAssignment().getFrozen()) {
+      return Optional.empty();
+    }
+    SiteNodes nodes = getNodes();
+    SiteNodes target = SiteNodes.fromRecord(record.getPending());
+    if (record.hasPending() && isServing(target.primary())) {
+      SiteRecord.Builder next = createNextEpoch(target);
+      next.getAssignmentBuilder()
+          .setMinSequence(findReport(target.primary()).orElseThrow().sequence())
+          .setReplacedNode(nodes.findPeer(target.primary().getId()).orElseThrow().getId());
+      return createReassignment(next, "assigned the replacement");
+    }
+    // The survivor has restarted, or the pending replacement was lost with a coordinator's disk.
+    List<NodeEndpoint> awaited = record.hasPending() ? List.of(target.primary()) : listCopies();
+    return awaited.stream().allMatch(node -> hasCurrentReport(node, _ -> true))
+        ? createReassignment(createNextEpoch(nodes), "cancelled the replacement")
+        : Optional.empty();
+  }
+
+  /** If the survivor loses its disk before the new replica has caught up, no write has followed. */
+  private Optional<Reassignment> planRollback() {
+    SiteAssignment assignment = record.getAssignment();
+    Predicate<NodeStatus> isComplete =
+        report -> report.loggedSequence() >= assignment.getMinSequence();
+    if (!listCopies().stream().allMatch(node -> hasCurrentReport(node, isComplete.negate()))) {
+      return Optional.empty();
+    }
+    return getNodes()
+        .findNode(assignment.getReplacedNode())
+        .filter(node -> hasCurrentReport(node, isComplete))
+        .flatMap(node ->
+            createReassignment(
+                createNextEpoch(getNodes().assignCopies(node, assignment.getReplica())),
+                "returned to the replaced node, because both copies lack sequence "
+                    + assignment.getMinSequence()));
+  }
+
+  private SiteRecord.Builder createNextEpoch(SiteNodes nodes) {
+    SiteRecord.Builder next = nodes.toRecord(record.getJoinedVersion(), getEpoch() + 1).toBuilder();
+    next.getAssignmentBuilder().setMinSequence(record.getAssignment().getMinSequence());
+    return next;
+  }
+
+  private Optional<Reassignment> createReassignment(SiteRecord.Builder next, String reason) {
+    return Optional.of(new Reassignment(record, next.build(), reason));
+  }
+
+  private long getEpoch() {
+    return record.getAssignment().getEpoch();
+  }
+
+  private SiteNodes getNodes() {
+    return SiteNodes.fromRecord(record);
+  }
+
+  List<NodeEndpoint> listCopies() {
+    return List.of(record.getAssignment().getPrimary(), record.getAssignment().getReplica());
   }
 
   private Optional<NodeEndpoint> findLiveSpare() {
@@ -129,22 +203,21 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
   }
 
   private boolean isServing(NodeEndpoint node) {
-    return findReport(node).filter(this::isServing).isPresent();
+    return hasCurrentReport(node, NodeStatus::serving);
   }
 
-  private boolean isServing(NodeStatus report) {
-    return report.serving() && report.epoch() == getHighestEpoch();
+  private boolean hasCurrentReport(NodeEndpoint node, Predicate<NodeStatus> condition) {
+    return isLive(node)
+        && findReport(node)
+            .filter(report -> report.epoch() == getEpoch())
+            .filter(condition)
+            .isPresent();
   }
 
   private boolean isLive(NodeEndpoint node) {
     return findReport(node)
         .filter(report -> report.silenceMillis() < LIVE_SILENCE_MILLIS)
         .isPresent();
-  }
-
-  private boolean isDead(NodeEndpoint node) {
-    return findReport(node).map(NodeStatus::silenceMillis).orElse(leadershipMillis)
-        >= DEAD_SILENCE_MILLIS;
   }
 
   private Optional<NodeStatus> findReport(NodeEndpoint node) {

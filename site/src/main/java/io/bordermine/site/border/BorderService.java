@@ -235,6 +235,7 @@ public final class BorderService {
       if (state.committed() != null) {
         status.setCommitted(Positions.encode(state.committed()));
       }
+      log.findNewerAssignment().ifPresent(status::setNewerAssignment);
       return Heartbeat.newBuilder().addCopies(status).build();
     }
   }

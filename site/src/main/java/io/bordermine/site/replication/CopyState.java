@@ -69,6 +69,8 @@ final class CopyState {
 
   void startEpoch(long newEpoch) {
     epoch = newEpoch;
+    // Only a primary clears this by itself, and the role may have changed.
+    problems.remove(Source.DISK);
     setProblem(Source.PUBLISHED_POSITION, "");
   }
 

@@ -14,6 +14,7 @@ import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -149,6 +150,11 @@ public final class ReplicatedLog implements CommittedLog {
   @Override
   public void observeCoordinatorTime(long timeMillis) {
     coordinatorTimeListener.accept(timeMillis);
+  }
+
+  @Override
+  public Optional<SiteAssignment> findNewerAssignment() {
+    return roles.findNewerAssignment();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.StateFile;
 import io.bordermine.site.replication.CopyState.Source;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Recovers the log, persists assignments, and runs the role that the current one gives this node.
@@ -26,6 +27,7 @@ final class RoleController {
   /** The assignment with the highest epoch that a coordinator has sent to this process. */
   private SiteAssignment announced = UNKNOWN;
 
+  private long coordinatorEpoch = Long.MAX_VALUE;
   private Cancellable role = () -> {};
   private Phase phase = Phase.UPDATING_DISK;
 
@@ -61,13 +63,26 @@ final class RoleController {
   }
 
   void announceAssignment(SiteAssignment assignment) {
-    if (assignment.getEpoch() > announced.getEpoch()) {
+    coordinatorEpoch = assignment.getEpoch();
+    if (supersedesAssignment(assignment, announced)) {
       announced = assignment;
       if (phase == Phase.AWAITING_COORDINATOR
-          || (phase == Phase.RUNNING && assignment.getEpoch() > stored.getEpoch())) {
+          || (phase == Phase.RUNNING && supersedesAssignment(assignment, stored))) {
         selectRole();
       }
     }
+  }
+
+  Optional<SiteAssignment> findNewerAssignment() {
+    return Optional.of(stored).filter(assignment -> assignment.getEpoch() > coordinatorEpoch);
+  }
+
+  /**
+   * A single coordinator with an old disk may assign an epoch twice. The later assignment holds.
+   */
+  private static boolean supersedesAssignment(SiteAssignment next, SiteAssignment current) {
+    return next.getEpoch() > current.getEpoch()
+        || (next.getEpoch() > 0 && next.getEpoch() == current.getEpoch() && !next.equals(current));
   }
 
   /** Ends replication until the next epoch. */
@@ -84,7 +99,7 @@ final class RoleController {
 
   private void selectRole() {
     stopRole();
-    if (announced.getEpoch() > stored.getEpoch()) {
+    if (supersedesAssignment(announced, stored)) {
       persistAssignment(announced);
     } else if (announced.getEpoch() < 0 && (settings.hasSpare() || stored.getEpoch() < 0)) {
       // An old disk could otherwise pair with a node that has since been replaced.
@@ -98,7 +113,9 @@ final class RoleController {
 
   private void startRole() {
 
-    if (stored.getReplica().getId().equals(settings.node())) {
+    if (stored.getFrozen()) {
+      copy.state().setProblem(Source.REPLICATION, "a copy is being replaced");
+    } else if (stored.getReplica().getId().equals(settings.node())) {
       role = new ReplicaRole(copy, stored);
     } else if (!stored.getPrimary().getId().equals(settings.node())) {
       copy.state().setProblem(Source.REPLICATION, "spare");

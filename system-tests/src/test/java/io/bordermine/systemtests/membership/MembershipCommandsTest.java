@@ -61,8 +61,9 @@ class MembershipCommandsTest {
           Stream.of(
               "1\t.*created the cluster.*",
               "2\t.*north: added.*",
-              "3\t.*replaced node north-primary by north-new.*primary north-replica.*",
-              "4\t.*site-000: retired.*"),
+              "3\t.*replacing node north-primary by north-new.*",
+              "4\t.*primary north-replica, replica north-new.*",
+              "5\t.*site-000: retired.*"),
           runCommand("membership").assertSuccess().lines());
     }
   }
@@ -78,7 +79,7 @@ class MembershipCommandsTest {
       assertTrue(
           runCommand("membership")
               .assertSuccess()
-              .contains("automatically replaced silent node site-000-primary"));
+              .contains("automatically replacing silent node site-000-primary"));
       cluster.startProcesses();
       load.waitForProgress("return of the replaced node");
       load.checkHistory();

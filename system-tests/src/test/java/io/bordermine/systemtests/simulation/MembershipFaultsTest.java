@@ -30,16 +30,18 @@ class MembershipFaultsTest {
             .map(MembershipFaultsTest::runSeed)
             .sum();
     System.out.printf("%d seeds: %d epochs%n", seedCount, epochCount);
-    assertTrue(epochCount >= seedCount / 2);
+    assertTrue(epochCount >= seedCount);
   }
 
   private static long runSeed(long seed) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(seed, Shape.createFlat(2).withAggregators((int) (seed % 3)), true);
     try {
-      return runScenario(
-          new SimulatedCluster(seed, Shape.createFlat(2).withAggregators((int) (seed % 3)), true));
+      return runScenario(cluster);
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
-          "repeat with: mvn test -pl system-tests -am -Dtest=MembershipFaultsTest -DseedCount=1 -DfirstSeed="
+          cluster.sites
+              + "; repeat with: mvn test -pl system-tests -am -Dtest=MembershipFaultsTest -DseedCount=1 -DfirstSeed="
               + seed,
           e);
     }
@@ -91,8 +93,10 @@ class MembershipFaultsTest {
     History history = new History();
     history.allowAbsence(transientSite.id(), 0, simulation.getNanoTime());
     simulation.runFor(Duration.ofSeconds(30));
+    for (int index = 0; index < cluster.sites.size(); index++) {
+      client.insertBatch(index, "tea jam");
+    }
     cluster.waitUntilHealthy();
-    client.insertBatch(0, "tea jam");
     client.queryCounts("0.1");
     client.checkHistory(history);
     return cluster.sites.stream().mapToLong(site -> site.getAssignment().getEpoch()).sum();

@@ -67,14 +67,14 @@ class MembershipSimulationTest {
     firstPrimary.machine.pause();
     CompletableFuture<Void> fencedWrite =
         client.sendWrite(site, client.createBatch(site, List.of(List.of("jam"))), true);
-    waitForEpoch(1, Duration.ofSeconds(20));
+    waitForEpoch(2, Duration.ofSeconds(20));
     assertEquals(List.of(firstReplica, spare), site.getCopies());
     client.insertBatch(0, "tea");
 
     firstPrimary.machine.resume();
     assertThrows(CompletionException.class, () -> simulation.waitFor(fencedWrite, TIMEOUT));
     firstReplica.machine.losePower();
-    waitForEpoch(2, Duration.ofSeconds(20));
+    waitForEpoch(4, Duration.ofSeconds(20));
     assertEquals(List.of(spare, firstPrimary), site.getCopies());
     assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
     client.checkHistory();
@@ -107,7 +107,7 @@ class MembershipSimulationTest {
     client.insertBatch(0, "tea");
     firstPrimary.machine.crash();
     simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
-    simulation.waitUntil(() -> site.getAssignment().getEpoch() == 1, MINUTE);
+    simulation.waitUntil(() -> site.getAssignment().getEpoch() == 2, MINUTE);
     restartWithEmptyDisk(firstReplica.machine);
     simulation.getNetwork().clearFaults();
     simulation.runFor(MINUTE);
@@ -115,9 +115,7 @@ class MembershipSimulationTest {
         firstReplica.toString().contains("sequence 1 was committed"), firstReplica::toString);
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
 
-    firstReplica.machine.crash();
-    firstReplica.machine.getDisk().restoreSnapshot(firstPrimary.machine.getDisk().takeSnapshot());
-    cluster.startIfStopped(firstReplica.machine);
+    cluster.startIfStopped(firstPrimary.machine);
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
@@ -126,36 +124,36 @@ class MembershipSimulationTest {
     client.insertBatch(0, "tea");
     for (int attempt = 0; attempt < 2; attempt++) {
       assertEquals(
-          2,
+          3,
           callService(
                   service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null))
               .version());
     }
-    waitForEpoch(1, MINUTE);
+    waitForEpoch(2, MINUTE);
     client.insertBatch(0, "tea");
     restartWithEmptyDisk(cluster.getLeader().machine);
+    restartWithEmptyDisk(spare.machine);
     waitForEpoch(2, MINUTE);
     assertEquals(List.of(firstReplica, spare), site.getCopies());
-
-    restartWithEmptyDisk(cluster.getLeader().machine);
-    restartWithEmptyDisk(spare.machine);
-    waitForEpoch(3, MINUTE);
+    assertEquals(
+        site.getAssignment(),
+        callService(MembershipService::readMembership).sites().getFirst().getAssignment());
     assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
   }
 
   @Test
   void retiredSiteReturnsWithTheRolesThatHoldItsData() {
     callService(service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null));
-    waitForEpoch(1, MINUTE);
+    waitForEpoch(2, MINUTE);
     client.insertBatch(0, "tea");
     client.insertBatch(1, "jam");
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertEquals(3, callService(service -> service.retireSite(site.id())).version());
+      assertEquals(4, callService(service -> service.retireSite(site.id())).version());
     }
     assertEquals(Map.of("jam", 1L), client.queryCounts("0.1"));
     assertEquals(ErrorCode.NOT_FOUND, getErrorCode(service -> service.retireSite("unknown")));
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertEquals(4, callService(service -> service.addSite(site.toSiteNodes())).version());
+      assertEquals(5, callService(service -> service.addSite(site.toSiteNodes())).version());
     }
     assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
     assertEquals(List.of(firstReplica, spare), site.getCopies());
