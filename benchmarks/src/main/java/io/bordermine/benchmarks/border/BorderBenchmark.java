@@ -25,6 +25,9 @@ public final class BorderBenchmark implements Runnable {
   @Option(names = "--days", description = "The number of days of 10-minute batches.")
   int dayCount = 2;
 
+  @Option(names = "--speculated", description = "Send all levels of the plan in one delta.")
+  boolean speculated;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new BorderBenchmark()).execute(arguments));
   }
@@ -35,9 +38,17 @@ public final class BorderBenchmark implements Runnable {
     GeneratedLog log = workload.createLog();
     SiteDriver site = new SiteDriver(log, budgetMebibytes << 20);
     site.runMaintenance();
-    measureExpansion(site, deltas);
+    measureExpansion(site, speculated ? List.of(mergeLevels(deltas)) : deltas);
     measureRefreshes(site, log);
     measureFlashSale(site, log);
+  }
+
+  private static PlanDelta mergeLevels(List<PlanDelta> deltas) {
+    return new PlanDelta(
+        deltas.getFirst().quotaSupport(),
+        deltas.stream().flatMap(delta -> delta.itemNames().stream()).toList(),
+        deltas.stream().flatMapToLong(delta -> Arrays.stream(delta.candidateKeys())).toArray(),
+        deltas.stream().flatMapToInt(delta -> Arrays.stream(delta.expandedIndexes())).toArray());
   }
 
   private static void measureExpansion(SiteDriver site, List<PlanDelta> deltas) {

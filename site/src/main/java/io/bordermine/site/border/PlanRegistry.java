@@ -258,9 +258,9 @@ final class PlanRegistry {
     return operation
         .apply(slot)
         .whenCompleteAsync(
-            (_, _) -> {
+            (_, failure) -> {
               slot.recordRequestEnd();
-              if (slot.userCount == 0 && slot.superseded && !slot.everActive) {
+              if (failure == null && slot.userCount == 0 && slot.superseded && !slot.everActive) {
                 dropSlot(slot); // The previous step of a construction.
               }
               updateUsedBytes();
