@@ -104,14 +104,15 @@ final class ImplicitBounds {
    */
   long[] listUrgentSuspects(long quota) {
     return suspects.long2IntEntrySet().stream()
-        .filter(entry -> isUrgent(entry.getIntValue(), quota))
+        .filter(entry -> 4L * entry.getIntValue() > watermark + 3 * quota)
         .mapToLong(Long2IntMap.Entry::getLongKey)
         .sorted()
         .toArray();
   }
 
-  boolean isUrgent(int bound, long quota) {
-    return 4L * bound > watermark + 3 * quota;
+  /** Waits for seven eighths of the way, so that one scan serves many urgent suspects. */
+  boolean isSuspectScanDue(long quota) {
+    return 8L * findMaxSuspectBound() > watermark + 7 * quota;
   }
 
   /** Removes a key that is now tracked, explicit or known to be at most the watermark. */

@@ -270,8 +270,7 @@ final class LocalCounts {
 
   /** Returns whether {@link #tightenBounds} should run before a refresh has to wait for a scan. */
   boolean hasLooseBounds() {
-    ImplicitBounds implicit = counts.getImplicitBounds();
-    return isRecountDue() || implicit.isUrgent(implicit.findMaxSuspectBound(), counts.getQuota());
+    return isRecountDue() || counts.getImplicitBounds().isSuspectScanDue(counts.getQuota());
   }
 
   private boolean isRecountDue() {

@@ -235,20 +235,23 @@ final class PlanRegistry {
     if (plan.isDone()) {
       return plan;
     }
-    if (!plan.equals(slot.fetchedPlan)) {
-      slot.fetchedPlan = plan;
-      requestChain(slot, plan);
+    boolean timerRunning = slot.awaitedPlan != null;
+    slot.awaitedPlan = plan;
+    if (!timerRunning) {
+      requestChain(slot);
     }
     return plan.whenCompleteAsync((_, _) -> {}, runtime.loop());
   }
 
-  private void requestChain(PlanSlot slot, CompletableFuture<PreparedPlan> plan) {
-    if (!slot.dropped && !plan.isDone()) {
-      if (slot.reference.claimFetch(runtime.loop().nanoTime())) {
-        chainRequester.accept(slot.version);
-      }
-      runtime.loop().schedule(FETCH_POLL_INTERVAL, () -> requestChain(slot, plan));
+  private void requestChain(PlanSlot slot) {
+    if (slot.dropped || slot.awaitedPlan == null || slot.awaitedPlan.isDone()) {
+      slot.awaitedPlan = null;
+      return;
     }
+    if (slot.reference.claimFetch(runtime.loop().nanoTime())) {
+      chainRequester.accept(slot.version);
+    }
+    runtime.loop().schedule(FETCH_POLL_INTERVAL, () -> requestChain(slot));
   }
 
   private CompletableFuture<Report> useSlot(

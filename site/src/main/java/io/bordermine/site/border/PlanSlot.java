@@ -44,7 +44,7 @@ final class PlanSlot {
   boolean superseded;
 
   /** The attempt for which a timer requests the plan's chain. */
-  @Nullable CompletableFuture<PreparedPlan> fetchedPlan;
+  @Nullable CompletableFuture<PreparedPlan> awaitedPlan;
 
   boolean dropped;
   ScanScheduler.@Nullable Job maintenanceJob;
