@@ -33,7 +33,8 @@ Sharing cuts user time about fourfold. Encoding ahead was not measured apart fro
 downloading: keeping them for the 60 s of retention would triple a result's memory to save 60 ms of CPU.
 
 Compression gains nothing on loopback, and these clients did not decompress. It is there for real links, where it sends
-a sixth of the bytes. It is opt-in. We did not offer gzip, because many HTTP libraries request it by default, and we
+a sixth of the bytes. It is opt-in, and the Java client requests it over TLS.
+We did not offer gzip, because many HTTP libraries request it by default, and we
 expect inflating to take them longer than the transfer on a fast link (not measured).
 
 On a real cluster (two sites, the same data, load 65) one download took 73-302 ms and the slowest of 40 took 232-342 ms.

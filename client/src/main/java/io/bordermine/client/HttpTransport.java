@@ -1,5 +1,6 @@
 package io.bordermine.client;
 
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.io.IOException;
@@ -56,7 +57,8 @@ final class HttpTransport implements AutoCloseable {
         HttpResponse<InputStream> response = exchange.awaitResponse();
         if (response.statusCode() / 100 == 2) {
           onSuccess.accept(url.resolve("/"));
-          return exchange.readBody(reader);
+          boolean compressed = response.headers().allValues("Content-Encoding").contains("zstd");
+          return exchange.readBody(compressed ? addDecompression(reader) : reader);
         }
         byte[] body = exchange.readBody(stream -> stream.readNBytes(MAX_ERROR_BYTES));
         String location = response.headers().firstValue("Location").orElse(null);
@@ -74,6 +76,14 @@ final class HttpTransport implements AutoCloseable {
     httpClient.shutdownNow();
   }
 
+  private static <T> ResponseReader<T> addDecompression(ResponseReader<T> reader) {
+    return body -> {
+      try (InputStream decompressed = new ZstdInputStreamNoFinalizer(body)) {
+        return reader.readBody(decompressed);
+      }
+    };
+  }
+
   private HttpRequest buildRequest(URI url, ApiRequest request) throws IOException {
     HttpRequest.Builder builder = HttpRequest.newBuilder(url);
     if (token != null) {
@@ -84,6 +94,10 @@ final class HttpTransport implements AutoCloseable {
             "a token is not sent without TLS; use an https URL for " + url.getAuthority());
       }
       builder.header("Authorization", "Bearer " + token);
+    }
+    // A cluster without TLS is on loopback, where compression gains nothing.
+    if (url.getScheme().equals("https")) {
+      builder.header("Accept-Encoding", "zstd");
     }
     RequestBody body = request.body();
     return body == null
