@@ -34,7 +34,7 @@ final class ClassArchiveTraining {
       StrictJson.writeFile(file, ClusterSettings.DEFAULT);
       StrictJson.readFile(file, ClusterSettings.class);
       Files.writeString(file, "1 2 3\n2 3 4\n".repeat(100));
-      Main.createCommandLine("mine").execute("mine", file.toString(), "--min-support=1%");
+      Main.runCommand("mine", file.toString(), "--min-support=1%");
     } finally {
       Files.delete(file);
     }

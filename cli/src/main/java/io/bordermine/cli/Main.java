@@ -55,15 +55,19 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(
-        createCommandLine(arguments.length == 0 ? "" : arguments[0])
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExecutionExceptionHandler(Main::reportFailure)
-            .execute(arguments));
+    System.exit(runCommand(arguments));
+  }
+
+  /** Runs one command line and returns its exit status. */
+  public static int runCommand(String... arguments) {
+    return createCommandLine(arguments.length == 0 ? "" : arguments[0])
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(Main::reportFailure)
+        .execute(arguments);
   }
 
   /** Registers only the named command if there is one: reflection on all of them slows startup. */
-  static CommandLine createCommandLine(String commandName) {
+  private static CommandLine createCommandLine(String commandName) {
     var commandLine = new CommandLine(new Main());
     for (Class<?> command : COMMANDS) {
       if (command.getAnnotation(Command.class).name().equals(commandName)) {

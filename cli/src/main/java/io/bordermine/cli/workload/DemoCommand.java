@@ -1,5 +1,6 @@
 package io.bordermine.cli.workload;
 
+import io.bordermine.cli.Main;
 import io.bordermine.cli.cluster.LocalCluster;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.client.BordermineClient;
@@ -9,12 +10,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Runs {@link DemoScript} on a temporary local cluster. */
 @Command(
@@ -25,8 +23,6 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int SITE_PROCESS_COUNT = 2;
 
   private static final int PORT_COUNT = ProcessConfiguration.PORT_COUNT * (SITE_PROCESS_COUNT + 1);
-
-  @Spec private CommandSpec spec;
 
   @Option(names = "--keep", description = "Leave the cluster running.")
   private boolean keep;
@@ -47,14 +43,14 @@ public final class DemoCommand implements Callable<Integer> {
         "== Start a coordinator and %d sites, each with a primary and a replica in different processes%n",
         DemoScript.SITE_COUNT);
     int status =
-        Objects.requireNonNull(spec.root().subcommands().get("cluster"))
-            .execute(
-                "start",
-                "--data-dir=" + directory,
-                "--sites=" + DemoScript.SITE_COUNT,
-                "--site-processes=" + SITE_PROCESS_COUNT,
-                "--no-count-ahead",
-                "--base-port=" + findFreePorts());
+        Main.runCommand(
+            "cluster",
+            "start",
+            "--data-dir=" + directory,
+            "--sites=" + DemoScript.SITE_COUNT,
+            "--site-processes=" + SITE_PROCESS_COUNT,
+            "--no-count-ahead",
+            "--base-port=" + findFreePorts());
     if (status != 0) {
       return status;
     }
