@@ -57,7 +57,8 @@ public final class SiteRoutes {
   }
 
   public void registerRoutes(Routes routes) {
-    routes.put(BATCH_PATH, Access.INGESTION, routeToPrimary(this::insertBatch));
+    routes.put(
+        BATCH_PATH, Access.INGESTION, new DrainingHandler(routeToPrimary(this::insertBatch)));
     routes.delete(
         BATCH_PATH,
         Access.INGESTION,

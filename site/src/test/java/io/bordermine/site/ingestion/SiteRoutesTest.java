@@ -16,6 +16,8 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -159,6 +161,15 @@ class SiteRoutesTest {
   }
 
   @Test
+  void clientThatSendsItsWholeBodyBeforeReadingReceivesTheReply() throws IOException {
+    int size = 32 << 20;
+    assertEquals("HTTP/1.1 413", putBlocking(primary, "a", size, 1));
+    assertEquals("HTTP/1.1 413", putBlocking(primary, "a", size, size));
+    assertEquals("HTTP/1.1 400", putBlocking(primary, "a?date=x", size, size));
+    assertEquals("HTTP/1.1 307", putBlocking(replica, "a", size, size));
+  }
+
+  @Test
   void replicaRedirectsWritesToThePrimary() throws Exception {
     String path = "/batches/a%20b?date=2027-01-01";
     HttpResponse<String> response = sendRequest(replica, "PUT", path);
@@ -203,6 +214,20 @@ class SiteRoutesTest {
   private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
     return client.send(
         request.timeout(Duration.ofSeconds(60)).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static String putBlocking(Host host, String target, int contentLength, int sentBytes)
+      throws IOException {
+    URI url = host.server.getUrl();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), url.getPort())) {
+      socket.setSoTimeout(20_000);
+      String head =
+          "PUT /v1/sites/%s/batches/%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n"
+              .formatted(SITE, target, url.getAuthority(), contentLength);
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      socket.getOutputStream().write(new byte[sentBytes]);
+      return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+    }
   }
 
   private static byte[] compressBytes(byte[] content) throws IOException {
