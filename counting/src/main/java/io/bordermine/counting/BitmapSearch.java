@@ -13,10 +13,7 @@ final class BitmapSearch {
   private static final int INTERSECTION_OVERHEAD = 4;
 
   /** The cost of one entry in {@link ProjectionSearch}, in vectors. */
-  private static final int ENTRY_COST = 6;
-
-  /** Fewer bitmaps have too few joins to recover the cost of compressing them. */
-  private static final int MIN_COMPRESSED_BITMAPS = 8;
+  private static final int ENTRY_COST = 14;
 
   private final SearchGuide guide;
   private final int[] row;
@@ -45,7 +42,8 @@ final class BitmapSearch {
   /** Searches below {@code extensions}. An item's entry is its index in them plus 1. */
   void searchProjection(Projection projection, int basketCount, Extensions extensions) {
     Level level = getLevel(0);
-    level.clearBitmaps(extensions.size + 1, countWords(basketCount));
+    level.allocateBitmaps(extensions.size + 1, countWords(basketCount));
+    level.clearBitmaps(0, extensions.size);
     setBits(projection.entries, projection.size, level.words, level.wordCount);
     searchLevel(0, extensions);
   }
@@ -86,22 +84,17 @@ final class BitmapSearch {
    */
   private static void projectBitmaps(Level level, Extensions siblings, int index, Level child) {
     int bitmapCount = child.extensions.size;
-    int compressedWordCount = countWords(level.countIntersection(index, index));
-    boolean compressed =
-        bitmapCount >= MIN_COMPRESSED_BITMAPS && 2 * compressedWordCount <= level.wordCount;
-    child.clearBitmaps(bitmapCount + 1, compressed ? compressedWordCount : level.wordCount);
+    child.allocateBitmaps(bitmapCount + 1, level.wordCount);
     for (int childIndex = 0, other = 0; childIndex < bitmapCount; childIndex++) {
       int rank = child.extensions.ranks[childIndex];
       while (siblings.ranks[other] < rank) {
         other++;
       }
-      if (siblings.ranks[other] != rank) {
-        continue; // An uncounted row may extend by an item that no basket has.
-      }
-      if (compressed) {
-        level.compressBitmap(other, index, child.words, child.getOffset(childIndex));
-      } else {
+      if (siblings.ranks[other] == rank) {
         level.intersectBitmaps(other, index, child.words, child.getOffset(childIndex));
+      } else {
+        // An uncounted row may extend by an item that no basket has.
+        child.clearBitmaps(childIndex, childIndex + 1);
       }
     }
   }
@@ -123,10 +116,13 @@ final class BitmapSearch {
     long[] words = new long[0];
     int wordCount;
 
-    void clearBitmaps(int bitmapCount, int newWordCount) {
+    void allocateBitmaps(int bitmapCount, int newWordCount) {
       wordCount = newWordCount;
-      words = LongArrays.grow(words, bitmapCount * wordCount + 1, 0);
-      Arrays.fill(words, 0, bitmapCount * wordCount, 0);
+      words = LongArrays.grow(words, bitmapCount * wordCount, 0);
+    }
+
+    void clearBitmaps(int start, int end) {
+      Arrays.fill(words, getOffset(start), getOffset(end), 0);
     }
 
     int getOffset(int index) {
@@ -139,25 +135,8 @@ final class BitmapSearch {
     }
 
     void intersectBitmaps(int first, int second, long[] target, int offset) {
-      for (int index = 0; index < wordCount; index++) {
-        target[offset + index] = words[getOffset(first) + index] & words[getOffset(second) + index];
-      }
-    }
-
-    /** Writes the bits of bitmap {@code source} that bitmap {@code selector} has, without gaps. */
-    void compressBitmap(int source, int selector, long[] target, int offset) {
-      long pending = 0;
-      for (int index = 0, bitCount = 0; index < wordCount; index++) {
-        long mask = words[getOffset(selector) + index];
-        long bits = Long.compress(words[getOffset(source) + index], mask);
-        int newBitCount = bitCount + Long.bitCount(mask);
-        pending |= bits << bitCount;
-        target[offset + (bitCount >> 6)] = pending;
-        long sameWordMask = (newBitCount >> 6) - (bitCount >> 6) - 1L;
-        pending = (pending & sameWordMask) | (bits >>> 1 >>> ~bitCount);
-        target[offset + (newBitCount >> 6)] = pending;
-        bitCount = newBitCount;
-      }
+      Primitives.getInstance()
+          .intersectBitmaps(words, getOffset(first), getOffset(second), target, offset, wordCount);
     }
   }
 }

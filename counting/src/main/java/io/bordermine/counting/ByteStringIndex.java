@@ -28,8 +28,8 @@ final class ByteStringIndex {
 
   static {
     for (int length = 0; length <= MAX_PACKED_LENGTH; length++) {
-      LOW_MASKS[length] = length < 8 ? (1L << 8 * length) - 1 : -1;
-      HIGH_MASKS[length] = length < 8 ? 0 : (1L << 8 * (length - 8)) - 1;
+      LOW_MASKS[length] = length < 8 ? (1L << (8 * length)) - 1 : -1;
+      HIGH_MASKS[length] = length < 8 ? 0 : (1L << (8 * (length - 8))) - 1;
     }
   }
 

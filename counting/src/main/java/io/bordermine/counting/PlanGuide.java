@@ -13,6 +13,7 @@ final class PlanGuide implements SearchGuide {
   private final PlanScope scope;
   private final CandidateSink sink;
   private final CountList candidates = new CountList();
+  private final RowExtractor extractor = new RowExtractor();
   private int watermark;
 
   PlanGuide(Plan plan, PlanScope scope, CandidateSink sink) {
@@ -35,12 +36,13 @@ final class PlanGuide implements SearchGuide {
         row[rank] = 0;
       }
     }
-    for (int index = 0; index < rankCount; index++) {
-      int rank = ranks[index];
-      if (row[rank] > watermark && scope.includesCandidate(node, rank - 1)) {
-        candidates.add(Plan.createKey(node, rank - 1), row[rank]);
+    for (int index = 0, size = extractor.extractCounts(row, ranks, rankCount, watermark);
+        index < size;
+        index++) {
+      int item = extractor.getRank(index) - 1;
+      if (scope.includesCandidate(node, item)) {
+        candidates.add(Plan.createKey(node, item), extractor.getCount(index));
       }
-      row[rank] = 0;
     }
     if (candidates.size() >= CHUNK_SIZE) {
       flushCandidates();

@@ -10,8 +10,6 @@ sealed class Primitives permits VectorPrimitives {
   /** The elements after its target range that {@link #copyShorts} may overwrite. */
   static final int SHORT_COPY_LENGTH = 32;
 
-  static final int FILTER_WORD_COUNT = 16;
-
   /** Returns the fastest implementation that this JVM supports. */
   static Primitives getInstance() {
     return Selection.INSTANCE;
@@ -40,15 +38,6 @@ sealed class Primitives permits VectorPrimitives {
     }
     indexes[count] = size;
     return count;
-  }
-
-  /** Adds a value to a filter for {@link #prefilterValues}. The scalar filter passes all values. */
-  void addToFilter(int[] filter, int value) {}
-
-  /** Copies the values in {@code filter} and possibly others, and returns their number. */
-  int prefilterValues(int[] source, int start, int end, int[] filter, int[] target) {
-    System.arraycopy(source, start, target, 0, end - start);
-    return end - start;
   }
 
   void copyShorts(short[] source, int start, short[] target, int offset, int length) {
@@ -80,6 +69,14 @@ sealed class Primitives permits VectorPrimitives {
       count += Long.bitCount(words[first + index] & words[second + index]);
     }
     return count;
+  }
+
+  /** Writes the intersection of two bitmaps. {@code length} is a multiple of 8. */
+  void intersectBitmaps(
+      long[] words, int first, int second, long[] target, int offset, int length) {
+    for (int index = 0; index < length; index++) {
+      target[offset + index] = words[first + index] & words[second + index];
+    }
   }
 
   private static final class Selection {

@@ -3,7 +3,6 @@ package io.bordermine.counting;
 import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 
 /** Removes from a projection the items and baskets that no deeper count needs, on one thread. */
 final class ProjectionReducer {
@@ -13,7 +12,6 @@ final class ProjectionReducer {
   private static final int CHUNK_SIZE = 2048;
 
   private final int[] mapping;
-  private final int[] filter = new int[Primitives.FILTER_WORD_COUNT];
   private int[] chunk = new int[0];
   private int[] basketStarts = new int[0];
   private int basketCount;
@@ -27,11 +25,8 @@ final class ProjectionReducer {
    * extensions}, each as its index plus 1. Returns the number of these baskets.
    */
   int reduceProjection(Projection source, Extensions extensions, int minLength, Projection target) {
-    Arrays.fill(filter, 0);
-    PRIMITIVES.addToFilter(filter, SEPARATOR);
     for (int index = 0; index < extensions.size; index++) {
       mapping[extensions.ranks[index]] = index + 1;
-      PRIMITIVES.addToFilter(filter, extensions.ranks[index]);
     }
     basketCount = 0;
     target.size = 0;
@@ -42,8 +37,8 @@ final class ProjectionReducer {
       }
       chunk = IntArrays.grow(chunk, end - start + Primitives.PADDING, 0);
       basketStarts = IntArrays.grow(basketStarts, chunk.length, 0);
-      int size = PRIMITIVES.prefilterValues(source.entries, start, end, filter, chunk);
-      appendLongBaskets(Entries.mapEntries(chunk, size, mapping), minLength, target);
+      appendLongBaskets(
+          Entries.mapEntries(source.entries, start, end, mapping, chunk), minLength, target);
     }
     for (int index = 0; index < extensions.size; index++) {
       mapping[extensions.ranks[index]] = -1;

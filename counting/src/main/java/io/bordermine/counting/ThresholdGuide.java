@@ -1,7 +1,6 @@
 package io.bordermine.counting;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 
 /**
  * Follows the frequent itemsets. A single item's node is its rank, and the longer itemsets take the
@@ -12,6 +11,7 @@ final class ThresholdGuide implements SearchGuide {
   final IntArrayList lastRanks = new IntArrayList();
   final IntArrayList counts = new IntArrayList();
 
+  private final RowExtractor extractor = new RowExtractor();
   private final int firstNode;
   private final int minCount;
   private final int maxLength;
@@ -26,24 +26,13 @@ final class ThresholdGuide implements SearchGuide {
 
   @Override
   public void visitRow(int node, int[] row, int[] ranks, int rankCount, Extensions extensions) {
-    // A frequent rank's count is negated, so that a repetition of the rank is skipped.
-    for (int index = 0; index < rankCount; index++) {
-      int rank = ranks[index];
-      int count = row[rank];
-      if (count >= minCount) {
-        extensions.add(rank, firstNode + counts.size() + extensions.size);
-        row[rank] = -count;
-      } else {
-        row[rank] = count & (count >> 31);
-      }
-    }
-    Arrays.sort(extensions.ranks, 0, extensions.size);
-    for (int index = 0; index < extensions.size; index++) {
-      int rank = extensions.ranks[index];
+    int size = extractor.extractCounts(row, ranks, rankCount, minCount - 1);
+    extractor.sortByRank(size);
+    for (int index = 0; index < size; index++) {
+      extensions.add(extractor.getRank(index), firstNode + counts.size());
       parents.add(node);
-      lastRanks.add(rank);
-      counts.add(-row[rank]);
-      row[rank] = 0;
+      lastRanks.add(extractor.getRank(index));
+      counts.add(extractor.getCount(index));
       limit.recordElement(counts.size());
     }
     if (extensions.size > 1 && getLength(node) + 1 >= maxLength) {

@@ -54,29 +54,6 @@ final class VectorPrimitives extends Primitives {
     return count;
   }
 
-  /** The filter is a bitmap of one vector, indexed by the low bits of a value. */
-  @Override
-  void addToFilter(int[] filter, int value) {
-    filter[(value >> 5) % INTS.length()] |= 1 << value;
-  }
-
-  @Override
-  int prefilterValues(int[] source, int start, int end, int[] filter, int[] target) {
-    IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
-    IntVector bitmap = IntVector.fromArray(INTS, filter, 0);
-    int size = 0;
-    for (int index = start; index < end; index += INTS.length()) {
-      IntVector values = IntVector.fromArray(INTS, source, index);
-      IntVector words =
-          values.lanewise(VectorOperators.LSHR, 5).and(INTS.length() - 1).selectFrom(bitmap);
-      VectorMask<Integer> kept =
-          words.lanewise(VectorOperators.LSHR, values).and(1).eq(1).and(lanes.lt(end - index));
-      values.compress(kept).intoArray(target, size);
-      size += kept.trueCount();
-    }
-    return size;
-  }
-
   @Override
   void copyShorts(short[] source, int start, short[] target, int offset, int length) {
     for (int index = 0; index < SHORT_COPY_LENGTH; index += SHORTS.length()) {
@@ -121,6 +98,16 @@ final class VectorPrimitives extends Primitives {
       int value = source[index];
       long smaller = low.lt(value).toLong() | high.lt(value).toLong() << INTS.length();
       target[offset + Long.bitCount(smaller & validLanes)] = value;
+    }
+  }
+
+  @Override
+  void intersectBitmaps(
+      long[] words, int first, int second, long[] target, int offset, int length) {
+    for (int index = 0; index < length; index += LONGS.length()) {
+      LongVector.fromArray(LONGS, words, first + index)
+          .and(LongVector.fromArray(LONGS, words, second + index))
+          .intoArray(target, offset + index);
     }
   }
 

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
 import java.util.Random;
-import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +44,11 @@ class PrimitivesTest {
     Arrays.fill(words, 0, 64, -1);
     for (int length = 0; length < 300; length += 8) {
       int second = random.nextInt(300);
+      long[] expected = new long[301];
+      long[] actual = new long[301];
+      new Primitives().intersectBitmaps(words, 0, second, expected, 1, length);
+      new VectorPrimitives().intersectBitmaps(words, 0, second, actual, 1, length);
+      assertArrayEquals(expected, actual);
       assertEquals(
           new Primitives().countIntersection(words, 0, second, length),
           new VectorPrimitives().countIntersection(words, 0, second, length));
@@ -63,7 +67,6 @@ class PrimitivesTest {
           scalar.matchRange(shorts, size, values[0], values[1]),
           vector.matchRange(shorts, size, values[0], values[1]));
       assertArrayEquals(listSeparators(scalar, values, size), listSeparators(vector, values, size));
-      assertArrayEquals(filterValues(scalar, values, size), filterValues(vector, values, size));
       assertArrayEquals(copyShorts(scalar, shorts, size), copyShorts(vector, shorts, size));
     }
   }
@@ -71,16 +74,6 @@ class PrimitivesTest {
   private static int[] listSeparators(Primitives primitives, int[] values, int size) {
     int[] indexes = new int[values.length];
     return Arrays.copyOf(indexes, primitives.findSeparators(values, size, indexes) + 1);
-  }
-
-  private static int[] filterValues(Primitives primitives, int[] values, int size) {
-    IntPredicate selected = value -> value % 7 == 0;
-    int[] filter = new int[Primitives.FILTER_WORD_COUNT];
-    Arrays.stream(values).filter(selected).forEach(value -> primitives.addToFilter(filter, value));
-    int[] target = new int[values.length];
-    return Arrays.stream(target, 0, primitives.prefilterValues(values, 3, 3 + size, filter, target))
-        .filter(selected)
-        .toArray();
   }
 
   private static short[] copyShorts(Primitives primitives, short[] values, int length) {
