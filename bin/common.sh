@@ -92,3 +92,31 @@ delete_unused_builds() {
     [[ $directory == "$1" || $command_lines == *"$directory"* ]] || rm -rf "$directory"
   done
 }
+
+# Appends to $options the JVM options that suit the arguments of `mine`. Compiling takes much of a
+# short run; see journal/mine-command.md.
+add_mine_options() {
+  local argument previous='' byte_count=0 small_input_bytes=$((100 << 20))
+  for argument in "$@"; do
+    if [[ $previous == -o || $previous == --output ]]; then
+      :
+    elif [[ $argument == - || -p $argument ]]; then
+      byte_count=$small_input_bytes
+    elif [[ -f $argument && -r $argument ]]; then
+      case $argument in
+        *.gz | *.parquet) byte_count=$((byte_count + 4 * $(wc -c <"$argument"))) ;;
+        *) byte_count=$((byte_count + $(wc -c <"$argument"))) ;;
+      esac
+    fi
+    previous=$argument
+  done
+  if ((byte_count < small_input_bytes)); then options+=(-Dbordermine.scalar=true); fi
+  if [[ $(nproc 2>/dev/null) == 1 ]]; then
+    if ((byte_count < small_input_bytes)); then
+      options+=(-XX:TieredStopAtLevel=1)
+    else
+      options+=(-XX:-TieredCompilation -Xbatch)
+    fi
+  fi
+  if [[ $OSTYPE == linux* ]]; then options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr); fi
+}

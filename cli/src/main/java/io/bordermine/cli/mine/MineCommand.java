@@ -3,12 +3,17 @@ package io.bordermine.cli.mine;
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.cli.options.OutputOptions;
+import io.bordermine.cli.options.RuleOptions;
 import io.bordermine.cli.options.ThresholdOptions;
 import io.bordermine.cli.options.UsageException;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.RuleGenerator;
+import io.bordermine.core.analysis.RuleQuery;
+import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.export.ResultColumns;
 import java.nio.file.Path;
@@ -16,6 +21,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,6 +38,7 @@ import picocli.CommandLine.Spec;
 public final class MineCommand implements Runnable {
   private static final int MAX_THREAD_COUNT = 1024;
   private static final int MAX_ITEMSET_LIMIT = 100_000_000;
+  private static final double INITIAL_TOP_K_SUPPORT = 0.5;
 
   @Spec private CommandSpec command;
 
@@ -39,6 +47,17 @@ public final class MineCommand implements Runnable {
 
   @Mixin private ThresholdOptions thresholdOptions;
   @Mixin private FilterOptions filterOptions;
+
+  @Option(
+      names = "--top-k",
+      paramLabel = "K",
+      description = "Only the K most frequent itemsets; needs no threshold.")
+  private @Nullable Integer topK;
+
+  @Option(names = "--rules", description = "Print association rules; each rule option implies it.")
+  private boolean rules;
+
+  @Mixin private RuleOptions ruleOptions;
   @Mixin private InputOptions inputOptions;
   @Mixin private OutputOptions outputOptions;
 
@@ -55,24 +74,35 @@ public final class MineCommand implements Runnable {
   public void run() {
     checkRange("--threads", threadCount, MAX_THREAD_COUNT);
     checkRange("--max-itemsets", maxItemsets, MAX_ITEMSET_LIMIT);
+    if (topK != null) {
+      checkRange("--top-k", topK, maxItemsets);
+    }
+    rules |= ruleOptions.isPresent();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       mineFiles(new ScanContext(executor, threadCount, () -> false));
     }
   }
 
   private void mineFiles(ScanContext context) {
-    Threshold threshold = thresholdOptions.getThreshold();
     ItemsetFilter filter = filterOptions.toFilter();
+    // Which itemsets are maximal depends on the threshold, so --top-k cannot choose it.
+    boolean thresholdRequired = topK == null || filter.kind() == ItemsetKind.MAXIMAL;
+    Threshold threshold =
+        thresholdRequired || thresholdOptions.isPresent() ? thresholdOptions.getThreshold() : null;
+    RuleQuery ruleQuery = ruleOptions.toQuery(Integer.MAX_VALUE);
     long startTime = System.nanoTime();
     LocalMiner miner = new LocalMiner(maxItemsets, context);
     for (Path file : files) {
       inputOptions.createReader(file, context).readBaskets(miner::addBatch);
     }
     long readTime = System.nanoTime();
-    ItemsetSelection selection = miner.selectItemsets(threshold, filter, false);
+    ItemsetSelection selection = selectItemsets(miner, threshold, filter);
     FrequentItemsets source = selection.getSource();
     ResultColumns result =
-        ResultColumns.ofItemsets(selection.toTable(), source.getBasketCount(), null);
+        rules
+            ? ResultColumns.ofRules(
+                RuleGenerator.generateRules(selection, ruleQuery, _ -> {}), null)
+            : ResultColumns.ofItemsets(selection.toTable(), source.getBasketCount(), null);
     long minedTime = System.nanoTime();
     outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, output));
     command
@@ -80,13 +110,27 @@ public final class MineCommand implements Runnable {
         .getErr()
         .printf(
             Locale.ROOT,
-            "%d itemsets in %d baskets at minimum count %d (read %.2f s, mine %.2f s, write %.2f s)%n",
+            "%d %s in %d baskets at minimum count %d (read %.2f s, mine %.2f s, write %.2f s)%n",
             result.getRowCount(),
+            rules ? "rules" : "itemsets",
             source.getBasketCount(),
             source.getMinCount(),
             (readTime - startTime) / 1e9,
             (minedTime - readTime) / 1e9,
             (System.nanoTime() - minedTime) / 1e9);
+  }
+
+  private ItemsetSelection selectItemsets(
+      LocalMiner miner, @Nullable Threshold threshold, ItemsetFilter filter) {
+    Function<Threshold, ItemsetSelection> select =
+        value -> miner.selectItemsets(value, filter, rules);
+    if (topK == null) {
+      return select.apply(threshold);
+    }
+    return (threshold == null
+            ? TopKSearch.findCandidates(topK, INITIAL_TOP_K_SUPPORT, select)
+            : select.apply(threshold))
+        .keepTop(topK);
   }
 
   private static void checkRange(String option, int value, int maximum) {

@@ -5,6 +5,7 @@ import static io.bordermine.core.analysis.Parameters.createError;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.analysis.Parameters;
+import io.bordermine.core.analysis.RuleQuery;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -127,7 +128,7 @@ final class RequestParameters {
     return findText(name)
         .map(text -> {
           try {
-            return new BigDecimal(text.strip().replaceFirst(" ?%$", "e-2"));
+            return RuleQuery.parseMinimum(text);
           } catch (NumberFormatException e) {
             throw createTypeError(name, "a number or a percentage", fields.get(name));
           }

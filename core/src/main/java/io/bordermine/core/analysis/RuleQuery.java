@@ -32,4 +32,9 @@ public record RuleQuery(
               + minConfidence);
     }
   }
+
+  /** Parses a number or a percentage, or throws {@link NumberFormatException}. */
+  public static BigDecimal parseMinimum(String text) {
+    return new BigDecimal(text.strip().replaceFirst(" ?%$", "e-2"));
+  }
 }

@@ -1,0 +1,111 @@
+package io.bordermine.cli.options;
+
+import io.bordermine.core.analysis.RuleMeasure;
+import io.bordermine.core.analysis.RuleQuery;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The conditions and the order of association rules. */
+public final class RuleOptions {
+  @Option(names = "--min-confidence", paramLabel = "X", description = "Fraction or percentage.")
+  private @Nullable String minConfidence;
+
+  @Option(names = "--min-lift", paramLabel = "X", description = "Minimum lift.")
+  private @Nullable String minLift;
+
+  @Option(names = "--min-leverage", paramLabel = "X", description = "Minimum leverage.")
+  private @Nullable String minLeverage;
+
+  @Option(names = "--min-conviction", paramLabel = "X", description = "Minimum conviction.")
+  private @Nullable String minConviction;
+
+  @Option(
+      names = "--antecedent",
+      paramLabel = "ITEM",
+      description = "Item required in the antecedent; repeatable.")
+  private List<String> antecedent = new ArrayList<>();
+
+  @Option(
+      names = "--consequent",
+      paramLabel = "ITEM",
+      description = "Item required in the consequent; repeatable.")
+  private List<String> consequent = new ArrayList<>();
+
+  @Option(
+      names = "--max-antecedent-length",
+      paramLabel = "N",
+      description = "Maximum items in the antecedent.")
+  private @Nullable Integer maxAntecedentLength;
+
+  @Option(
+      names = "--max-consequent-length",
+      paramLabel = "N",
+      description = "Maximum items in the consequent.")
+  private @Nullable Integer maxConsequentLength;
+
+  @Option(
+      names = "--sort",
+      paramLabel = "MEASURE",
+      description = "support, confidence, lift (default), leverage or conviction.")
+  private RuleMeasure sort = RuleMeasure.LIFT;
+
+  /** Returns the options as fields of an API request. */
+  public Map<String, Object> toFields() {
+    Map<String, Object> parameters = new HashMap<>();
+    parameters.put("minConfidence", minConfidence);
+    parameters.put("minLift", minLift);
+    parameters.put("minLeverage", minLeverage);
+    parameters.put("minConviction", minConviction);
+    parameters.put("antecedent", antecedent);
+    parameters.put("consequent", consequent);
+    parameters.put("maxAntecedentLength", maxAntecedentLength);
+    parameters.put("maxConsequentLength", maxConsequentLength);
+    parameters.put("sort", sort.name().toLowerCase(Locale.ROOT));
+    parameters.values().removeIf(Objects::isNull);
+    return parameters;
+  }
+
+  /** Returns whether any option differs from its default. */
+  public boolean isPresent() {
+    return !toFields().equals(new RuleOptions().toFields());
+  }
+
+  public RuleQuery toQuery(int limit) {
+    Map<RuleMeasure, BigDecimal> minimums = new EnumMap<>(RuleMeasure.class);
+    addMinimum(minimums, RuleMeasure.CONFIDENCE, minConfidence);
+    addMinimum(minimums, RuleMeasure.LIFT, minLift);
+    addMinimum(minimums, RuleMeasure.LEVERAGE, minLeverage);
+    addMinimum(minimums, RuleMeasure.CONVICTION, minConviction);
+    return new RuleQuery(
+        minimums,
+        antecedent,
+        consequent,
+        Objects.requireNonNullElse(maxAntecedentLength, Integer.MAX_VALUE),
+        Objects.requireNonNullElse(maxConsequentLength, Integer.MAX_VALUE),
+        sort,
+        0,
+        limit);
+  }
+
+  private static void addMinimum(
+      Map<RuleMeasure, BigDecimal> minimums, RuleMeasure measure, @Nullable String text) {
+    if (text == null) {
+      return;
+    }
+    try {
+      minimums.put(measure, RuleQuery.parseMinimum(text));
+    } catch (NumberFormatException e) {
+      throw new UsageException(
+          "--min-%s must be a number or a percentage, but is '%s'"
+              .formatted(measure.name().toLowerCase(Locale.ROOT), text));
+    }
+  }
+}

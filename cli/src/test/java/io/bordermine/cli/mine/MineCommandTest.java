@@ -1,0 +1,199 @@
+package io.bordermine.cli.mine;
+
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** In these tests, a slash separates baskets and "7x" repeats one. */
+class MineCommandTest {
+  @TempDir private Path directory;
+  private final StringWriter errorOutput = new StringWriter();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          tea tea tea jam/jam rye/jam rye rye/oil | 0.5 | jam:3,rye:2,jam rye:2
+          7x tea jam/93x rye | 0.07 | jam:7,rye:93,tea:7,jam tea:7
+          51x tea jam/299949x rye | 0.00017 | jam:51,rye:299949,tea:51,jam tea:51
+          2x tea/8x rye | 0.25 | rye:8
+          2x bag tea/bag jam/bag | 0.5 | bag:4,tea:2,bag tea:2
+          2x bag tea/bag jam/bag | 0.5 --kind=closed | bag:4,bag tea:2
+          2x bag tea/bag jam/bag | 0.5 --kind=maximal | bag tea:2
+          2x tea jam/3x tea rye/4x rye | 0.2 --kind=maximal | jam tea:2,rye tea:3
+          2x tea jam/3x tea rye/4x rye | 0.2 --kind=closed | jam tea:2,rye tea:3,rye:7,tea:5
+          2x tea jam/3x tea rye/4x rye | 0.2 | jam tea:2,rye tea:3,rye:7,tea:5,jam:2
+          2x tea jam/3x tea rye/4x rye | 0.2 --kind=closed --max-length=1 | rye:7,tea:5
+          2x tea jam/3x tea rye/4x rye | 0.2 --max-length=1 --exclude=rye | tea:5,jam:2
+          """)
+  void listsItemsets(String baskets, String options, String expected) throws IOException {
+    assertEquals(Set.of(expected.split(",")), mineItemsets(baskets, "--min-support=" + options));
+  }
+
+  @Test
+  void findsTopItemsetsWithoutThreshold() throws IOException {
+    assertEquals(
+        Set.of("rye:7", "tea:5", "rye tea:3"),
+        mineItemsets("2x tea jam/3x tea rye/4x rye", "--top-k=3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--kind=all", "--kind=closed", "--kind=maximal", "--rules"})
+  void explainsEmptyResult(String option) throws IOException {
+    assertEquals(Set.of(), mineItemsets("tea/jam/rye", "--min-support=0.5 " + option));
+    assertTrue(errorOutput.toString().contains("in 3 baskets at minimum count 2"));
+  }
+
+  @Test
+  void ignoresEmptyCsvCells() throws IOException {
+    assertEquals(
+        Set.of("green tea:3", "nan:2", "rye loaf:2", "green tea nan:2"),
+        mineItemsets(
+            "green tea,rye loaf,nan,oil/green tea,,,/nan,green tea,,/rye loaf,,,",
+            "--min-support=0.5 --input-format=basket-csv"));
+  }
+
+  /** A rule is followed by its confidence, lift, leverage and conviction. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2x bag tea/bag jam/bag | 0.5 | 0.5 | bag>tea 0.500 1.000 0.000 1.000,tea>bag 1.000 1.000 0.000 null
+          2x tea jam/3x tea rye/4x rye | 0.2 | 60% | jam>tea 1.000 1.800 0.099 "Infinity",tea>rye 0.600 0.771 -0.099 0.556
+          2x tea jam/jam/rye | 0.5 | 1 | tea>jam 1.000 1.333 0.125 "Infinity"
+          """)
+  void listsRules(String baskets, String support, String confidence, String expected)
+      throws IOException {
+    String options = "--min-support=" + support + " --min-confidence=" + confidence;
+    assertEquals(
+        expected,
+        mineRows(baskets, options).map(MineCommandTest::formatRule).sorted().collect(joining(",")));
+  }
+
+  @Test
+  void handlesLongBaskets() throws IOException {
+    String items =
+        IntStream.rangeClosed(1, 45)
+            .mapToObj(item -> "i%02d".formatted(item))
+            .collect(joining(" "));
+    String baskets = "2x " + items + "/8x rye";
+    BordermineException error =
+        assertThrows(BordermineException.class, () -> mineItemsets(baskets, "--min-support=0.2"));
+    assertEquals(ErrorCode.RESULT_TOO_LARGE, error.getCode());
+    assertTrue(error.toString().contains("limit of 5000000"));
+    for (String kind : List.of("closed", "maximal")) {
+      assertEquals(
+          Set.of(items + ":2", "rye:8"), mineItemsets(baskets, "--min-support=0.2 --kind=" + kind));
+    }
+    assertEquals(Set.of("rye:8"), mineItemsets(baskets, "--min-support=0.3"));
+    assertEquals(
+        46 + 45 * 44 / 2, mineItemsets(baskets, "--min-support=0.2 --max-length=2").size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "-0.1", "50"})
+  void refusesThresholdOutsideRange(String support) {
+    BordermineException error =
+        assertThrows(
+            BordermineException.class,
+            () -> mineItemsets("2x tea/jam", "--min-support=" + support));
+    assertEquals(2, error.getCode().getExitStatus());
+    assertTrue(error.toString().contains("a fraction above 0 and at most 1"));
+  }
+
+  @Test
+  void matchesPublishedCountsOfPublicData() throws IOException {
+    Path data = Path.of(System.getProperty("bordermine.root"), "..", "shared", "data");
+    assumeTrue(Files.isDirectory(data));
+    List<String> rows = Files.readAllLines(data.resolve("expected.tsv"));
+    for (String row : rows.subList(1, rows.size())) {
+      List<String> expected = List.of(row.split("\t"));
+      List<String> actual = new ArrayList<>(expected.subList(0, 2));
+      for (String kind : List.of("all", "closed", "maximal")) {
+        Path output =
+            runCommand(
+                data.resolve(expected.get(0)),
+                "--min-count=" + expected.get(1) + " --kind=" + kind);
+        try (Stream<String> lines = Files.lines(output)) {
+          actual.add(Long.toString(lines.count()));
+        }
+      }
+      assertEquals(expected, actual);
+    }
+  }
+
+  private Set<String> mineItemsets(String baskets, String options) throws IOException {
+    return Set.of(
+        mineRows(baskets, options)
+            .map(row -> formatItems(row.get("items")) + ":" + row.get("count"))
+            .toArray(String[]::new));
+  }
+
+  private Stream<JsonNode> mineRows(String baskets, String options) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (String basket : baskets.split("/", -1)) {
+      String[] parts = basket.split("x ", 2);
+      text.repeat(
+          parts[parts.length - 1] + "\n", parts.length == 2 ? Integer.parseInt(parts[0]) : 1);
+    }
+    Path output = runCommand(Files.writeString(directory.resolve("baskets"), text), options);
+    return Files.readAllLines(output).stream().map(JsonMapper.shared()::readTree);
+  }
+
+  private Path runCommand(Path input, String options) {
+    Path output = directory.resolve("result.ndjson");
+    List<String> arguments =
+        new ArrayList<>(List.of(input.toString(), "--threads=2", "-o=" + output));
+    arguments.addAll(List.of(options.split(" ")));
+    MineCommand command = new MineCommand();
+    new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setErr(new PrintWriter(errorOutput))
+        .parseArgs(arguments.toArray(String[]::new));
+    command.run();
+    return output;
+  }
+
+  private static String formatRule(JsonNode rule) {
+    return formatItems(rule.get("antecedent"))
+        + ">"
+        + formatItems(rule.get("consequent"))
+        + Stream.of("confidence", "lift", "leverage", "conviction")
+            .map(rule::get)
+            .map(value ->
+                value.isNumber()
+                    ? String.format(Locale.ROOT, " %.3f", value.asDouble())
+                    : " " + value)
+            .collect(joining());
+  }
+
+  private static String formatItems(JsonNode items) {
+    return items.valueStream().map(JsonNode::asString).collect(joining(" "));
+  }
+}
