@@ -116,11 +116,8 @@ final class Deployment {
     try (InputStream unit = Deployment.class.getResourceAsStream(SYSTEMD_UNIT)) {
       Files.write(bundle.resolve(SYSTEMD_UNIT), unit.readAllBytes());
     }
-    for (ProcessConfiguration process : view.processes()) {
-      if (!hostProcesses.contains(process)) {
-        // The process may have moved away from this host.
-        Files.deleteIfExists(JvmOptions.getFile(bundle, process.id()));
-      } else if (!hasCertificate(bundle, process.id(), createIdentity(view, process))) {
+    for (ProcessConfiguration process : hostProcesses) {
+      if (!hasCertificate(bundle, process.id(), createIdentity(view, process))) {
         issueCertificate(process);
       }
     }

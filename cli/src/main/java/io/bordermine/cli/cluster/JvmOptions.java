@@ -70,6 +70,15 @@ final class JvmOptions {
       double percent = computeHeapPercent(process.role(), hostProcesses);
       writeFile(directory, process, createOptions(cluster, process, percent));
     }
+    // These files also list the processes of the host, so those of removed processes must go.
+    var expected = hostProcesses.stream().map(process -> getFile(directory, process.id())).toList();
+    try (var files = Files.newDirectoryStream(directory.resolve("jvm"), "*.options")) {
+      for (Path file : files) {
+        if (!expected.contains(file)) {
+          Files.delete(file);
+        }
+      }
+    }
   }
 
   /** Sites get less than a whole machine because their baskets are outside the heap. */

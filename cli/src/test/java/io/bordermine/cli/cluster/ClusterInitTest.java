@@ -81,6 +81,15 @@ final class ClusterInitTest {
   }
 
   @Test
+  void removesProcessesOfRemovedSiteFromBundle() throws Exception {
+    Path options = directory.resolve("hosts/a1.invalid/jvm/b-primary.options");
+    runInit(HOST_LIST + "site b a1.invalid a2.invalid");
+    assertTrue(Files.exists(options));
+    runInit(HOST_LIST);
+    assertFalse(Files.exists(options));
+  }
+
+  @Test
   void readsHostListAsSpreadsheetsSaveIt() throws Exception {
     assertEquals(
         runInit(HOST_LIST),
