@@ -46,6 +46,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final Options options;
   private final Routes routes = new Routes();
+  private final RequestGuard guard;
   private final Javalin javalin;
 
   /**
@@ -79,7 +80,9 @@ public final class HttpServer implements AutoCloseable {
     registration.accept(routes);
     Gauge.builder("bordermine.ready", () -> options.notReadyReason().get().isEmpty() ? 1 : 0)
         .register(options.metrics());
+    guard = new RequestGuard(options.credentials(), options.trustedOrigins());
     javalin = Javalin.start(this::configureJavalin);
+    guard.abortRevokedRequests(javalin.jettyServer().server().getScheduler());
   }
 
   /** Starts a server without credentials on a free loopback port. */
@@ -137,7 +140,6 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void configureRoutes(RoutesConfig config) {
-    var guard = new RequestGuard(options.credentials(), options.trustedOrigins());
     ExceptionHandler<Exception> errorHandler =
         (failure, context) -> {
           ErrorResponses.writeResponse(failure, context);
@@ -152,9 +154,7 @@ public final class HttpServer implements AutoCloseable {
           route.path(),
           context -> {
             context.attribute(ROUTE_ATTRIBUTE, route.method() + " " + route.path());
-            guard.checkRequest(context, route.access());
-            guard.addResponseHeaders(context);
-            route.handler().handle(context);
+            guard.handleRequest(context, route);
           });
     }
   }

@@ -4,32 +4,68 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Loopback;
+import io.bordermine.runtime.security.RevocationList;
 import io.bordermine.runtime.security.Token;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** Admits a request by its token or, without credentials, by its Host and Origin headers. */
 final class RequestGuard {
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final Duration REVOCATION_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final @Nullable Credentials credentials;
   private final List<String> trustedOrigins;
+  private final Map<EndPoint, Token> activeTokens = new ConcurrentHashMap<>();
 
   RequestGuard(@Nullable Credentials credentials, List<URI> trustedOrigins) {
     this.credentials = credentials;
     this.trustedOrigins = trustedOrigins.stream().map(URI::toString).toList();
   }
 
-  void checkRequest(Context context, Access access) {
+  /** Runs the handler of {@code route} if the request has the access that it requires. */
+  void handleRequest(Context context, Routes.Route route) throws Exception {
+    EndPoint socket =
+        ServletContextRequest.getServletContextRequest(context.req())
+            .getConnectionMetaData()
+            .getConnection()
+            .getEndPoint();
     if (credentials == null) {
-      checkBrowserHeaders(context, access);
-    } else if (access != Access.PUBLIC) {
-      checkPermission(context, access, verifyToken(context, credentials));
+      checkBrowserHeaders(context, route.access());
+    } else if (route.access() != Access.PUBLIC) {
+      Token token = verifyToken(context, credentials);
+      checkPermission(context, route.access(), token);
+      activeTokens.put(socket, token);
+    }
+    try {
+      addResponseHeaders(context);
+      route.handler().handle(context);
+    } finally {
+      activeTokens.remove(socket);
+    }
+  }
+
+  /** Periodically aborts the requests whose token was revoked: a watch never ends by itself. */
+  void abortRevokedRequests(Scheduler scheduler) {
+    if (credentials != null) {
+      RevocationList revocations = credentials.getRevocations();
+      activeTokens.forEach((socket, token) -> {
+        if (revocations.contains(token.serial())) {
+          socket.close();
+        }
+      });
+      scheduler.schedule(() -> abortRevokedRequests(scheduler), REVOCATION_CHECK_INTERVAL);
     }
   }
 

@@ -3,9 +3,12 @@ package io.bordermine.systemtests;
 import static io.bordermine.systemtests.ClusterFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.MessageLite;
+import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClientTls;
@@ -26,7 +29,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -110,9 +115,19 @@ final class SecurityTest {
         waitUntil(id + " has loaded " + serial, () -> cluster.readLog(id).contains(serial));
         assertEquals(200, sendRequest(id, "GET", "/metrics", oldToken).statusCode());
       }
+      var watchRequest =
+          HttpRequest.newBuilder(cluster.getUrl(findLeader(client)).resolve("/v1/watch"))
+              .header("Authorization", "Bearer " + oldToken)
+              .header("Content-Type", "application/json")
+              .POST(HttpRequest.BodyPublishers.ofString("{\"minSupport\": 0.75}"));
+      var watch = http.send(watchRequest.build(), HttpResponse.BodyHandlers.ofInputStream());
+      assertEquals(200, watch.statusCode());
       runCredentialCommand(
           "revoke",
           Stream.concat(Stream.of("--keep-newest", "analyst"), processIds.stream()).toList());
+      assertTimeoutPreemptively(
+          Duration.ofSeconds(60),
+          () -> assertThrows(IOException.class, watch.body()::readAllBytes));
       for (String id : processIds) {
         waitUntil(
             id + " refuses the revoked token",
@@ -175,6 +190,13 @@ final class SecurityTest {
       network.connect(address, loop, handler).send(message.toByteArray());
       return firstEvent.get(60, TimeUnit.SECONDS);
     }
+  }
+
+  private static String findLeader(BordermineClient client) {
+    return client
+        .callCoordinator(ApiRequest.createGet("/v1/status", Map.of()))
+        .path("coordinator")
+        .asString();
   }
 
   /** The access policy, stated independently of the routes. */

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.TrustAnchor;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -116,16 +114,10 @@ public final class Credentials {
     return keyManager.getCertificate();
   }
 
-  public KeyManager getKeyManager() {
-    return keyManager;
-  }
-
-  /** Returns a trust manager for the cluster's unrevoked certificates with an accepted role. */
-  public TrustManager createTrustManager(Predicate<String> acceptedRoles)
-      throws GeneralSecurityException {
+  private TrustManager createTrustManager() throws GeneralSecurityException {
     var parameters = new PKIXBuilderParameters(Set.of(new TrustAnchor(authority, null)), null);
     parameters.setRevocationEnabled(false);
-    parameters.addCertPathChecker(new PeerChecker(acceptedRoles));
+    parameters.addCertPathChecker(new RevocationChecker());
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(new CertPathTrustManagerParameters(parameters));
     return factory.getTrustManagers()[0];
@@ -141,33 +133,17 @@ public final class Credentials {
 
   private SSLContext createSslContext() throws GeneralSecurityException {
     SSLContext context = SSLContext.getInstance("TLS");
-    context.init(
-        new KeyManager[] {keyManager}, new TrustManager[] {createTrustManager(role -> true)}, null);
+    context.init(new KeyManager[] {keyManager}, new TrustManager[] {createTrustManager()}, null);
     return context;
   }
 
-  private final class PeerChecker extends PKIXCertPathChecker {
-    private final Predicate<String> acceptedRoles;
-
-    PeerChecker(Predicate<String> acceptedRoles) {
-      this.acceptedRoles = acceptedRoles;
-    }
-
+  private final class RevocationChecker extends PKIXCertPathChecker {
     @Override
     public void check(Certificate certificate, Collection<String> unresolvedExtensions)
         throws CertPathValidatorException {
-      var peer = (X509Certificate) certificate;
-      String subject = "certificate " + peer.getSerialNumber().toString(16);
-      if (revocations.contains(peer.getSerialNumber())) {
-        throw new CertPathValidatorException(subject + " is revoked");
-      }
-      try {
-        String role = NodeIdentity.fromCertificate(peer).role();
-        if (!acceptedRoles.test(role)) {
-          throw new CertPathValidatorException(subject + " has the refused role " + role);
-        }
-      } catch (CertificateParsingException e) {
-        throw new CertPathValidatorException(e);
+      var serial = ((X509Certificate) certificate).getSerialNumber();
+      if (revocations.contains(serial)) {
+        throw new CertPathValidatorException("certificate " + serial.toString(16) + " is revoked");
       }
     }
 
