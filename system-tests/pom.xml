@@ -31,4 +31,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A test class runs a whole cluster, so each gets four cores. -->
+          <forkCount>0.25C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
