@@ -17,6 +17,7 @@ final class Reconciler {
   private final long minSequence;
   private long fetchSequence;
   private long resentCount;
+  private boolean replicaTailIsStale;
   private boolean reconciled;
 
   Reconciler(Copy copy, long minSequence) {
@@ -29,12 +30,35 @@ final class Reconciler {
     return new RecordId(reply.getTailSequence(), reply.getTailHash());
   }
 
+  private static RecordId getCommitted(ReplicationReply reply) {
+    return new RecordId(reply.getCommittedSequence(), reply.getCommittedHash());
+  }
+
   ReplicationRequest.Builder planRequest(ReplicationReply reply) throws IOException {
+    try {
+      return compareLogs(reply);
+    } catch (RecordTransfer.DivergenceException e) {
+      if (!index.isComplete() || !index.containsRecord(getCommitted(reply))) {
+        throw e;
+      }
+      // A copy of a replica's files can hold a record that never became durable.
+      replicaTailIsStale = true;
+      return resendLog(reply);
+    }
+  }
+
+  /** Sends the log from its start, because the first stale sequence is unknown. */
+  private ReplicationRequest.Builder resendLog(ReplicationReply reply) throws IOException {
+    Transfer resent = transfers.readTransfer(reply.getTransfer(), resentCount + 1);
+    resentCount += resent.getRecordsCount();
+    return ReplicationRequest.newBuilder().setTransfer(resent);
+  }
+
+  private ReplicationRequest.Builder compareLogs(ReplicationReply reply) throws IOException {
     Transfer received = reply.getTransfer();
     boolean linked = transfers.applyTransfer(received);
     RecordId replicaTail = getTail(reply);
-    RecordId replicaCommitted =
-        new RecordId(reply.getCommittedSequence(), reply.getCommittedHash());
+    RecordId replicaCommitted = getCommitted(reply);
     long pushSequence = 0;
     if (index.containsRecord(replicaTail)) {
       index.advanceCommitted(replicaTail);
@@ -50,11 +74,10 @@ final class Reconciler {
       }
     } else if (reconciled) {
       throw new IOException("the replica confirmed unknown sequence " + replicaTail.sequence());
-    } else if (index.containsRecord(replicaCommitted)) {
-      // Corruption has exposed a superseded frame on the replica, at an unknown sequence.
-      Transfer resent = transfers.readTransfer(received, resentCount + 1);
-      resentCount += resent.getRecordsCount();
-      return ReplicationRequest.newBuilder().setTransfer(resent);
+    } else if ((replicaTailIsStale || reply.getIncomplete())
+        && index.containsRecord(replicaCommitted)) {
+      // On an incomplete replica, corruption has exposed a superseded frame.
+      return resendLog(reply);
     } else {
       transfers.checkReplaceable(replicaTail);
       long nextSequence = findFetchSequence(linked, received.getRecordsCount());

@@ -50,15 +50,18 @@ final class ReplicaRole implements Cancellable {
   /** Runs in the disk queue. */
   private ReplicationReply.Builder executeRequest(ReplicationRequest request) throws IOException {
     LogIndex index = copy.getIndex();
-    index.advanceCommitted(RecordId.of(index.getTail()));
+
     if (!transfers.applyTransfer(request.getTransfer())) {
       throw new IOException("the records do not follow sequence " + index.getTail().sequence());
     }
-    // Filling a gap attaches the records beyond it.
+
     RecordId tail = RecordId.of(index.getTail());
-    index.advanceCommitted(tail);
+    if (request.getReconciled()) {
+      index.advanceCommitted(tail);
+    }
     return ReplicationReply.newBuilder()
         .setTransfer(transfers.readTransfer(request.getTransfer(), request.getFetchSequence()))
+        .setIncomplete(!index.isComplete())
         .setTailSequence(tail.sequence())
         .setTailHash(tail.chainHash())
         .setCommittedSequence(index.getCommitted().sequence())

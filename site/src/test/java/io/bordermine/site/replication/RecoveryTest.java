@@ -178,6 +178,21 @@ class RecoveryTest {
   }
 
   @Test
+  void committedRecordSupersedesUnsyncedRecordOfReplicaSnapshot() throws IOException {
+    site.insertBatch("a");
+    SimulatedDisk.Snapshot durable = replica.disk.takeSnapshot();
+    replica.disk.scheduleFault(1, replica.machine::crash);
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("unsynced"));
+    SimulatedDisk.Snapshot cached = replica.disk.takeSnapshot();
+    primary.restartWith(SimulatedDisk::wipe);
+    replica.restartWith(disk -> disk.restoreSnapshot(durable));
+    site.waitUntilWritable();
+    site.insertBatch("b");
+    replica.restartWith(disk -> disk.restoreSnapshot(cached));
+    assertBothLogs(List.of("a", "b"));
+  }
+
+  @Test
   void recordThatBothCopiesLostStopsTheSite() {
     insertBatches(10);
     primary.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_HEADER_OFFSET));
