@@ -1,0 +1,69 @@
+# Ingestion speed and memory
+
+Targets: acknowledgement p99 of 50 ms during a cold query, a bulk load of 500,000 baskets/s a core, and
+writes within 30 s of losing a copy when there is a spare.
+
+Setup: one site of 7.5M generated baskets, real processes on loopback without TLS, both copies on one ext4
+virtual disk. Each copy had a 2 GiB heap and was pinned to one core. The 32-core machine had a load average of 25
+to 85 from other work, which also ran on those cores, so CPU seconds are more reliable than wall time. They
+include the JIT compiler, the collector and building the counting segments.
+
+```sh
+bin/bordermine cluster start --data-dir DIR --sites 1 --no-count-ahead
+mvn -q -pl benchmarks -am compile
+java -cp 'benchmarks/target/classes:target/current/lib/*' io.bordermine.benchmarks.IngestionBenchmark \
+  --cluster DIR/cluster.json --batch-intervals 144 --clients 2
+```
+
+## Throughput
+
+Each cell lists the three thirds of one load into fresh processes.
+
+| Batches | Thousand baskets/s, wall | Primary CPU s | Replica CPU s |
+|---|---|---|---|
+| 83,000 baskets, 2 clients | 255, 286, 855 | 6.9, 3.4, 2.9 | 2.5, 1.2, 0.8 |
+| The same, with fewer copies of the body | 398, 594, 869 | 6.0, 4.2, 2.9 | 2.6, 1.1, 0.9 |
+| 578 baskets, 4 clients | 101, 187, 220 | 24.5, 12.9, 11.3 | 12.8, 8.3, 4.8 |
+| The same, second run, with a spare | 74, 114, 138 | 32.5, 21.0, 17.5 | 14.8, 8.6, 7.3 |
+
+A bulk load reaches 570,000 baskets a CPU second of the primary from a cold start, and 870,000 once compiled.
+Counting both copies, that is 425,000 and 680,000. In wall time the whole load made 349,000 and 561,000 a
+second. A history that is loaded in 10-minute batches misses the target by a factor of 2 to 4.
+
+Profile of the primary in a bulk load: HTTP threads 6.4 s, JIT compilers 6.0 s (start-up included), collector
+3.4 s (2.5 s of it in the kernel), counting segments 1.5 s, disk 0.6 s, replication and event loop 0.8 s. The
+largest Java frame is the parser's dictionary lookup (23% of samples); encoding and hashing take 14%. Reading the
+body took 8%, so two of its copies were removed, with no measurable gain (13.2 s before, 13.1 s after).
+
+## Acknowledgement latency
+
+One client sends 580 baskets on a new connection, then waits 20 ms.
+
+| Site | Writes | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| Idle | 300 | 12.0 ms | 27.6 ms | 37 ms |
+| During cold queries | 4,154 | 11.9 ms | 36.2 ms | 278 ms |
+
+In that run the query at 0.05% took 21 s, and those at 0.005% and 0.003% reached their 60 s timeouts. The cause was
+not isolated: scans run at low priority, the cores were contended, and writes came at 18,000 times the normal rate.
+
+## Recovery
+
+One run each, with 10.1M baskets in 17,414 records.
+
+| Event | Time |
+|---|---|
+| Launch of a killed replica, to the next acknowledgement | 3.7 s |
+| The same with an empty disk | 5.8 s |
+| Kill of the primary, to the next acknowledgement with the spare | 18.5 s, of which 15 s is the silence timeout |
+| `backup` | 2.3 s |
+
+## Limits
+
+The first memory budget charged 16 times a body's size. That was wrong for a body of distinct short names: 4 MB
+of them exhausted a 128 MiB heap. The budget now charges 12 bytes for each body byte and 200 for each possible name,
+and `HeapLimitTest` runs the worst bodies under that heap.
+
+The first 413 was sent without reading the body. Python's `http.client`, which sends everything before it reads,
+saw a broken pipe instead, and the API tells a client to repeat after that. The server now replies and then discards
+up to 1 GiB.
