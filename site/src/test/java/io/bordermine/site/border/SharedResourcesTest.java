@@ -1,0 +1,81 @@
+package io.bordermine.site.border;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.site.border.ScanScheduler.Job;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SharedResourcesTest {
+  private final Simulation simulation = new Simulation(1);
+  private final NodeRuntime runtime = simulation.addNode("site").start();
+  private final SharedResources shared = new SharedResources();
+  private final List<String> events = new ArrayList<>();
+
+  @Test
+  void foregroundAndPromotedScansRunFirst() {
+    Job promoted = shared.scheduler.createJob(runtime, true);
+    Job cancelled = shared.scheduler.createJob(runtime, false);
+    List<CompletableFuture<Boolean>> results =
+        List.of(
+            submitEvent(shared.scheduler.createJob(runtime, true), "background"),
+            submitEvent(cancelled, "cancelled"),
+            submitEvent(promoted, "promoted"),
+            submitEvent(shared.scheduler.createJob(runtime, false), "foreground"));
+    promoted.promoteToForeground();
+    cancelled.cancel();
+    assertTrue(results.get(1).isCancelled());
+    simulation.waitFor(results.getFirst(), TestCoordinator.TIMEOUT);
+    assertEquals(List.of("foreground", "promoted", "background"), events);
+  }
+
+  @Test
+  void foregroundScanPreemptsARunningBackgroundScan() {
+    Job background = shared.scheduler.createJob(runtime, true);
+    simulation.waitFor(
+        background.submitScan(
+            context -> context.runLoop(2, () -> events, (_, index) -> runBackgroundUnit(index))),
+        TestCoordinator.TIMEOUT);
+    assertEquals(List.of("unit 0", "foreground", "unit 0", "unit 1"), events);
+  }
+
+  private void runBackgroundUnit(int index) {
+    events.add("unit " + index);
+    if (events.size() == 1) {
+      CompletableFuture<Boolean> foreground =
+          submitEvent(shared.scheduler.createJob(runtime, false), "foreground");
+      simulation.runFor(Duration.ofMillis(50));
+      assertFalse(foreground.isDone());
+    }
+  }
+
+  @Test
+  void copiesShareOneFetchAndOnePlanUntilTheLastRelease() {
+    Plan plan = Plan.EMPTY.extend(new PlanDelta(0.1, List.of("a"), new long[0], new int[0]));
+    PlanCache.Reference first = shared.plans.acquireReference(plan.getVersion());
+    PlanCache.Reference second = shared.plans.acquireReference(plan.getVersion());
+    assertTrue(first.claimFetch(0));
+    assertFalse(second.claimFetch(1));
+    PreparedPlan decoded =
+        simulation.waitFor(
+            first.decodePlan(() -> plan, runtime.workers()), TestCoordinator.TIMEOUT);
+    shared.plans.releaseReference(first);
+    assertSame(decoded, second.getPlan().getNow(null));
+    shared.plans.releaseReference(second);
+    assertFalse(shared.plans.acquireReference(plan.getVersion()).getPlan().isDone());
+  }
+
+  private CompletableFuture<Boolean> submitEvent(Job job, String event) {
+    return job.submitScan(_ -> events.add(event));
+  }
+}
