@@ -55,7 +55,8 @@ run and the recount, and the whole check took 48 s.
 A timed download only copies into recycled buffers. Each analyst has its own HTTP client, because a JDK client has one
 selector thread. The report includes the driver's CPU and collection time for each phase. With 40 analysts it used about
 one core. Those counters also showed 556 ms of collection in one 9-second phase under the parallel collector, so
-`replay` now runs on G1 with a pause target.
+`replay` now runs on G1 with a pause target of 20 ms. Its pauses add up to 2% to 3% of a small run with three
+collector threads; single pauses were not measured.
 
 ## The demo
 

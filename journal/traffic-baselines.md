@@ -40,7 +40,14 @@ One shared machine, two site processes, no count-ahead, no link limits.
 | Bytes for each batch | `--sites 4 --baskets 30000000 --analysts 0 --compression 100 --duration 36` | 9,244 | 54,532 |
 
 The last row is 17%, but it does not measure an idle cluster. It began right after a query, while the engine still
-refreshed both tiers exactly. `--idle` was added to wait that period out.
+refreshed both tiers exactly. `--idle` was added to wait that period out. At commit 48ce697, without drift summaries:
+
+| After the idle period | Bytes for each batch | Share | Is the set current? |
+|---|---|---|---|
+| No client | 26 | 0.05% | No: the coordinator requests nothing |
+| One `watch` at 0.05% | 11,461 | 21% | Yes, by exact refreshes |
+
+The first row looks like a pass and is not one. At that commit the target is missed by a factor of 21.
 
 ## What failed
 
