@@ -96,7 +96,7 @@ delete_unused_builds() {
 # Appends to $options the JVM options that suit the arguments of `mine`. Compiling takes much of a
 # short run; see journal/mine-command.md.
 add_mine_options() {
-  local argument previous='' byte_count=0 small_input_bytes=$((100 << 20))
+  local argument core_count previous='' byte_count=0 small_input_bytes=$((100 << 20))
   for argument in "$@"; do
     if [[ $previous == -o || $previous == --output ]]; then
       :
@@ -110,13 +110,14 @@ add_mine_options() {
     fi
     previous=$argument
   done
-  if ((byte_count < small_input_bytes)); then options+=(-Dbordermine.scalar=true); fi
-  if [[ $(nproc 2>/dev/null) == 1 ]]; then
-    if ((byte_count < small_input_bytes)); then
-      options+=(-XX:TieredStopAtLevel=1)
-    else
-      options+=(-XX:-TieredCompilation -Xbatch)
-    fi
+  core_count=$(nproc 2>/dev/null || echo 2)
+  if ((byte_count < small_input_bytes)); then
+    options+=(-Dbordermine.scalar=true)
+    ((core_count > 1)) || options+=(-XX:TieredStopAtLevel=1)
+  else
+    options+=(-XX:CompileCommand=quiet -XX:InlineSmallCode=600
+      '-XX:CompileCommand=CompileThresholdScaling,io.bordermine.counting.VectorPrimitives::*,0.02')
+    ((core_count > 1)) || options+=(-XX:-TieredCompilation -Xbatch -XX:CompileThreshold=40000)
   fi
   if [[ $OSTYPE == linux* ]]; then options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr); fi
 }
