@@ -2,11 +2,8 @@ package io.bordermine.coordinator.engine;
 
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.plan.Plan;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** Sound bounds at a cut that is later than the counted one. */
@@ -29,7 +26,7 @@ final class Approximation {
     return listItemsets(
         counts.getSharedPlan(),
         IntStream.range(0, counts.getPlan().size()).toArray(),
-        _ -> 0,
+        new float[0],
         minCount);
   }
 
@@ -38,51 +35,50 @@ final class Approximation {
     return listItemsets(
         prediction.plan(),
         findTrackedIndexes(prediction.plan().getPlan()),
-        index -> Math.round((double) prediction.supports()[index] * basketCount),
+        prediction.supports(),
         minCount);
   }
 
   private TierSnapshot.Result listItemsets(
-      SharedPlan listed, int[] trackedIndexes, IntToLongFunction estimateUntracked, long minCount) {
+      SharedPlan listed, int[] trackedIndexes, float[] predictedSupports, long minCount) {
     long[] totals = counts.getTotals();
-    long untrackedBound = counts.getUntrackedBound();
+    long untrackedBound = widenUpward(counts.getUntrackedBound());
     double growth = (double) basketCount / Math.max(1, counts.getBasketCount());
-    IntToLongFunction lower =
-        index ->
-            trackedIndexes[index] == Plan.ABSENT
-                ? 0
-                : Math.max(0, totals[trackedIndexes[index]] - widening.expired());
-    IntToLongFunction upper =
-        index ->
-            widenUpward(
-                trackedIndexes[index] == Plan.ABSENT
-                    ? untrackedBound
-                    : totals[trackedIndexes[index]]);
     long[] estimates = new long[trackedIndexes.length];
+    boolean[] isListed = new boolean[totals.length];
     for (int index = 1; index < estimates.length; index++) {
-      long estimate =
-          trackedIndexes[index] == Plan.ABSENT
-              ? estimateUntracked.applyAsLong(index)
-              : Math.round(totals[trackedIndexes[index]] * growth);
-      estimates[index] = Math.clamp(estimate, lower.applyAsLong(index), upper.applyAsLong(index));
+      int tracked = trackedIndexes[index];
+      if (tracked == Plan.ABSENT) {
+        estimates[index] =
+            Math.min(untrackedBound, Math.round((double) predictedSupports[index] * basketCount));
+      } else {
+        estimates[index] =
+            Math.clamp(
+                Math.round(totals[tracked] * growth),
+                widenDownward(totals[tracked]),
+                widenUpward(totals[tracked]));
+        isListed[tracked] = estimates[index] >= minCount;
+      }
+    }
+    long unlistedBound = untrackedBound;
+    for (int index = 1; index < totals.length; index++) {
+      unlistedBound = Math.max(unlistedBound, isListed[index] ? 0 : widenUpward(totals[index]));
     }
     int[] rows = PlanItemsets.selectRows(estimates, minCount);
-    BitSet listedIndexes = new BitSet(totals.length);
-    Arrays.stream(rows)
-        .map(index -> trackedIndexes[index])
-        .filter(index -> index != Plan.ABSENT)
-        .forEach(listedIndexes::set);
-    long unlistedBound = untrackedBound;
-    for (int index = listedIndexes.nextClearBit(1);
-        index < totals.length;
-        index = listedIndexes.nextClearBit(index + 1)) {
-      unlistedBound = Math.max(unlistedBound, totals[index]);
+    long[] lower = new long[rows.length];
+    long[] upper = new long[rows.length];
+    for (int row = 0; row < rows.length; row++) {
+      int tracked = trackedIndexes[rows[row]];
+      lower[row] = tracked == Plan.ABSENT ? 0 : widenDownward(totals[tracked]);
+      upper[row] = tracked == Plan.ABSENT ? untrackedBound : widenUpward(totals[tracked]);
     }
-    ItemsetTable.Bounds bounds =
-        new ItemsetTable.Bounds(
-            PlanItemsets.mapRows(rows, lower), PlanItemsets.mapRows(rows, upper));
     return new TierSnapshot.Result(
-        listed.getItemsets().createTable(rows, estimates, bounds), widenUpward(unlistedBound));
+        listed.getItemsets().createTable(rows, estimates, new ItemsetTable.Bounds(lower, upper)),
+        unlistedBound);
+  }
+
+  private long widenDownward(long count) {
+    return Math.max(0, count - widening.expired());
   }
 
   private long widenUpward(long count) {

@@ -34,6 +34,7 @@ final class Call {
   private static final Duration REFUSAL_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration SUSPECT_SILENCE = Uplink.HEARTBEAT_INTERVAL.multipliedBy(3);
   private static final int MAX_BACKOFF_EXPONENT = 3;
+  private static final int MAX_ATTEMPTS_PER_COPY = 6;
 
   private final SessionContext context;
   private final Request request;
@@ -51,9 +52,9 @@ final class Call {
    * Which copy to ask, and when to ask again.
    *
    * @param preferredNodes for each site the node that answered last, which has the counts at hand
-   * @param attemptsPerCopy how often a copy is asked before the other one
+   * @param hedgesEarly whether the other copy can answer cheaply, and is asked at the first retry
    */
-  record Routing(@Nullable String[] preferredNodes, Duration retryDelay, int attemptsPerCopy) {}
+  record Routing(@Nullable String[] preferredNodes, Duration retryDelay, boolean hedgesEarly) {}
 
   interface Handler {
     /** Handles a reply whose range {@code i} belongs to site {@code sites[i]}. */
@@ -184,11 +185,30 @@ final class Call {
       if (now < pending.retryNanos) {
         return null;
       }
-      return pending.attemptCount % routing.attemptsPerCopy() == 0
+      return shouldAskOtherCopy(site, pending, copy)
           ? copies.get((index + 1) % copies.size())
           : copy;
     }
     return copies.getFirst();
+  }
+
+  private boolean shouldAskOtherCopy(int site, PendingSite pending, SiteCopy asked) {
+    if (request.hasProbe()
+        || !pending.lastRefusal.isEmpty()
+        || pending.attemptCount % MAX_ATTEMPTS_PER_COPY == 0) {
+      return true;
+    }
+    // If many sites are late although they answer probes, the work is long, and a second copy
+    // would only compete for the site's uplink.
+    return routing.hedgesEarly()
+        && (!asked.getNode().equals(context.sites().getResponsiveNodes()[site])
+            || context.dispatcher().getLateRequestCount() <= 2 + context.sites().size() / 20);
+  }
+
+  int countLateSites() {
+    return context.nanoTime() - startNanos > routing.retryDelay().toNanos() / 2
+        ? pendingSites.size()
+        : 0;
   }
 
   void onReply(Reply reply) {

@@ -32,9 +32,6 @@ final class Expansion {
   private static final Logger LOGGER = LoggerFactory.getLogger(Expansion.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-  /** The other copy would have to repeat all earlier steps, so it is asked late. */
-  private static final int ATTEMPTS_PER_COPY = 5;
-
   private static final int MIN_SHARED_TASK_BYTES = 4096;
 
   private final SessionContext context;
@@ -80,7 +77,7 @@ final class Expansion {
                 ? context.sites().listPrimaryNodes()
                 : replacedTier.copyPreferredNodes(),
             RETRY_DELAY,
-            ATTEMPTS_PER_COPY);
+            false);
     this.startNanos = context.nanoTime();
     this.isGrowth = counts.getPlan().getVersion() != Plan.EMPTY.getVersion();
     this.plansInUse = List.of(counts.getSharedPlan());
@@ -89,6 +86,9 @@ final class Expansion {
 
   void start() {
     if (isGrowth) {
+      if (!background) {
+        planner.narrowMargin();
+      }
       planNextStep();
       return;
     }

@@ -18,7 +18,7 @@ final class ExpansionPlanner {
   /** The margin below the threshold may always hold this many itemsets. */
   private static final int MIN_MARGIN_BUDGET = 150_000;
 
-  private static final double PREDICTED_TARGET_FACTOR = 1.1;
+  private static final double NARROW_TARGET_FACTOR = 1.1;
 
   private final TierCounts counts;
   private final long minCount;
@@ -87,9 +87,9 @@ final class ExpansionPlanner {
     chunkSize = refused.expandedIndexes().length / 2;
   }
 
-  /** Leaves the many near misses of a prediction to background growth. */
+  /** Leaves the many itemsets just above the floor to background growth. */
   void narrowMargin() {
-    targetFactor = PREDICTED_TARGET_FACTOR;
+    targetFactor = NARROW_TARGET_FACTOR;
   }
 
   private long getTargetCount() {

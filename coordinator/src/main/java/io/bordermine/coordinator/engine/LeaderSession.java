@@ -169,7 +169,9 @@ final class LeaderSession implements ChildRegistry.Listener {
     prober.cancelRoundsBefore(
         executions.isEmpty() ? Long.MAX_VALUE : executions.getFirst().probeRound);
     for (Expansion expansion : tiers.getExpansions()) {
+      // Growth is completed in any case, because the next query would start it again.
       if (!expansion.getGoal().background()
+          && expansion.getReplacedTier() == null
           && executions.stream()
               .noneMatch(execution -> execution.getAwaitedExpansion() == expansion)) {
         expansion.cancel();

@@ -51,7 +51,7 @@ final class LookupExecution extends Execution {
         new Call(
             context,
             Request.newBuilder().setLookup(task),
-            new Call.Routing(sites.listPrimaryNodes(), RETRY_DELAY, 1),
+            new Call.Routing(sites.listPrimaryNodes(), RETRY_DELAY, true),
             new CountCollector(positions));
     call.addAllSites(positions);
     call.start();

@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.plan.Plan;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The items of every itemset of a plan in result order, so that building a result only copies. */
@@ -58,7 +57,9 @@ final class PlanItemsets {
   ItemsetTable createTable(int[] rows, long[] counts, ItemsetTable.@Nullable Bounds bounds) {
     int[] rowOffsets = new int[rows.length + 1];
     int[] sources = new int[rows.length];
+    long[] rowCounts = new long[rows.length];
     for (int row = 0; row < rows.length; row++) {
+      rowCounts[row] = counts[rows[row]];
       sources[row] = offsets[rows[row]];
       rowOffsets[row + 1] = rowOffsets[row] + offsets[rows[row] + 1] - sources[row];
     }
@@ -67,13 +68,6 @@ final class PlanItemsets {
       System.arraycopy(
           items, sources[row], rowItems, rowOffsets[row], rowOffsets[row + 1] - rowOffsets[row]);
     }
-    return new ItemsetTable(
-        itemNames, rowOffsets, rowItems, mapRows(rows, index -> counts[index]), bounds);
-  }
-
-  static long[] mapRows(int[] rows, IntToLongFunction function) {
-    long[] values = new long[rows.length];
-    Arrays.setAll(values, row -> function.applyAsLong(rows[row]));
-    return values;
+    return new ItemsetTable(itemNames, rowOffsets, rowItems, rowCounts, bounds);
   }
 }

@@ -40,7 +40,7 @@ final class Prober {
 
   Prober(SessionContext context, SitePosition[] published, IntConsumer onSiteAdvanced) {
     this.context = context;
-    this.routing = new Call.Routing(context.sites().listPrimaryNodes(), RETRY_DELAY, 1);
+    this.routing = new Call.Routing(context.sites().getResponsiveNodes(), RETRY_DELAY, true);
     this.onSiteAdvanced = onSiteAdvanced;
     this.verified = published.clone();
     this.answeredRounds = new long[published.length];

@@ -45,6 +45,7 @@ final class QueryExecution extends Execution {
   private long lastSnapshotMillis;
   private long nextApproximationNanos;
   private boolean answering;
+  private boolean exactAnswerStarted;
 
   /** What an approximate answer was based on. Another one is sent when this changes. */
   private record Basis(double floorSupport, boolean predicted, List<String> unreachableSites) {}
@@ -81,10 +82,14 @@ final class QueryExecution extends Execution {
       awaitedExpansion.getFailure(threshold).ifPresent(request::fail);
       awaitedExpansion = null;
     }
-    if (!answering && !request.isFinished()) {
+    // The exact answer does not wait for an approximate one, which is dropped if it comes second.
+    if (!exactAnswerStarted && !request.isFinished()) {
       pursueExactAnswer();
     }
-    if (!answering && !query.exactOnly() && context.nanoTime() >= nextApproximationNanos) {
+    if (!answering
+        && !exactAnswerStarted
+        && !query.exactOnly()
+        && context.nanoTime() >= nextApproximationNanos) {
       sendApproximationIfChanged();
     }
   }
@@ -114,6 +119,7 @@ final class QueryExecution extends Execution {
         awaitsRefresh = true;
       } else if (tier.isExact(threshold)) {
         TierSnapshot snapshot = tier.takeSnapshot();
+        exactAnswerStarted = true;
         sendAnswer(snapshot.getCut(), startMillis, laggingSites, snapshot::getExactResult);
         return;
       } else if (tierToGrow == null && !awaitsRefresh && !tiers.isSuperseded(tier)) {

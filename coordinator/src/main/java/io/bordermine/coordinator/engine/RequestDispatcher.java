@@ -13,6 +13,8 @@ final class RequestDispatcher {
   /** Starts at random, so that a reply to another coordinator or process matches no request. */
   private long nextRequestId;
 
+  private int lateRequestCount;
+
   RequestDispatcher(RandomGenerator random) {
     nextRequestId = random.nextLong();
   }
@@ -37,7 +39,12 @@ final class RequestDispatcher {
     return Optional.ofNullable(calls.get(requestId));
   }
 
+  int getLateRequestCount() {
+    return lateRequestCount;
+  }
+
   void sendDueRequests() {
+    lateRequestCount = calls.values().stream().mapToInt(Call::countLateSites).sum();
     calls.values().forEach(Call::sendDueRequests);
   }
 

@@ -29,6 +29,7 @@ final class SiteDirectory {
   private final EventLoop loop;
   private final ChildRegistry children;
   private final ClusterStateStore store;
+  private final @Nullable String[] responsiveNodes;
   private final Membership membership;
   private final Map<String, Integer> indexes = new HashMap<>();
 
@@ -39,6 +40,12 @@ final class SiteDirectory {
     this.children = children;
     this.membership = membership;
     membership.getSites().forEach(site -> indexes.put(site, indexes.size()));
+    this.responsiveNodes = listPrimaryNodes();
+  }
+
+  /** Returns the live array of the node of each site that last answered a probe. */
+  @Nullable String[] getResponsiveNodes() {
+    return responsiveNodes;
   }
 
   Membership getMembership() {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Speculation implements Call.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(Speculation.class);
-  private static final int MAX_SAMPLED_SITES = 32;
+  private static final int MAX_SAMPLED_SITES = 60;
 
   /**
    * The quota within a sample, which sets the sample's size. Rarer itemsets never leave the site.
@@ -42,7 +42,7 @@ final class Speculation implements Call.Handler {
   private final double quotaSupport;
   private final SampleSums sums;
   private final Map<String, Long> pendingWeights = new HashMap<>();
-  private final List<Reply> replies = new ArrayList<>();
+
   private final List<CompletableFuture<Void>> additions = new ArrayList<>();
   private final CompletableFuture<Void> sampled = new CompletableFuture<>();
   private final Call call;
@@ -102,7 +102,7 @@ final class Speculation implements Call.Handler {
     Executor executor = context.runtime().backgroundWorkers();
     return sampled
         .thenCompose(_ -> CompletableFuture.allOf(additions.toArray(CompletableFuture<?>[]::new)))
-        .thenComposeAsync(_ -> buildPrediction(executor), executor);
+        .thenApplyAsync(_ -> buildPrediction(), executor);
   }
 
   Call getCall() {
@@ -117,7 +117,7 @@ final class Speculation implements Call.Handler {
   public void onReply(Reply reply, int[] sites) {
     Long weight = pendingWeights.remove(reply.getRanges(0).getSite());
     if (weight != null) {
-      replies.add(reply);
+
       additions.add(
           CompletableFuture.runAsync(
               () -> sums.addSample(reply, weight), context.runtime().backgroundWorkers()));
@@ -132,7 +132,7 @@ final class Speculation implements Call.Handler {
   }
 
   private void finishIfSufficient() {
-    if (replies.size() >= quorum || pendingWeights.isEmpty()) {
+    if (additions.size() >= quorum || pendingWeights.isEmpty()) {
       finishSampling();
     }
   }
@@ -140,23 +140,18 @@ final class Speculation implements Call.Handler {
   private void finishSampling() {
     call.cancel();
     if (sampled.complete(null)) {
-      LOGGER.debug("Floor {}: received {} samples", goal.floor().support(), replies.size());
+      LOGGER.debug("Floor {}: received {} samples", goal.floor().support(), additions.size());
     }
   }
 
-  private CompletableFuture<Optional<Prediction>> buildPrediction(Executor executor) {
-    SampleSums.Selection selection = sums.selectItemsets(goal.floor().support(), replies.size());
+  private Optional<Prediction> buildPrediction() {
+    SampleSums.Selection selection = sums.selectItemsets(goal.floor().support(), additions.size());
     LOGGER.debug(
         "Floor {}: selected {} itemsets", goal.floor().support(), selection.hashes().length);
-    if (replies.isEmpty() || selection.hashes().length > goal.limits().maxTrackedItemsets() / 4) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    PredictionBuilder builder = new PredictionBuilder(selection);
-    return CompletableFuture.allOf(
-            replies.stream()
-                .map(reply ->
-                    CompletableFuture.runAsync(() -> builder.resolveItemsets(reply), executor))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> Optional.of(builder.build(quotaSupport)));
+    boolean usable =
+        !additions.isEmpty() && selection.hashes().length <= goal.limits().maxTrackedItemsets() / 4;
+    return usable
+        ? Optional.of(new PredictionBuilder(selection).build(quotaSupport))
+        : Optional.empty();
   }
 }

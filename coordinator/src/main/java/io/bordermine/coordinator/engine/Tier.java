@@ -58,7 +58,7 @@ final class Tier {
         new Call.Routing(
             preferredNodes,
             counts.getPlan().size() > LARGE_PLAN_SIZE ? LARGE_PLAN_RETRY_DELAY : RETRY_DELAY,
-            1);
+            true);
 
     this.refreshStartNanos = new long[preferredNodes.length];
     this.lastUseNanos = context.nanoTime();

@@ -177,6 +177,10 @@ public final class BorderService {
     SitePosition committed = requireCommittedPosition();
     if (request.hasProbe()) {
       range.setTo(Positions.encode(committed));
+      if (range.getTo().equals(range.getFrom())) {
+        range.clearTo();
+      }
+      range.clearFrom();
     }
     return range.setEpoch(log.getState().epoch()).build();
   }
