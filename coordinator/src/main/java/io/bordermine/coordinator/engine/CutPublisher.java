@@ -62,7 +62,7 @@ final class CutPublisher {
 
   /** Raises the published cut at each uncertain site that has been verified far enough. */
   void resolveUncertainSites() {
-    for (int site : uncertainSites.stream().toArray()) {
+    for (int site : uncertainSites.stream().filter(sites::isEpochConfirmed).toArray()) {
       for (SiteCopy copy : sites.getServingCopies(site)) {
         maxPublishedSequences[site] =
             Math.min(maxPublishedSequences[site], copy.status().getLoggedSequence());

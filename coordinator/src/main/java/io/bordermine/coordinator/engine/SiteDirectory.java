@@ -12,6 +12,7 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,6 +105,17 @@ final class SiteDirectory {
     return getServingCopies(site).stream()
         .map(copy -> Positions.decode(copy.status().getCommitted()))
         .reduce(SitePosition.ORIGIN, SitePosition::max);
+  }
+
+  /**
+   * Returns whether no replacement can have been lost with a coordinator's disk. All nodes but one
+   * include a current copy, which would report the higher epoch.
+   */
+  boolean isEpochConfirmed(int site) {
+    Membership.Member member = membership.members().get(site);
+    Collection<SiteCopy> copies = children.getCopies(member.site());
+    return copies.size() > member.spareCount()
+        && copies.stream().allMatch(copy -> copy.status().getEpoch() <= member.epoch());
   }
 
   List<NodeStatus> describeCopies(int site) {

@@ -159,7 +159,8 @@ final class ClusterState {
     sites.forEach((id, site) -> {
       indexes.put(id, memberList.size());
       memberList.add(
-          new Membership.Member(id, site.getJoinedVersion(), site.getAssignment().getEpoch()));
+          new Membership.Member(
+              id, site.getJoinedVersion(), site.getAssignment().getEpoch(), site.getSparesCount()));
     });
     List<MembershipEvent> events =
         Stream.concat(members.events.stream(), change.getEventsList().stream()).toList();

@@ -142,6 +142,23 @@ class MembershipSimulationTest {
   }
 
   @Test
+  void coordinatorWithEmptyDiskDoesNotAnswerFromReplacedCopy() {
+    client.insertBatch(0, "tea");
+    simulation.getNetwork().isolateHost(firstPrimary.machine.getHost());
+    waitForEpoch(2, MINUTE);
+    client.insertBatch(0, "tea");
+    cluster.getLeader().machine.crash();
+    simulation.runFor(MINUTE);
+    simulation.getNetwork().clearFaults();
+    site.getCopies().forEach(copy -> copy.machine.pause());
+    restartWithEmptyDisk(cluster.getLeader().machine);
+    simulation.runFor(MINUTE);
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    site.getCopies().forEach(copy -> copy.machine.resume());
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+  }
+
+  @Test
   void retiredSiteReturnsWithTheRolesThatHoldItsData() {
     callService(service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null));
     waitForEpoch(2, MINUTE);

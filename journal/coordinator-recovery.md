@@ -1,0 +1,76 @@
+# Coordinator recovery from an old or empty disk
+
+## Problem
+
+Raft assumes that a disk never goes back in time. Suppose A and B commit an entry while C lags, and B
+restarts from an older disk while A is cut off. B and C elect a leader without the entry, and a
+published cut or a membership change is lost. B can also vote twice in one term. No coordinator can
+tell an old disk from a current one, so every start has to be treated as that case.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ratis alone: it ignores votes from empty logs | Covers an empty disk, not an old one |
+| Rejoin as a listener through a configuration change | Needs a leader, so it cannot restart all three |
+| Ask both peers for their term and last entry (a *fence*) before any Raft message | Safe, and one rule covers the first start and a restart of all three. With one coordinator dead, no other can restart. |
+| The same, but go on with one peer after a timeout and rely on `possiblyStale` | Sites restore the cut, but not a membership change or the catalog. Rejected: it loses confirmed data by default. |
+| The fence, and promises between two survivors (chosen) | Safe, and allows restarts in turn beside a dead coordinator |
+
+Only the last option was built; the others were rejected by argument.
+
+When A is dead, B promises C to exchange Raft messages with C only. C has then seen everything that B
+acknowledges, and can supply B's fence alone. The promise records B's position, because B may hold an
+entry from A that C never received. It lives only in C's memory, where it cannot be outdated.
+
+The cost: B, bound to C, cannot form a majority with a returning A if C dies first. A killed A must
+recover from both peers anyway, so a refused connection leads to a promise after 3 polls (0.3 s).
+A silent A may come back with its memory, so silence needs 15 polls (30 s).
+
+If two coordinators stop together and one returns, the cluster waits for the third, where plain Raft
+would continue. That state cannot be told from the loss above.
+
+`possiblyStale` is the second line. An entry disappears only if both of its holders lose it before
+either has caught up, and every majority includes one of them. A leader is therefore possibly stale
+unless both it and a voter have applied, since their start, an entry from a leader that was not.
+
+## Transport
+
+The gate must see every vote and append, and Ratis' gRPC transport was not the simplest place for
+that. `RaftTransport` implements Ratis' RPC interface on the node port. It saves a port, a second TLS
+configuration and the gRPC module, and lets tests cut links.
+
+## What Ratis 3.3.0 did not do as assumed
+
+| Assumption | Finding | Change |
+|---|---|---|
+| A linearizable read confirms leadership | From the source: `ReadIndexHeartbeats` sends no heartbeat once the commit index has been acknowledged | Every publication is a log entry, also an empty one |
+| The step-down wait can be 0 | It is also the JVM pause threshold. The leader stepped down every 300 ms. | 1 s |
+| Refreshing a follower's response time only keeps the leader up | From the source: heartbeats are timed by the same field | Refresh it only while an append is in flight |
+| A log that is truncated at a corrupt entry can be extended | Not if it ends before the snapshot: "gap between entries 1024 and 977", for ever | Delete the segments and start from the snapshot |
+| The leader notices that a follower's log has shrunk | From the source: only when it has a new entry to send | Log an empty entry for a follower that has not caught up |
+| One intact disk elects a leader | From the source: votes from empty logs are ignored | Clear that field of the vote; the fence covers the case |
+
+## Measurements
+
+`CoordinatorGroupTest` prints the time until every client has completed two further requests. Real
+processes, one run, 32 cores at a load average near 40:
+
+| Fault | Time | Mechanism |
+|---|---|---|
+| Leader killed | 1.0 s | Election as soon as both followers find its port closed |
+| Leader paused | 3.5 s | Election timeout of 0.7 to 1 s, and the client's own detection of the pause |
+
+`PublishBenchmark`, all coordinators in one process on one disk (`fdatasync` about 0.26 ms), load
+average near 30, p50 / p99 in ms:
+
+| Sites | Changed | 1 coordinator | 3 of 3 | 2 of 3 |
+|---|---|---|---|---|
+| 600 | 0 | 0.14 / 0.66 | 3.2 / 16 | 3.8 / 16 |
+| 600 | 10 | 0.79 / 2.2 | 2.6 / 6.1 | 3.5 / 13 |
+| 600 | 600 | 1.2 / 2.8 | 3.4 / 12 | 3.6 / 16 |
+| 6,000 | 0 | 0.27 / 3.5 | 4.2 / 13 | not measured |
+| 6,000 | 10 | 2.8 / 11 | 3.6 / 14 | not measured |
+
+The lower limit is one sync and one round trip, under 1 ms here. The rest was not profiled: it is
+small beside a wide-area round trip of 30 to 120 ms, and concurrent answers share one entry.
