@@ -39,3 +39,9 @@ It believes epoch 0 until a node tells it otherwise, and a replaced copy that wa
 still serves at epoch 0. A possibly stale leader therefore waits until all but one of a site's nodes
 have reported. A gap remains if, at the same time, one current copy is silent and the other has no
 record of its epoch (a lost disk, or a log that it is still recovering).
+
+## Measurement
+
+One site of 7.5 million baskets with a spare, three coordinators, loopback, one run on a loaded
+machine: a write sent at the kill of the primary was acknowledged after 18.7 s, of which 15 s is the
+silence timeout.

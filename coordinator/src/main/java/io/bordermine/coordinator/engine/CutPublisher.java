@@ -67,7 +67,9 @@ final class CutPublisher {
         maxPublishedSequences[site] =
             Math.min(maxPublishedSequences[site], copy.status().getLoggedSequence());
       }
-      if (prober.getVerified(site).sequence() >= maxPublishedSequences[site]) {
+      // A heartbeat that an aggregator relays may be older than the lost publication.
+      if (prober.hasBeenProbed(site)
+          && prober.getVerified(site).sequence() >= maxPublishedSequences[site]) {
         published[site] = prober.getVerified(site);
         uncertainSites.clear(site);
       } else {

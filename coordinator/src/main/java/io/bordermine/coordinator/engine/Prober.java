@@ -34,6 +34,7 @@ final class Prober {
   private final SortedMap<Long, Call> openRounds = new TreeMap<>();
   private final BitSet changedSites = new BitSet();
   private final BitSet sitesBeingProbed = new BitSet();
+  private final BitSet probedSites = new BitSet();
   private long lastRound;
   private long nextRoundNanos;
   private boolean roundRequested;
@@ -99,15 +100,22 @@ final class Prober {
     changedSites.set(site);
   }
 
-  /** Probes the sites whose heartbeats are ahead of their verified position. */
+  /** Probes each site once, and those whose heartbeats are ahead of their verified position. */
   void probeChangedSites() {
     int[] candidates = changedSites.stream().filter(site -> !sitesBeingProbed.get(site)).toArray();
     changedSites.and(sitesBeingProbed);
-    int[] sites = Arrays.stream(candidates).filter(this::isBehindHeartbeat).toArray();
+    int[] sites =
+        Arrays.stream(candidates)
+            .filter(site -> !hasBeenProbed(site) || isBehindHeartbeat(site))
+            .toArray();
     if (sites.length > 0) {
       Arrays.stream(sites).forEach(sitesBeingProbed::set);
       probeSites(Arrays.stream(sites), sitesBeingProbed::clear);
     }
+  }
+
+  boolean hasBeenProbed(int site) {
+    return probedSites.get(site);
   }
 
   private boolean isBehindHeartbeat(int site) {
@@ -131,6 +139,7 @@ final class Prober {
               for (int index = 0; index < answeredSites.length; index++) {
                 int site = answeredSites[index];
                 raiseVerified(site, Positions.decode(reply.getRanges(index).getTo()));
+                probedSites.set(site);
                 onAnswered.accept(site);
               }
               context.onProgress().run();
