@@ -45,3 +45,9 @@ record of its epoch (a lost disk, or a log that it is still recovering).
 One site of 7.5 million baskets with a spare, three coordinators, loopback, one run on a loaded
 machine: a write sent at the kill of the primary was acknowledged after 18.7 s, of which 15 s is the
 silence timeout.
+
+## Open fault
+
+`MembershipFaultsTest` with `-DfirstSeed=110 -DseedCount=1` ends, after two replacements, with one
+batch corrupt on both copies. The probable cause, not yet traced: serving does not prove that the
+survivor's payloads are intact. The frozen epoch should verify them before the other copy is given up.
