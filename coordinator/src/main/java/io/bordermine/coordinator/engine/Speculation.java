@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Speculation implements Call.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(Speculation.class);
-  private static final int MAX_SAMPLED_SITES = 60;
+  private static final int MAX_SAMPLED_SITES = 48;
 
   /**
    * The quota within a sample, which sets the sample's size. Rarer itemsets never leave the site.
@@ -68,8 +68,8 @@ final class Speculation implements Call.Handler {
             routing,
             this);
     selectSites(cut, sampleSize);
-    // The sites with the slowest links are not worth waiting for.
-    this.quorum = Math.ceilDiv(2 * pendingWeights.size(), 3);
+    // Only the few slowest sites are left out, because slow links can cover a whole region.
+    this.quorum = Math.ceilDiv(7 * pendingWeights.size(), 8);
   }
 
   /** Draws sites with a probability in proportion to their size. */

@@ -129,10 +129,13 @@ final class TierMaintenance {
    */
   private @Nullable Expansion renewTier() {
     for (Tier tier : tiers.getTiers()) {
-      if (tiers.isSuperseded(tier)) {
+      TierCounts counts = tier.getCounts();
+      // A copy of a tier that is far behind would have to count the same backlog again.
+      long backlog =
+          Cuts.countChanges(prober.getVerifiedCut()) - Cuts.countChanges(counts.getCut());
+      if (tiers.isSuperseded(tier) || backlog > counts.getBasketCount() / 100) {
         continue;
       }
-      TierCounts counts = tier.getCounts();
       long maintainedCount = tier.getFloor().getMaintainedCount(counts.getBasketCount());
       if (isBloated(tier)) {
         return tiers.startConstruction(

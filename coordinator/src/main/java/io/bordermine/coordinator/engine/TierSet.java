@@ -106,10 +106,17 @@ final class TierSet {
    * runs.
    */
   Expansion requestGrowth(Tier tier, long minCount, boolean background) {
+    // Background work on a large tier takes far longer than the few polls that a query needs.
+    expansions.stream()
+        .filter(expansion ->
+            expansion.getReplacedTier() == tier
+                && expansion.getGoal().background()
+                && tier.size() > Tier.LARGE_PLAN_SIZE)
+        .forEach(Expansion::cancel);
     Expansion.Goal goal =
         new Expansion.Goal(tier.getFloor(), minCount, context.settings(), background);
     return expansions.stream()
-        .filter(expansion -> expansion.getReplacedTier() == tier)
+        .filter(expansion -> expansion.getReplacedTier() == tier && !expansion.isFinished())
         .findFirst()
         .orElseGet(() -> start(new Expansion(context, goal, tier.getCounts().copy(), tier)));
   }

@@ -181,12 +181,13 @@ class BorderPropertyTest {
 
     private void sendProbe() {
       long sequence = log.getHead().sequence();
+      SitePosition from = choosePosition();
       sendRequest(
           coordinator
-              .createRequest(choosePosition(), SitePosition.ORIGIN)
+              .createRequest(from, SitePosition.ORIGIN)
               .setProbe(ProbeTask.getDefaultInstance()),
           reply -> {
-            SitePosition to = Positions.decode(reply.getRanges(0).getTo());
+            SitePosition to = SitePosition.max(from, Positions.decode(reply.getRanges(0).getTo()));
             assertTrue(to.sequence() >= sequence);
             assertEquals(log.getPosition(to.sequence()), to);
           });
