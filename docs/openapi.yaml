@@ -456,6 +456,15 @@ components:
               trackedItemsetCount: {type: integer}
               reportedCandidateCount: {type: integer}
               ready: {type: boolean}
+        frequentSets:
+          type: array
+          items:
+            type: object
+            properties:
+              minSupport: {type: number}
+              minCount: {type: integer, format: int64}
+              itemsetCount: {type: integer}
+              ageMs: {type: integer, format: int64}
         sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}
     SiteStatus:
       type: object

@@ -3,6 +3,7 @@ package io.bordermine.coordinator;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.Threshold;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,7 @@ public record EngineStatus(
     long cutTimeMillis,
     int activeQueryCount,
     List<TierStatus> tiers,
+    List<FrequentSetStatus> frequentSets,
     List<SiteStatus> sites) {
   /**
    * One plan and its totals.
@@ -23,6 +25,15 @@ public record EngineStatus(
    */
   public record TierStatus(
       double floorSupport, int trackedItemsetCount, int reportedCandidateCount, boolean ready) {}
+
+  /**
+   * A frequent set that is kept current without queries.
+   *
+   * @param base whether {@code threshold} is the one that is monitored even without a watch
+   * @param currentAtMillis the set includes every commit that a heartbeat had reported by this time
+   */
+  public record FrequentSetStatus(
+      Threshold threshold, boolean base, int itemsetCount, long currentAtMillis) {}
 
   /** How a site responds to requests. */
   public enum SiteHealth {

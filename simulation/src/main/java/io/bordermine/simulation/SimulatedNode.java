@@ -107,7 +107,7 @@ public final class SimulatedNode {
     maxWorkerDelay = delay;
   }
 
-  long getCurrentTimeMillis() {
+  public long getCurrentTimeMillis() {
     return START_TIME.toEpochMilli() + clockSkew.toMillis() + simulation.getNanoTime() / 1_000_000;
   }
 

@@ -59,6 +59,16 @@ public final class StatusCommand implements Runnable {
                   tier.path("trackedItemsetCount"),
                   tier.path("ready").asBoolean() ? "" : ", building"));
     }
+    for (JsonNode set : status.path("frequentSets")) {
+      lines.add(
+          "frequent set %s itemsets at %s, age %.1f s"
+              .formatted(
+                  set.path("itemsetCount"),
+                  set.has("minCount")
+                      ? "count " + set.path("minCount")
+                      : "%.3g%%".formatted(100 * set.path("minSupport").asDouble()),
+                  set.path("ageMs").asDouble() / 1000));
+    }
     boolean listsAll = all || sites.size() <= MAX_LISTED_HEALTHY_SITES;
     List<String> rows =
         sites

@@ -36,6 +36,10 @@ final class ClusterMetrics {
             status.tiers().stream()
                 .mapToDouble(EngineStatus.TierStatus::trackedItemsetCount)
                 .sum());
+    addBaseSetGauge(
+        "bordermine.frequent.set.itemsets", EngineStatus.FrequentSetStatus::itemsetCount);
+    addBaseSetGauge(
+        "bordermine.frequent.set.timestamp.seconds", set -> set.currentAtMillis() / 1e3);
     for (EngineStatus.SiteHealth health : EngineStatus.SiteHealth.values()) {
       addGauge(
           "bordermine.sites",
@@ -45,6 +49,17 @@ final class ClusterMetrics {
           health.name().toLowerCase(Locale.ROOT));
     }
     pollStatus();
+  }
+
+  private void addBaseSetGauge(
+      String name, ToDoubleFunction<EngineStatus.FrequentSetStatus> value) {
+    addGauge(
+        name,
+        status ->
+            status.frequentSets().stream()
+                .filter(EngineStatus.FrequentSetStatus::base)
+                .mapToDouble(value)
+                .sum());
   }
 
   private void addGauge(String name, ToDoubleFunction<EngineStatus> value, String... tags) {

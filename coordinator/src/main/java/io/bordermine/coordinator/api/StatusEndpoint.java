@@ -3,6 +3,7 @@ package io.bordermine.coordinator.api;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Cut;
+import io.bordermine.core.Threshold;
 import io.javalin.http.Context;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,9 +35,22 @@ record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
     reply.put("activeQueryCount", status.activeQueryCount());
     reply.put("tiers", status.tiers());
     reply.put(
+        "frequentSets", status.frequentSets().stream().map(StatusEndpoint::describeSet).toList());
+    reply.put(
         "sites",
         status.sites().stream().map(site -> describeSite(site, status.published())).toList());
     context.json(reply);
+  }
+
+  private static Map<String, Object> describeSet(EngineStatus.FrequentSetStatus set) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    switch (set.threshold()) {
+      case Threshold.MinSupport support -> fields.put("minSupport", support.fraction());
+      case Threshold.MinCount count -> fields.put("minCount", count.count());
+    }
+    fields.put("itemsetCount", set.itemsetCount());
+    fields.put("ageMs", Math.max(0, System.currentTimeMillis() - set.currentAtMillis()));
+    return fields;
   }
 
   private static SiteJson describeSite(EngineStatus.SiteStatus site, Cut published) {

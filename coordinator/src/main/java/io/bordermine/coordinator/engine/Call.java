@@ -88,10 +88,14 @@ final class Call {
   }
 
   void addSite(int site, SitePosition from, SitePosition to) {
+    addSite(site, from, to, SiteRange.newBuilder());
+  }
+
+  void addSite(int site, SitePosition from, SitePosition to, SiteRange.Builder range) {
     pendingSites.put(
         site,
         new PendingSite(
-            SiteRange.newBuilder()
+            range
                 .setSite(context.sites().getName(site))
                 .setFrom(Positions.encode(from))
                 .setTo(Positions.encode(to))

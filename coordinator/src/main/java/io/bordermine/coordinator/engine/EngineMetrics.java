@@ -10,6 +10,8 @@ record EngineMetrics(
     Counter expansionSteps,
     Counter tierConstructions,
     Counter siteRefreshes,
+    Counter driftSummaries,
+    Counter driftStepSelections,
     Counter repeatedRequests,
     Counter replyBytes) {
   static EngineMetrics register(MeterRegistry registry) {
@@ -19,6 +21,8 @@ record EngineMetrics(
         registry.counter("bordermine.expansion.steps"),
         registry.counter("bordermine.tier.constructions"),
         registry.counter("bordermine.site.refreshes"),
+        registry.counter("bordermine.drift.summaries"),
+        registry.counter("bordermine.drift.step.selections"),
         registry.counter("bordermine.repeated.requests"),
         registry.counter("bordermine.reply.received.bytes"));
   }

@@ -38,6 +38,11 @@ abstract class Execution {
   /** Returns whether the request waits for counts from {@code site}. */
   abstract boolean isWaitingForCounts(int site);
 
+  /** Returns whether more requests are likely to follow, so that all tiers should stay current. */
+  boolean isInteractive() {
+    return true;
+  }
+
   /** Cancels the requests to sites that only this execution needs. */
   void cancelCalls() {}
 

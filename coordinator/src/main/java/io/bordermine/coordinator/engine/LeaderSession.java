@@ -13,6 +13,7 @@ import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The engine's state for one term of leadership and one membership. */
@@ -27,7 +28,7 @@ final class LeaderSession implements ChildRegistry.Listener {
    */
   private static final Duration ACTIVE_PERIOD = Duration.ofMinutes(2);
 
-  /** Without queries, the tiers catch up this often, long before sites reclaim the batches. */
+  /** Without queries, unmonitored tiers catch up this often, long before batches are reclaimed. */
   private static final Duration IDLE_REFRESH_INTERVAL = Duration.ofHours(6);
 
   private final ChildRegistry children;
@@ -37,10 +38,12 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final TierSet tiers;
   private final TierMaintenance maintenance;
   private final Checkpointer checkpointer;
+  private final FrequentSetMonitor monitor;
   private final List<Execution> executions = new ArrayList<>();
   private ActivePlans announcedPlans = ActivePlans.getDefaultInstance();
   private long nextAnnouncementNanos;
   private long activeUntilNanos;
+  private boolean idleRefresh;
   private boolean advanceScheduled;
   private boolean tickScheduled;
   private boolean closed;
@@ -51,7 +54,8 @@ final class LeaderSession implements ChildRegistry.Listener {
       EngineMetrics metrics,
       ChildRegistry children,
       ClusterStateStore store,
-      ClusterStateStore.LeaderState state) {
+      ClusterStateStore.LeaderState state,
+      Set<ThresholdWatch> watches) {
     SiteDirectory sites = new SiteDirectory(runtime.loop(), children, store, state.membership());
     this.children = children;
     this.context =
@@ -71,6 +75,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     this.publisher = new CutPublisher(sites, prober, store, state);
     this.maintenance = new TierMaintenance(context, prober, tiers);
     this.checkpointer = new Checkpointer(context, store, tiers, prober);
+    this.monitor = new FrequentSetMonitor(context, prober, tiers, watches);
     this.nextAnnouncementNanos = context.nanoTime();
     this.activeUntilNanos = context.nanoTime();
   }
@@ -113,6 +118,10 @@ final class LeaderSession implements ChildRegistry.Listener {
     return tiers;
   }
 
+  FrequentSetMonitor getMonitor() {
+    return monitor;
+  }
+
   int getRequestCount() {
     return executions.size();
   }
@@ -124,6 +133,10 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   private boolean isActive() {
     return context.nanoTime() < activeUntilNanos;
+  }
+
+  private boolean isFollowingCommits(Tier tier) {
+    return isActive() && !(idleRefresh && monitor.isMonitored(tier));
   }
 
   private void scheduleAdvance() {
@@ -138,7 +151,8 @@ final class LeaderSession implements ChildRegistry.Listener {
     if (closed) {
       return;
     }
-    if (!executions.isEmpty()) {
+    if (executions.stream().anyMatch(Execution::isInteractive)) {
+      idleRefresh = false;
       activeUntilNanos = context.nanoTime() + ACTIVE_PERIOD.toNanos();
     }
     publisher.resolveUncertainSites();
@@ -150,7 +164,9 @@ final class LeaderSession implements ChildRegistry.Listener {
       prober.probeChangedSites();
     }
     if (isActive()) {
-      tiers.getTiers().forEach(tier -> tier.refreshStaleSites(prober));
+      tiers.getTiers().stream()
+          .filter(this::isFollowingCommits)
+          .forEach(tier -> tier.refreshStaleSites(prober));
     }
     scheduleTickIfBusy();
   }
@@ -204,6 +220,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       return;
     }
     if (context.nanoTime() - activeUntilNanos > IDLE_REFRESH_INTERVAL.toNanos()) {
+      idleRefresh = true;
       activeUntilNanos = context.nanoTime() + SiteDirectory.UNREACHABLE_SILENCE.toNanos();
     }
     if (isActive()) {
@@ -211,6 +228,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     }
 
     maintenance.run();
+    monitor.advance(this::isFollowingCommits);
     checkpointer.saveIfDue();
     announcePlans();
     scheduleAdvance();

@@ -5,14 +5,15 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.Cut;
 import io.bordermine.core.Threshold;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ public final class MiningEngine implements QueryEngine {
   private final ClusterStateStore store;
   private final EngineMetrics metrics;
   private final ChildRegistry children;
+  private final Set<ThresholdWatch> watches = new LinkedHashSet<>();
   private @Nullable LeaderSession session;
 
   public MiningEngine(
@@ -50,7 +52,8 @@ public final class MiningEngine implements QueryEngine {
           @Override
           public void onLeading(ClusterStateStore.LeaderState state) {
             List<ClientRequest> openRequests = closeSession();
-            session = new LeaderSession(runtime, settings, metrics, children, store, state);
+            session =
+                new LeaderSession(runtime, settings, metrics, children, store, state, watches);
             session.start();
             openRequests.forEach(session::submit);
           }
@@ -58,6 +61,7 @@ public final class MiningEngine implements QueryEngine {
           @Override
           public void onFollowing() {
             closeSession().forEach(request -> request.fail(Failures.createNotLeadingError()));
+            List.copyOf(watches).forEach(watch -> watch.fail(Failures.createNotLeadingError()));
           }
         });
   }
@@ -78,9 +82,9 @@ public final class MiningEngine implements QueryEngine {
 
   @Override
   public Cancellable watchThreshold(Threshold threshold, Listener listener) {
-    ThresholdWatch watch = new ThresholdWatch(this, runtime.loop(), threshold, listener);
-    runtime.loop().execute(watch::submitQuery);
-    return watch;
+    ThresholdWatch watch = new ThresholdWatch(this, watches, threshold, listener);
+    runtime.loop().execute(watch::start);
+    return () -> runtime.loop().execute(watch::cancel);
   }
 
   @Override
@@ -108,21 +112,7 @@ public final class MiningEngine implements QueryEngine {
         runtime.loop());
   }
 
-  /** Returns whether {@code cut} names the members and includes all that they have reported. */
-  boolean isCurrent(Cut cut) {
-    if (session == null) {
-      return false;
-    }
-    SiteDirectory sites = session.getContext().sites();
-    return sites.getMembership().getSites().equals(List.copyOf(cut.positions().keySet()))
-        && sites
-            .getNames(site ->
-                sites.getReportedPosition(site).sequence()
-                    > cut.getPosition(sites.getName(site)).sequence())
-            .isEmpty();
-  }
-
-  private Cancellable submit(
+  Cancellable submit(
       Duration timeout,
       Consumer<BordermineException> onError,
       BiFunction<LeaderSession, ClientRequest, Execution> executionFactory) {

@@ -17,7 +17,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the answers to one query for all frequent itemsets. */
-final class QueryExecution extends Execution {
+sealed class QueryExecution extends Execution permits WatchExecution {
   /** An exact answer that is ready within this time is the only answer. */
   private static final Duration FIRST_ANSWER_DELAY = Duration.ofMillis(20);
 
@@ -94,6 +94,9 @@ final class QueryExecution extends Execution {
     }
   }
 
+  /** Receives the live counts from which the exact answer is about to be built. */
+  void onExactCounts(TierCounts counts) {}
+
   private List<Tier> getCoveringTiers() {
     return session.getTiers().getTiers().stream().filter(tier -> tier.covers(threshold)).toList();
   }
@@ -118,6 +121,7 @@ final class QueryExecution extends Execution {
       if (laggingSites == null) {
         awaitsRefresh = true;
       } else if (tier.isExact(threshold)) {
+        onExactCounts(tier.getCounts());
         TierSnapshot snapshot = tier.takeSnapshot();
         exactAnswerStarted = true;
         sendAnswer(snapshot.getCut(), startMillis, laggingSites, snapshot::getExactResult);

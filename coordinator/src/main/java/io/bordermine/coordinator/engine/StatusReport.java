@@ -41,6 +41,7 @@ final class StatusReport {
         publisher.getCutTimeMillis(),
         session.getRequestCount(),
         tiers,
+        session.getMonitor().describeSets(),
         IntStream.range(0, sites.size()).mapToObj(site -> describeSite(session, site)).toList());
   }
 

@@ -3,63 +3,70 @@ package io.bordermine.coordinator.engine;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.Cut;
 import io.bordermine.core.Threshold;
 import io.bordermine.runtime.Cancellable;
-import io.bordermine.runtime.EventLoop;
-import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Repeats an exact query whenever a site has committed since its last answer. */
-final class ThresholdWatch implements QueryEngine.Listener, Cancellable {
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
-
+/**
+ * A series of exact queries, which {@link FrequentSetMonitor} starts when the frequent set has
+ * changed. Confined to the event loop.
+ */
+final class ThresholdWatch {
   private final MiningEngine engine;
-  private final EventLoop loop;
+  private final Set<ThresholdWatch> liveWatches;
   private final QueryEngine.Query query;
   private final QueryEngine.Listener listener;
-  private Cancellable nextStep = () -> {};
+  private @Nullable Cancellable runningQuery;
 
   ThresholdWatch(
-      MiningEngine engine, EventLoop loop, Threshold threshold, QueryEngine.Listener listener) {
+      MiningEngine engine,
+      Set<ThresholdWatch> liveWatches,
+      Threshold threshold,
+      QueryEngine.Listener listener) {
     this.engine = engine;
-    this.loop = loop;
+    this.liveWatches = liveWatches;
     this.query =
         new QueryEngine.Query(
             threshold, QueryEngine.AllowLag.SLOW, ChronoUnit.FOREVER.getDuration(), true);
     this.listener = listener;
   }
 
-  void submitQuery() {
-    nextStep = engine.submitQuery(query, this);
+  Threshold getThreshold() {
+    return query.threshold();
   }
 
-  @Override
-  public void onAnswer(Answer answer) {
+  void start() {
+    liveWatches.add(this);
+    requestAnswer();
+  }
+
+  /** Starts a query unless one is running. */
+  void requestAnswer() {
+    if (runningQuery == null) {
+      runningQuery =
+          engine.submit(
+              query.timeout(),
+              this::fail,
+              (session, request) -> new WatchExecution(session, request, query, this));
+    }
+  }
+
+  void deliverAnswer(Answer answer) {
+    runningQuery = null;
     listener.onAnswer(answer);
-    scheduleCheck(answer.cut());
   }
 
-  private void scheduleCheck(Cut cut) {
-    nextStep =
-        loop.schedule(
-            CHECK_INTERVAL,
-            () -> {
-              if (engine.isCurrent(cut)) {
-                scheduleCheck(cut);
-              } else {
-                submitQuery();
-              }
-            });
-  }
-
-  @Override
-  public void onError(BordermineException error) {
+  void fail(BordermineException error) {
+    cancel();
     listener.onError(error);
   }
 
-  @Override
-  public void cancel() {
-    loop.execute(() -> nextStep.cancel());
+  void cancel() {
+    liveWatches.remove(this);
+    if (runningQuery != null) {
+      runningQuery.cancel();
+    }
   }
 }

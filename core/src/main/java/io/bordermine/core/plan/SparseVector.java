@@ -1,6 +1,7 @@
 package io.bordermine.core.plan;
 
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 
 /** An immutable vector: non-negative {@code keys} in ascending order and their non-zero values. */
 public record SparseVector(long[] keys, long[] values) {
@@ -48,6 +49,19 @@ public record SparseVector(long[] keys, long[] values) {
       }
     }
     return new SparseVector(Arrays.copyOf(keptKeys, size), Arrays.copyOf(keptValues, size));
+  }
+
+  /** Replaces each value by {@code mapper(key, value)}, and omits the results that are 0. */
+  public SparseVector mapValues(LongBinaryOperator mapper) {
+    long[] mappedKeys = new long[size()];
+    long[] mappedValues = new long[size()];
+    int size = 0;
+    for (int index = 0; index < keys.length; index++) {
+      mappedKeys[size] = keys[index];
+      mappedValues[size] = mapper.applyAsLong(keys[index], values[index]);
+      size += mappedValues[size] != 0 ? 1 : 0;
+    }
+    return new SparseVector(Arrays.copyOf(mappedKeys, size), Arrays.copyOf(mappedValues, size));
   }
 
   public SparseVector add(SparseVector other) {

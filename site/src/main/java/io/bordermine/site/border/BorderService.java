@@ -180,7 +180,6 @@ public final class BorderService {
       if (range.getTo().equals(range.getFrom())) {
         range.clearTo();
       }
-      range.clearFrom();
     }
     return range.setEpoch(log.getState().epoch()).build();
   }

@@ -48,6 +48,9 @@ final class LocalCounts {
   /** The position that {@link #changes} is relative to; null while changes are not recorded. */
   private @Nullable SitePosition changeOrigin;
 
+  /** Where the last refresh started. Drift summaries start there again, and need the changes. */
+  private @Nullable SitePosition previousFrom;
+
   private ReportSum changes = new ReportSum();
 
   /** Creates the counts of the empty log. */
@@ -119,9 +122,10 @@ final class LocalCounts {
       return null;
     }
     Report result = changes.computeSum();
-    if (result.getByteSize() > getByteSize() / 4) {
+    if (result.getByteSize() > getByteSize() / 4 && !from.equals(previousFrom)) {
       stopRecording();
     }
+    previousFrom = from;
     return result;
   }
 

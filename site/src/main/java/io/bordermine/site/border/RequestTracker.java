@@ -106,6 +106,7 @@ final class RequestTracker {
   }
 
   void sendReply(Uplink.Link link, Request request, Reply.Builder reply) {
+    reply.getRangesBuilder(0).clearFrom().clearBase();
     UpstreamMessage message =
         UpstreamMessage.newBuilder().setReply(reply.setRequestId(request.getId())).build();
     int byteCount = message.getSerializedSize();

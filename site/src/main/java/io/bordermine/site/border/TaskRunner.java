@@ -57,6 +57,10 @@ final class TaskRunner {
           registry
               .refreshPlan(request.getRefresh().getPlanVersion(), from, to, job)
               .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
+      case DRIFT ->
+          new DriftReporter(registry, runtime.workers())
+              .reportDrift(request.getDrift(), range, job)
+              .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
       case EXPAND ->
           registry
               .expandPlan(request.getExpand(), to, job)

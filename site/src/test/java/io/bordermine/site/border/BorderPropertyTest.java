@@ -258,7 +258,11 @@ class BorderPropertyTest {
           reply -> {
             assertEquals(expected, ReferenceReport.decode(reply));
             assertEquals(
-                List.of(request.getRanges(0).toBuilder().setEpoch(InMemoryLog.EPOCH).build()),
+                List.of(
+                    request.getRanges(0).toBuilder()
+                        .clearFrom()
+                        .setEpoch(InMemoryLog.EPOCH)
+                        .build()),
                 reply.getRangesList());
           });
     }

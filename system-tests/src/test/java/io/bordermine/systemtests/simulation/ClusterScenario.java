@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 /** One run whose cluster shape, baskets, queries and faults all derive from a seed. */
 final class ClusterScenario {
   private static final int STEP_COUNT = 150;
+  private static final Duration QUIESCENCE_TIME = Duration.ofSeconds(30);
   private static final List<String> SUPPORTS =
       List.of("1", "0.5", "0.25", "0.2", "0.1", "0.07", "0.05", "0.03");
 
@@ -78,8 +79,64 @@ final class ClusterScenario {
     faults.healAll();
     cluster.simulation.runFor(Duration.ofSeconds(30));
     IntStream.range(0, cluster.sites.size()).forEach(site -> client.insertBatch(site, "tea jam"));
-    cluster.waitUntilHealthy();
+    checkQuiescentSets();
     client.queryCounts("0.1");
+    return checkStreams();
+  }
+
+  /** Does the same with watches alone, and a window large enough for drift steps above 1. */
+  CheckReport.Totals runWatches() {
+    for (int site = 0; site < cluster.sites.size(); site++) {
+      for (int batch = 0; batch < 4; batch++) {
+        liveBatches.add(
+            Map.entry(
+                cluster.sites.get(site),
+                client.insertBatch(
+                    site,
+                    Stream.generate(this::createBasket).limit(random.nextInt(200)).toList())));
+      }
+    }
+    double faultRate = random.nextInt(4) == 0 ? 0 : random.nextDouble(0.3);
+    for (int step = 0; step < STEP_COUNT / 2; step++) {
+      if (step % 25 == 0) {
+        Threshold threshold =
+            random.nextBoolean()
+                ? new Threshold.MinCount(random.nextInt(50, 500))
+                : Threshold.parseSupport(random.nextInt(10, 70) + "%");
+        streams.add(client.startWatch(cluster.getLeader().getEngine(), threshold));
+      }
+      if (random.nextDouble() < faultRate) {
+        faults.injectFault();
+      }
+      switch (random.nextInt(10)) {
+        case 0, 1, 2, 3, 4 -> insertBatch();
+        case 5, 6, 7 -> expireBatch();
+        case 8 -> checkQuiescentSets();
+        default -> faults.healOneMachine();
+      }
+      cluster.simulation.runFor(Duration.ofMillis(random.nextInt(2000)));
+    }
+    checkQuiescentSets();
+    return checkStreams();
+  }
+
+  private void checkQuiescentSets() {
+    faults.healAll();
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    // A copy reports a failed write until the next one succeeds.
+    IntStream.range(0, cluster.sites.size())
+        .filter(site -> !cluster.sites.get(site).isHealthy())
+        .forEach(site -> client.insertBatch(site, "tea jam"));
+    cluster.waitUntilHealthy();
+    cluster.simulation.runFor(QUIESCENCE_TIME);
+    client.checkFrequentSets();
+  }
+
+  long countDriftSummaries() {
+    return cluster.sumCounter("bordermine.drift.summaries");
+  }
+
+  private CheckReport.Totals checkStreams() {
     for (AnswerStream stream : streams) {
       assertTrue(stream.error == null || stream.error.getCode() != ErrorCode.INTERNAL);
     }

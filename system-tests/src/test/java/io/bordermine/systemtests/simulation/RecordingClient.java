@@ -8,10 +8,12 @@ import io.bordermine.client.LogEntry;
 import io.bordermine.client.QueryAnswer;
 import io.bordermine.client.WriteReply;
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.runtime.Cancellable;
@@ -26,6 +28,8 @@ import io.bordermine.workload.history.HistoryChecker;
 import io.bordermine.workload.history.Query;
 import io.bordermine.workload.history.ReceivedAnswer;
 import io.bordermine.workload.history.Write;
+import io.bordermine.workload.oracle.Itemset;
+import io.bordermine.workload.oracle.Oracle;
 import io.bordermine.workload.oracle.RecordedBatches;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -45,12 +50,15 @@ import org.jspecify.annotations.Nullable;
  * Sends writes and queries to a simulated cluster, and checks their history against the promises.
  */
 final class RecordingClient {
+  private static final Duration MAX_SET_AGE = Duration.ofSeconds(10);
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RecordedBatches batches = new RecordedBatches();
   private final Map<String, List<List<String>>> basketsByBatchId = new HashMap<>();
   private final List<Write> writes = new ArrayList<>();
   private final List<Query> queries = new ArrayList<>();
+  private final Map<QueryEngine, List<AnswerStream>> watchesByEngine = new HashMap<>();
   private int answerCount;
 
   RecordingClient(SimulatedCluster cluster) {
@@ -135,8 +143,21 @@ final class RecordingClient {
 
   AnswerStream startWatch(QueryEngine engine, Threshold threshold) {
     AnswerStream stream = new AnswerStream(threshold, AllowLag.SLOW);
-    stream.subscription = engine.watchThreshold(threshold, stream);
+    List<AnswerStream> watches = watchesByEngine.computeIfAbsent(engine, _ -> new ArrayList<>());
+    Cancellable subscription = engine.watchThreshold(threshold, stream);
+    watches.add(stream);
+    stream.subscription =
+        () -> {
+          watches.remove(stream);
+          subscription.cancel();
+        };
     return stream;
+  }
+
+  List<EngineStatus.FrequentSetStatus> getFrequentSets() {
+    return simulation
+        .waitFor(cluster.getLeader().getEngine().getStatus(), SimulatedCluster.TIMEOUT)
+        .frequentSets();
   }
 
   AnswerStream runQuery(String support, AllowLag allowLag) {
@@ -164,13 +185,58 @@ final class RecordingClient {
   CheckReport.Totals checkHistory(History history) {
     writes.forEach(history::addWrite);
     queries.forEach(history::addQuery);
-    CheckReport report =
-        HistoryChecker.checkHistory(
-            history,
-            cluster.sites.stream().collect(Collectors.toMap(Site::id, RecordingClient::readLog)),
-            batches);
+    CheckReport report = HistoryChecker.checkHistory(history, readLogs(), batches);
     assertEquals(List.of(), report.getViolations());
     return report.getTotals();
+  }
+
+  /**
+   * Checks that each live watch, and the status, has the oracle's set at the end of all logs. The
+   * cluster must be healthy and quiescent.
+   */
+  void checkFrequentSets() {
+    Map<String, List<LogEntry>> logs = readLogs();
+    QueryEngine engine = cluster.getLeader().getEngine();
+    Map<Threshold, Integer> sizes = new HashMap<>();
+    for (EngineStatus.FrequentSetStatus set : getFrequentSets()) {
+      if (cluster.getLeader().machine.getCurrentTimeMillis() - set.currentAtMillis()
+          < MAX_SET_AGE.toMillis()) {
+        sizes.put(set.threshold(), set.itemsetCount());
+      }
+    }
+    sizes.forEach((threshold, size) ->
+        assertEquals(mineLatestSet(logs, threshold).size(), size, "size at " + threshold));
+    for (AnswerStream watch : watchesByEngine.getOrDefault(engine, List.of())) {
+      if (watch.error == null) {
+        Threshold threshold = watch.query.threshold();
+        ItemsetTable table = watch.getExactAnswer().itemsets();
+        assertEquals(
+            mineLatestSet(logs, threshold),
+            IntStream.range(0, table.getRowCount())
+                .mapToObj(row ->
+                    new Itemset(
+                        table.getItems(row).stream().mapToInt(batches::getItemCode).toArray()))
+                .collect(Collectors.toSet()),
+            "watch at " + threshold);
+      }
+    }
+  }
+
+  private Set<Itemset> mineLatestSet(Map<String, List<LogEntry>> logs, Threshold threshold) {
+    Map<String, Long> cut = new TreeMap<>();
+    long basketCount = 0;
+    for (Site site : cluster.sites) {
+      SitePosition position =
+          requireNonNull(site.replica().getIngestion().getLog().getState().committed());
+      cut.put(site.id(), position.sequence());
+      basketCount += position.getBasketCount();
+    }
+    return Set.copyOf(
+        new Oracle(logs, batches).mineSuperset(cut, cut, threshold.getMinCount(basketCount)));
+  }
+
+  private Map<String, List<LogEntry>> readLogs() {
+    return cluster.sites.stream().collect(Collectors.toMap(Site::id, RecordingClient::readLog));
   }
 
   private static List<LogEntry> readLog(Site site) {
@@ -243,9 +309,13 @@ final class RecordingClient {
       query.answers().add(new ReceivedAnswer(simulation.getNanoTime(), line, answer::itemsets));
       answers.add(answer);
       if (answer.isExact()) {
-        // Each later answer of a watch is checked as a query of its own.
+        // Each later answer of a watch is checked as a query that was sent after this one.
         query =
-            new Query(query.threshold(), query.allowLag(), query.sentNanos(), new ArrayList<>());
+            new Query(
+                query.threshold(),
+                query.allowLag(),
+                simulation.getNanoTime() + 1,
+                new ArrayList<>());
         queries.add(query);
       }
     }
