@@ -29,6 +29,10 @@
       <artifactId>bordermine-simulation</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

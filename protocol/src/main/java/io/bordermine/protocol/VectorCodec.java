@@ -1,6 +1,5 @@
 package io.bordermine.protocol;
 
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -22,13 +21,18 @@ public final class VectorCodec {
       return ByteString.EMPTY;
     }
     return writeBytes(output -> {
-      boolean signed = Arrays.stream(vector.values()).anyMatch(value -> value < 0);
+      long usedBits = Arrays.stream(vector.values()).reduce(0, (bits, value) -> bits | value);
+      boolean signed = usedBits < 0;
+      // Excesses are multiples of a power of two.
+      int shift = Long.numberOfTrailingZeros(usedBits);
       NumberStream.Writer values = new NumberStream.Writer(vector.size());
       for (long value : vector.values()) {
-        values.add((signed ? CodedOutputStream.encodeZigZag64(value) : value) - 1);
+        values.add(
+            (signed ? CodedOutputStream.encodeZigZag64(value >> shift) : value >> shift) - 1);
       }
       writeKeys(vector.keys(), output);
       output.writeBoolNoTag(signed);
+      output.writeUInt32NoTag(shift);
       values.writeTo(output);
     });
   }
@@ -43,11 +47,12 @@ public final class VectorCodec {
         input -> {
           long[] keys = readKeys(input);
           boolean signed = input.readBool();
+          int shift = input.readUInt32();
           NumberStream.Reader numbers = new NumberStream.Reader(input);
           long[] values = new long[keys.length];
           for (int index = 0; index < values.length; index++) {
             long number = numbers.readNumber() + 1;
-            values[index] = signed ? CodedInputStream.decodeZigZag64(number) : number;
+            values[index] = (signed ? CodedInputStream.decodeZigZag64(number) : number) << shift;
           }
           return new SparseVector(keys, values);
         });
@@ -109,7 +114,7 @@ public final class VectorCodec {
   static <T> T readBytes(ByteString bytes, Decoder<T> decoder) {
     try {
       return decoder.readFrom(bytes.newCodedInput());
-    } catch (IOException | IndexOutOfBoundsException | ZstdException e) {
+    } catch (IOException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("malformed encoding of " + bytes.size() + " bytes", e);
     }
   }

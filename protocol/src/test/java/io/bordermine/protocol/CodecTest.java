@@ -25,7 +25,7 @@ class CodecTest {
                 Plan.createKey(
                     random.nextInt(1 << random.nextInt(20)),
                     random.nextInt(1 << random.nextInt(31))))
-            .limit(random.nextInt(1 << random.nextInt(12)))
+            .limit(random.nextInt(1 << random.nextInt(15)))
             .sorted()
             .distinct()
             .toArray();
@@ -86,7 +86,19 @@ class CodecTest {
             .sum();
     double ratio =
         8 * VectorCodec.encode(SparseVector.fromDense(differences, 0)).size() / entropyBits;
-    assertTrue(ratio < 1.25, "ratio " + ratio);
+    assertTrue(ratio < 1.05, "ratio " + ratio);
+  }
+
+  @Test
+  void runsOfEqualMultiplesTakeLessThanOneBitEach() {
+    Random random = new Random(4);
+    long[] values =
+        random
+            .longs(1000, 1, 9)
+            .flatMap(value -> LongStream.generate(() -> 128 * value).limit(20))
+            .toArray();
+    int byteCount = VectorCodec.encode(SparseVector.fromDense(values, 0)).size();
+    assertTrue(8 * byteCount < values.length, "byteCount " + byteCount);
   }
 
   @Test
