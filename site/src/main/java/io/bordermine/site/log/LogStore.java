@@ -1,6 +1,7 @@
 package io.bordermine.site.log;
 
 import io.bordermine.runtime.Disk;
+import io.bordermine.site.log.GenerationFiles.Generation;
 import io.bordermine.site.log.SegmentFormat.Frame;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The log on one disk. Methods block. The caller serializes recovery, appends, deletion and
- * closing; reads and compaction may run concurrently with them.
+ * The log on one disk. Methods block. The caller serializes recovery, appends, generations,
+ * deletion and closing; reads and compaction may run concurrently with them.
  */
 public final class LogStore implements Closeable {
   private final Disk disk;
@@ -18,12 +19,15 @@ public final class LogStore implements Closeable {
   private final SegmentFiles files;
   private final SegmentWriter writer;
   private final Compactor compactor;
+  private final GenerationFiles generationFiles;
+  private long generation;
 
   public LogStore(Disk disk, String site, LogSettings settings) {
     this.disk = disk;
     files = new SegmentFiles(disk, site, index);
     writer = new SegmentWriter(disk, files, settings.segmentBytes());
     compactor = new Compactor(files, index, settings);
+    generationFiles = new GenerationFiles(disk);
   }
 
   /** Syncs and verifies every segment, and builds the index. It needs no free disk space. */
@@ -31,7 +35,9 @@ public final class LogStore implements Closeable {
     disk.syncDirectory();
     Map<Long, IndexEntry> entries = new HashMap<>();
     Map<Long, Frame> frames = new HashMap<>();
-    RecordId committed = RecordId.ORIGIN;
+    Generation stored = generationFiles.readGeneration();
+    generation = stored.number();
+    RecordId committed = stored.committed();
     for (long segment : files.listSegments()) {
       for (Frame frame : files.scanSegment(segment)) {
         long sequence = frame.header().getSequence();
@@ -60,6 +66,17 @@ public final class LogStore implements Closeable {
 
   public LogIndex getIndex() {
     return index;
+  }
+
+  /** Returns the number of the last reconciliation that this disk completed, or 0. */
+  public long getGeneration() {
+    return generation;
+  }
+
+  /** Durably records that reconciliation {@code number} ended at the committed record. */
+  public void startGeneration(long number) throws IOException {
+    generationFiles.writeGeneration(new Generation(number, index.getCommitted()));
+    generation = number;
   }
 
   /**
@@ -99,6 +116,7 @@ public final class LogStore implements Closeable {
     synchronized (compactor) {
       writer.sealSegment();
       index.resetEntries(Map.of(), RecordId.ORIGIN);
+      startGeneration(0);
       files.deleteSegments(files.listSegments().reversed());
       disk.syncDirectory();
     }

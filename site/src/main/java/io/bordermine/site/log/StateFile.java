@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A small file that is replaced atomically: CRC32C of the rest, format version, content. */
+/** A small file: CRC32C of the rest, format version, content. */
 public record StateFile(Disk disk, String name) {
   private static final int VERSION = 1;
   private static final int PREFIX_SIZE = 2 * Integer.BYTES;
@@ -15,12 +15,16 @@ public record StateFile(Disk disk, String name) {
     return disk.listFiles().contains(name);
   }
 
-  /** Returns the content, or null if the file is absent or corrupt. */
+  /**
+   * Returns the content, or null if the file is absent or corrupt. It syncs the file first, which
+   * may exist only in the page cache.
+   */
   public byte @Nullable [] readContent() throws IOException {
     if (!exists()) {
       return null;
     }
     try (Disk.File file = disk.open(name)) {
+      file.sync();
       byte[] bytes = new byte[Math.toIntExact(file.size())];
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
       file.read(0, buffer);
@@ -35,17 +39,28 @@ public record StateFile(Disk disk, String name) {
     }
   }
 
+  /** Replaces the file atomically. */
   public void writeContent(byte[] content) throws IOException {
+    writeFile(name + ".tmp", content);
+    disk.rename(name + ".tmp", name);
+    disk.syncDirectory();
+  }
+
+  /** Needs no free space if the size is unchanged, but a power loss may corrupt the file. */
+  void overwriteContent(byte[] content) throws IOException {
+    writeFile(name, content);
+    disk.syncDirectory();
+  }
+
+  private void writeFile(String fileName, byte[] content) throws IOException {
     byte[] bytes = new byte[PREFIX_SIZE + content.length];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(0).putInt(VERSION).put(content);
     buffer.putInt(0, computeCrc(bytes)).flip();
-    try (Disk.File file = disk.open(name + ".tmp")) {
-      file.truncate(0);
+    try (Disk.File file = disk.open(fileName)) {
       file.write(0, buffer);
+      file.truncate(bytes.length);
       file.sync();
     }
-    disk.rename(name + ".tmp", name);
-    disk.syncDirectory();
   }
 
   private static int computeCrc(byte[] bytes) {

@@ -1,6 +1,7 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;
@@ -8,22 +9,27 @@ import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
 
 /**
- * Decides the primary's next request on one connection: its log wins if it extends the replica's,
- * and otherwise the replica's wins. Runs in the disk queue.
+ * Decides the primary's next request on one connection. Runs in the disk queue.
+ *
+ * <p>Where the logs differ, the replica's wins unless its disk is old. Once they are equal, the
+ * replica and then the primary persist a generation above both of theirs, so only a replica that
+ * has lost data can have the lower one.
  */
 final class Reconciler {
+  private final LogStore store;
   private final LogIndex index;
   private final RecordTransfer transfers;
   private final long minSequence;
   private long fetchSequence;
   private long resentCount;
-  private boolean replicaTailIsStale;
+  private long newGeneration;
   private boolean reconciled;
 
   Reconciler(Copy copy, long minSequence) {
     this.minSequence = minSequence;
+    store = copy.store();
     index = copy.getIndex();
-    transfers = new RecordTransfer(copy.store(), copy.settings().log());
+    transfers = new RecordTransfer(store, copy.settings().log());
   }
 
   static RecordId getTail(ReplicationReply reply) {
@@ -34,19 +40,6 @@ final class Reconciler {
     return new RecordId(reply.getCommittedSequence(), reply.getCommittedHash());
   }
 
-  ReplicationRequest.Builder planRequest(ReplicationReply reply) throws IOException {
-    try {
-      return compareLogs(reply);
-    } catch (RecordTransfer.DivergenceException e) {
-      if (!index.isComplete() || !index.containsRecord(getCommitted(reply))) {
-        throw e;
-      }
-      // A copy of a replica's files can hold a record that never became durable.
-      replicaTailIsStale = true;
-      return resendLog(reply);
-    }
-  }
-
   /** Sends the log from its start, because the first stale sequence is unknown. */
   private ReplicationRequest.Builder resendLog(ReplicationReply reply) throws IOException {
     Transfer resent = transfers.readTransfer(reply.getTransfer(), resentCount + 1);
@@ -54,29 +47,21 @@ final class Reconciler {
     return ReplicationRequest.newBuilder().setTransfer(resent);
   }
 
-  private ReplicationRequest.Builder compareLogs(ReplicationReply reply) throws IOException {
+  ReplicationRequest.Builder planRequest(ReplicationReply reply) throws IOException {
     Transfer received = reply.getTransfer();
     boolean linked = transfers.applyTransfer(received);
     RecordId replicaTail = getTail(reply);
-    RecordId replicaCommitted = getCommitted(reply);
     long pushSequence = 0;
     if (index.containsRecord(replicaTail)) {
       index.advanceCommitted(replicaTail);
       fetchSequence = 0;
       pushSequence = replicaTail.sequence() + 1;
       if (!reconciled && replicaTail.sequence() == index.getTail().sequence()) {
-        requireRecord(index.getCommitted());
-        requireRecord(replicaCommitted);
-        if (replicaTail.sequence() < minSequence) {
-          throw createLossError(minSequence);
-        }
-        reconciled = true;
+        advanceGeneration(reply);
       }
     } else if (reconciled) {
       throw new IOException("the replica confirmed unknown sequence " + replicaTail.sequence());
-    } else if ((replicaTailIsStale || reply.getIncomplete())
-        && index.containsRecord(replicaCommitted)) {
-      // On an incomplete replica, corruption has exposed a superseded frame.
+    } else if (mustResendLog(reply)) {
       return resendLog(reply);
     } else {
       transfers.checkReplaceable(replicaTail);
@@ -86,7 +71,34 @@ final class Reconciler {
     return ReplicationRequest.newBuilder()
         .setTransfer(transfers.readTransfer(received, pushSequence))
         .setFetchSequence(fetchSequence)
+        .setNewGeneration(reconciled ? 0 : newGeneration)
         .setReconciled(reconciled);
+  }
+
+  /** Chooses the generation of two equal logs, or persists it once the replica has. */
+  private void advanceGeneration(ReplicationReply reply) throws IOException {
+    requireRecord(index.getCommitted());
+    requireRecord(getCommitted(reply));
+    if (reply.getTailSequence() < minSequence) {
+      throw createLossError(minSequence);
+    }
+    if (newGeneration == 0) {
+      newGeneration = Math.max(store.getGeneration(), reply.getGeneration()) + 1;
+    } else {
+      store.startGeneration(newGeneration);
+      reconciled = true;
+    }
+  }
+
+  private boolean mustResendLog(ReplicationReply reply) {
+    // Records of an old replica that remain after the whole log was sent extend it, and are
+    // fetched.
+    boolean replicaIsOld =
+        reply.getGeneration() < store.getGeneration()
+            && index.isComplete()
+            && resentCount < index.getTail().sequence();
+    // On an incomplete replica, corruption has exposed a superseded frame.
+    return (replicaIsOld || reply.getIncomplete()) && index.containsRecord(getCommitted(reply));
   }
 
   private long findFetchSequence(boolean linked, int receivedCount) {

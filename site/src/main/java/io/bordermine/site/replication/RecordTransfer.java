@@ -28,13 +28,6 @@ final class RecordTransfer {
     }
   }
 
-  /** The other copy holds a record that contradicts a committed one. */
-  static final class DivergenceException extends IOException {
-    DivergenceException(String message) {
-      super(message);
-    }
-  }
-
   RecordTransfer(LogStore store, LogSettings settings) {
     this.store = store;
     index = store.getIndex();
@@ -111,7 +104,7 @@ final class RecordTransfer {
     RecordId committed = index.getCommitted();
     if ((id.sequence() <= committed.sequence() && index.isComplete())
         || (id.sequence() == committed.sequence() && !id.equals(committed))) {
-      throw new DivergenceException(
+      throw new IOException(
           ("the two copies hold different committed histories at sequence %d; move the data"
                   + " directory of the wrong one away")
               .formatted(id.sequence()));

@@ -50,17 +50,17 @@ final class ReplicaRole implements Cancellable {
   /** Runs in the disk queue. */
   private ReplicationReply.Builder executeRequest(ReplicationRequest request) throws IOException {
     LogIndex index = copy.getIndex();
-
     if (!transfers.applyTransfer(request.getTransfer())) {
       throw new IOException("the records do not follow sequence " + index.getTail().sequence());
     }
-
     RecordId tail = RecordId.of(index.getTail());
-    if (request.getReconciled()) {
+    if (request.getNewGeneration() != 0) {
       index.advanceCommitted(tail);
+      copy.store().startGeneration(request.getNewGeneration());
     }
     return ReplicationReply.newBuilder()
         .setTransfer(transfers.readTransfer(request.getTransfer(), request.getFetchSequence()))
+        .setGeneration(copy.store().getGeneration())
         .setIncomplete(!index.isComplete())
         .setTailSequence(tail.sequence())
         .setTailHash(tail.chainHash())
@@ -125,7 +125,6 @@ final class ReplicaRole implements Cancellable {
     private void handleRequest(ReplicationRequest request) {
       Exchange exchange = expected.build();
       expected.setNumber(exchange.getNumber() + 1);
-
       copy.queue()
           .submitTask(
               () -> executeRequest(request),

@@ -24,6 +24,7 @@ class RecoveryTest {
   private static final String FIRST_SEGMENT = "000000000001.log";
   private static final int FIRST_HEADER_OFFSET = 60;
   private static final int FIRST_PAYLOAD_OFFSET = 150;
+  private static final int GENERATION_BYTES = 64;
 
   private final SimulatedSite site = SimulatedSite.startPair(0);
   private final Node primary = site.primary;
@@ -90,7 +91,7 @@ class RecoveryTest {
       replica.start();
       site.waitUntilWritable();
       assertTrue(site.insertBatch("cached-" + round).duplicate());
-      assertEquals(writtenBytes, replica.disk.getWrittenBytes());
+      assertEquals(writtenBytes + GENERATION_BYTES, replica.disk.getWrittenBytes());
 
       replica.restartWith(SimulatedDisk::losePower);
       primary.restartWith(SimulatedDisk::wipe);
@@ -179,17 +180,80 @@ class RecoveryTest {
 
   @Test
   void committedRecordSupersedesUnsyncedRecordOfReplicaSnapshot() throws IOException {
+    SimulatedDisk.Snapshot cached = loseUnsyncedRecord("unsynced");
     site.insertBatch("a");
+    replica.restartWith(disk -> disk.restoreSnapshot(cached));
+    assertBothLogs(List.of("a"));
+  }
+
+  /** Refutes "the replica wins unless the primary's commit marker contradicts it". */
+  @Test
+  void replicaSnapshotErasesNothingAboveTheCommitMarkerOfRestartedPrimary() throws IOException {
+    site.insertBatch("a");
+    SimulatedDisk.Snapshot cached = loseUnsyncedRecord("unsynced");
+    site.insertBatch("b");
+    restartBothWithReplicaSnapshot(cached);
+    assertBothLogs(List.of("a", "b"));
+  }
+
+  @Test
+  void generationDoesNotRepeatAfterEachCopyIsWipedInTurn() throws IOException {
+    for (int restart = 0; restart < 10; restart++) {
+      primary.restartWith(_ -> {});
+      site.waitUntilWritable();
+    }
+    SimulatedDisk.Snapshot cached = loseUnsyncedRecord("unsynced");
+    for (Node node : List.of(replica, primary)) {
+      node.restartWith(SimulatedDisk::wipe);
+      site.waitUntilWritable();
+    }
+    site.insertBatch("a");
+    restartBothWithReplicaSnapshot(cached);
+    assertBothLogs(List.of("a"));
+  }
+
+  /** Refutes "the record that was written later wins". */
+  @Test
+  void lostRecordThatReturnsSupersedesALaterLostRecord() throws IOException {
+    SimulatedDisk.Snapshot earlier = loseUnsyncedRecord("earlier");
+    SimulatedDisk.Snapshot later = loseUnsyncedRecord("later");
+    restartBothWithReplicaSnapshot(earlier);
+    site.waitUntilWritable();
+    assertTrue(site.insertBatch("earlier").duplicate());
+    restartBothWithReplicaSnapshot(later);
+    assertBothLogs(List.of("earlier"));
+  }
+
+  /** Refutes "the generation needs no commit marker": both copies have the same one here. */
+  @Test
+  void intactFrameThatCorruptionExposesIsSupersededAgain() throws IOException {
+    SimulatedDisk.Snapshot cached = loseUnsyncedRecord("unsynced");
+    site.insertBatch("a");
+    replica.restartWith(disk -> disk.restoreSnapshot(cached));
+    site.waitUntilWritable();
+    primary.restartWith(_ -> {});
+    replica.restartWith(disk -> disk.corruptFile("000000000002.log", FIRST_HEADER_OFFSET));
+    assertBothLogs(List.of("a"));
+  }
+
+  private void restartBothWithReplicaSnapshot(SimulatedDisk.Snapshot snapshot) {
+    primary.restartWith(_ -> {});
+    replica.restartWith(disk -> disk.restoreSnapshot(snapshot));
+  }
+
+  /** Returns a snapshot of the replica with a record that both copies have since lost. */
+  private SimulatedDisk.Snapshot loseUnsyncedRecord(String batchId) {
+    site.runSeconds(1);
     SimulatedDisk.Snapshot durable = replica.disk.takeSnapshot();
-    replica.disk.scheduleFault(1, replica.machine::crash);
-    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("unsynced"));
+    // The first append also creates the segment.
+    int operationsBeforeSync = durable.files().containsKey(FIRST_SEGMENT) ? 1 : 2;
+    replica.disk.scheduleFault(operationsBeforeSync, replica.machine::crash);
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch(batchId));
     SimulatedDisk.Snapshot cached = replica.disk.takeSnapshot();
     primary.restartWith(SimulatedDisk::wipe);
     replica.restartWith(disk -> disk.restoreSnapshot(durable));
     site.waitUntilWritable();
-    site.insertBatch("b");
-    replica.restartWith(disk -> disk.restoreSnapshot(cached));
-    assertBothLogs(List.of("a", "b"));
+    return cached;
   }
 
   @Test
@@ -300,7 +364,10 @@ class RecoveryTest {
     List<RecordHeader> headers = primary.getCommittedHeaders();
     for (Node node : List.of(primary, replica)) {
       long fileBytes =
-          node.disk.takeSnapshot().files().values().stream().mapToLong(file -> file.length).sum();
+          node.disk.takeSnapshot().files().entrySet().stream()
+              .filter(file -> file.getKey().endsWith(".log"))
+              .mapToLong(file -> file.getValue().length)
+              .sum();
       assertEquals(fileBytes, node.getLog().getDiskBytes());
       long frameHeaderBytes = 116L * headers.size();
       assertTrue(fileBytes - frameHeaderBytes < insertedBytes / 8, "disk usage is " + fileBytes);

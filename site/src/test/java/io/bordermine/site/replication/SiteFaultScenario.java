@@ -36,7 +36,7 @@ final class SiteFaultScenario {
   private final RandomGenerator random;
   private final SimulatedNetwork network;
   private final List<Node> nodes;
-  private final Map<Node, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+  private final Map<Node, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
   private final List<SiteAssignment> assignments = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
   private final List<Operation> submitted = new ArrayList<>();
@@ -121,7 +121,7 @@ final class SiteFaultScenario {
   }
 
   private void injectFault(Node node) {
-    switch (random.nextInt(onlyDiskFaults ? 9 : 0, 14)) {
+    switch (random.nextInt(onlyDiskFaults ? 9 : 0, 16)) {
       case 0 -> node.machine.crash();
       case 1 -> node.machine.losePower();
       case 2 -> node.disk.scheduleFault(random.nextInt(8), node.machine::losePower);
@@ -130,9 +130,32 @@ final class SiteFaultScenario {
       case 5 -> node.disk.setFull(true);
       case 6 -> network.cutLink(node.machine.getHost(), chooseElement(nodes).machine.getHost());
       case 7 -> network.setFaultRates(random.nextDouble(0.05), 0.3, 0.3);
-      case 8, 9 -> snapshots.put(node, node.disk.takeSnapshot());
+      case 8, 9 -> takeSnapshot(node);
       case 10 -> replaceCopy(node);
+      case 11, 12 -> interruptWrite(node);
       default -> damageDisk(node);
+    }
+  }
+
+  private List<SimulatedDisk.Snapshot> takeSnapshot(Node node) {
+    List<SimulatedDisk.Snapshot> history = snapshots.computeIfAbsent(node, _ -> new ArrayList<>());
+    history.add(node.disk.takeSnapshot());
+    return history;
+  }
+
+  /** Leaves a snapshot with unsynced data, which both copies may then lose. */
+  private void interruptWrite(Node node) {
+    node.disk.scheduleFault(
+        random.nextInt(1, 4),
+        () -> {
+          takeSnapshot(node);
+          node.machine.losePower();
+        });
+    submitWrite();
+    runChecked(Duration.ofMillis(50));
+    if (!node.machine.isRunning()) {
+      damageDisk(node == primary ? replica : primary);
+      healNode(node);
     }
   }
 
@@ -143,11 +166,12 @@ final class SiteFaultScenario {
     }
     damaged = holdsCopy ? node : damaged;
     node.machine.crash();
-    SimulatedDisk.Snapshot old = snapshots.put(node, node.disk.takeSnapshot());
-    int choice = random.nextInt(onlyDiskFaults ? 8 : 3);
-    if (choice == 0 && old != null) {
-      node.disk.restoreSnapshot(old);
-    } else if (choice == 1) {
+    List<SimulatedDisk.Snapshot> newestFirst = takeSnapshot(node).reversed();
+    int choice = random.nextInt(onlyDiskFaults ? 9 : 4);
+    if (choice < 2) {
+      int candidateCount = random.nextInt(4) == 0 ? newestFirst.size() : 3;
+      node.disk.restoreSnapshot(chooseElement(newestFirst.stream().limit(candidateCount).toList()));
+    } else if (choice == 2) {
       node.disk.wipe();
     } else {
       for (int count = random.nextInt(1, 6); count > 0; count--) {
@@ -155,6 +179,11 @@ final class SiteFaultScenario {
       }
     }
     node.start();
+    if (random.nextBoolean()) {
+      // The other copy loses the commit marker that it held only in memory.
+      nodes.forEach(other -> other.machine.crash());
+      nodes.forEach(this::healNode);
+    }
   }
 
   /** Acts as the coordinators do, which may wrongly take the other copy for dead. */
