@@ -1,12 +1,12 @@
 package io.bordermine.counting;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import java.util.List;
 
 /** Converts pages of dictionary codes to a {@link SortedBlock}, on one thread. */
 final class BasketSorter {
   private final PageBuffer buffer = new PageBuffer();
+  private final PrefixFilter filter;
   private final ScanContext context;
 
   /** The rank of each code, or -1 for an item that the search does not need. */
@@ -18,10 +18,10 @@ final class BasketSorter {
   private int[] basketStarts = new int[0];
   private int[] visitedTotals = new int[0];
   private int[] sorted = new int[0];
-  private short[] lowHalves = new short[0];
-  private short[] highHalves = new short[0];
 
-  BasketSorter(Extensions items, int[] codes, int codeCount, ScanContext context) {
+  BasketSorter(
+      Extensions items, int[] codes, int codeCount, PrefixFilter filter, ScanContext context) {
+    this.filter = filter;
     this.context = context;
     this.ranks = Entries.createMapping(codeCount);
     this.visited = new byte[items.ranks[items.size - 1] + 1];
@@ -34,44 +34,20 @@ final class BasketSorter {
   }
 
   SortedBlock sortPages(List<Segment.Page> pages) {
-    int[] projectionSizes = new int[visited.length];
-    boolean wide = projectionSizes.length > 1 << Short.SIZE;
-    int blockSize = 0;
+    SortedBlock block = new SortedBlock(visited.length);
+    double totalSize = 0;
+    for (Segment.Page page : pages) {
+      totalSize += page.entryCount();
+    }
+    long readSize = 0;
     for (Segment.Page page : pages) {
       context.checkCancellation();
       int[] entries = buffer.readPage(page);
-      int size = Entries.mapEntries(entries, page.entryCount(), ranks);
-      size = sortBaskets(entries, size);
-      addProjectionSizes(sorted, size, projectionSizes);
-      lowHalves = appendHalves(size, 0, lowHalves, blockSize);
-      if (wide) {
-        highHalves = appendHalves(size, Short.SIZE, highHalves, blockSize);
-      }
-      blockSize += size;
+      int size = sortBaskets(entries, Entries.mapEntries(entries, page.entryCount(), ranks));
+      readSize += page.entryCount();
+      block.appendEntries(sorted, size, filter, readSize / totalSize);
     }
-    int length = blockSize + Primitives.PADDING;
-    return new SortedBlock(
-        Arrays.copyOf(lowHalves, length),
-        wide ? Arrays.copyOf(highHalves, length) : null,
-        projectionSizes);
-  }
-
-  /** Writes 16 bits of each sorted entry to {@code halves} or to a larger copy, and returns it. */
-  private short[] appendHalves(int size, int shift, short[] halves, int offset) {
-    short[] target =
-        offset + size <= halves.length ? halves : Arrays.copyOf(halves, 2 * offset + size);
-    for (int index = 0; index < size; index++) {
-      target[offset + index] = (short) (sorted[index] >> shift);
-    }
-    return target;
-  }
-
-  private static void addProjectionSizes(int[] entries, int size, int[] projectionSizes) {
-    for (int index = 0, start = 0; index < size; index++) {
-      int rank = entries[index];
-      start = Math.max(start, index & Entries.getSeparatorMask(rank));
-      projectionSizes[rank] += index - start;
-    }
+    return block;
   }
 
   /** Sorts the baskets that have a visited item and another item. Returns their total size. */

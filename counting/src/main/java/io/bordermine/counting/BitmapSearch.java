@@ -129,9 +129,15 @@ final class BitmapSearch {
       return (index + 1) * wordCount;
     }
 
+    /** The JIT compiler vectorizes this loop. */
     int countIntersection(int first, int second) {
-      return Primitives.getInstance()
-          .countIntersection(words, getOffset(first), getOffset(second), wordCount);
+      int firstOffset = getOffset(first);
+      int secondOffset = getOffset(second);
+      int count = 0;
+      for (int index = 0; index < wordCount; index++) {
+        count += Long.bitCount(words[firstOffset + index] & words[secondOffset + index]);
+      }
+      return count;
     }
 
     void intersectBitmaps(int first, int second, long[] target, int offset) {

@@ -15,6 +15,7 @@ final class IncrementalScope implements PlanScope {
   private final Plan base;
   private final Plan plan;
   private final long[] candidateKeys;
+  private final PrefixFilter filter;
   private final byte[] flags;
   private final byte[] minDepths;
 
@@ -22,17 +23,20 @@ final class IncrementalScope implements PlanScope {
     this.candidateKeys = candidateKeys;
     this.base = base;
     this.plan = plan;
+    this.filter = new PrefixFilter(plan.getItemNames().size() + 1);
     this.flags = new byte[plan.size()];
     this.minDepths = new byte[plan.size()];
     Arrays.fill(minDepths, Byte.MAX_VALUE);
     flags[Plan.ROOT] = OPERAND;
     for (int index : trackedIndexes) {
       flags[index] |= REPORTED;
+      acceptSupersets(plan.getParent(index), plan.getItem(index));
       markReportedRow(plan.getParent(index));
       markOperandsOf(plan.getParent(index), plan.getItem(index));
     }
     for (long key : candidateKeys) {
       flags[Plan.getKeyParent(key)] |= HAS_LISTED_CANDIDATES;
+      acceptSupersets(Plan.getKeyParent(key), Plan.getKeyItem(key));
       markReportedRow(Plan.getKeyParent(key));
       markOperandsOf(Plan.getKeyParent(key), Plan.getKeyItem(key));
     }
@@ -49,24 +53,50 @@ final class IncrementalScope implements PlanScope {
   private void markNewJoins(int parent) {
     flags[parent] |= CHILDREN_MARKED;
     int firstChild = Plan.ABSENT;
-    boolean hasNewOperand = false;
+    long newOperandSignature = 0;
     for (int offset = plan.getChildStart(parent); offset < plan.getChildEnd(parent); offset++) {
       int child = plan.getChild(offset);
       if (!plan.isExpanded(child)) {
         continue;
       }
-      hasNewOperand |= !base.isExpanded(child);
+      newOperandSignature |= base.isExpanded(child) ? 0 : getSignature(plan.getItem(child));
       if (firstChild == Plan.ABSENT) {
         firstChild = child;
         continue;
       }
       markOperand(firstChild);
       markOperand(child);
-      if (hasNewOperand) {
+      if (newOperandSignature != 0) {
+        acceptExtensions(child, base.isExpanded(child) ? newOperandSignature : -1);
         flags[child] |= VISITED | HAS_NEW_JOINS;
         markReportedRow(child);
       }
     }
+  }
+
+  private void acceptSupersets(int parent, int item) {
+    if (parent > Plan.ROOT) {
+      acceptExtensions(parent, getSignature(item));
+    }
+  }
+
+  /**
+   * Accepts the baskets that extend an itemset by an item of {@code signature}. The condition tests
+   * the two rarest items after the first.
+   */
+  private void acceptExtensions(int index, long signature) {
+    long first = signature;
+    long second = signature;
+    int node = index;
+    for (; plan.getParent(node) != Plan.ROOT; node = plan.getParent(node)) {
+      second = first;
+      first = getSignature(plan.getItem(node));
+    }
+    filter.addCondition(plan.getItem(node) + 1, first, second);
+  }
+
+  private static long getSignature(int item) {
+    return 1L << (item + 1);
   }
 
   private void markReportedRow(int index) {
@@ -102,6 +132,11 @@ final class IncrementalScope implements PlanScope {
 
   private boolean hasFlag(int index, byte flag) {
     return (flags[index] & flag) != 0;
+  }
+
+  @Override
+  public PrefixFilter getPrefixFilter() {
+    return filter;
   }
 
   @Override

@@ -85,7 +85,8 @@ public final class PlanCounter {
       total.addOperand(index, rank, items);
     }
     for (PlanGuide guide :
-        scan.searchItemsets(items, codes, () -> new PlanGuide(plan, scope, sink))) {
+        scan.searchItemsets(
+            items, codes, scope.getPrefixFilter(), () -> new PlanGuide(plan, scope, sink))) {
       total.tracked.addAll(guide.tracked);
       guide.flushCandidates();
     }

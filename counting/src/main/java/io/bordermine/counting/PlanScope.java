@@ -19,8 +19,15 @@ interface PlanScope {
   /** See {@link SearchGuide#getMinDepth}. */
   int getMinDepth(int index);
 
+  PrefixFilter getPrefixFilter();
+
   /** All tracked itemsets and all candidates. */
   record Complete(Plan plan) implements PlanScope {
+    @Override
+    public PrefixFilter getPrefixFilter() {
+      return PrefixFilter.NONE;
+    }
+
     @Override
     public int getMinDepth(int index) {
       return 1;

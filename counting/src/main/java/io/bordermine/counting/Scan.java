@@ -62,12 +62,12 @@ final class Scan {
    * @param codes the dictionary code of each rank
    */
   <G extends SearchGuide> List<G> searchItemsets(
-      Extensions items, int[] codes, Supplier<G> guideFactory) {
+      Extensions items, int[] codes, PrefixFilter filter, Supplier<G> guideFactory) {
     List<G> guides = new ArrayList<>();
     if (items.size < 2) {
       return guides;
     }
-    SortedBlock[] blocks = sortBaskets(items, codes);
+    SortedBlock[] blocks = sortBaskets(items, codes, filter);
     long[] entryTotals = new long[items.size + 1];
     for (int index = 0; index < items.size; index++) {
       entryTotals[index + 1] = entryTotals[index];
@@ -81,7 +81,7 @@ final class Scan {
     // range of ranks at a time.
     long rangeSize = MIN_RANGE_ENTRIES;
     for (SortedBlock block : blocks) {
-      rangeSize += block.getEntryCount() / 2;
+      rangeSize += block.getEntryCount() / 4;
     }
     for (int start = 0, end = 0; start < items.size; start = end) {
       while (end < items.size && entryTotals[end] - entryTotals[start] <= rangeSize) {
@@ -104,12 +104,12 @@ final class Scan {
         (search, index) -> search.searchItem(blocks, start + index));
   }
 
-  private SortedBlock[] sortBaskets(Extensions items, int[] codes) {
+  private SortedBlock[] sortBaskets(Extensions items, int[] codes, PrefixFilter filter) {
     List<List<Segment.Page>> groups = groupPages();
     SortedBlock[] blocks = new SortedBlock[groups.size()];
     context.runLoop(
         blocks.length,
-        () -> new BasketSorter(items, codes, codeCount, context),
+        () -> new BasketSorter(items, codes, codeCount, filter, context),
         (sorter, index) -> blocks[index] = sorter.sortPages(groups.get(index)));
     return blocks;
   }

@@ -18,11 +18,17 @@ final class SortedBlock {
 
   private static final Primitives PRIMITIVES = Primitives.getInstance();
 
-  private final short[] lowHalves;
+  private static final int MIN_EXTRAPOLATED_ENTRIES = 1 << 16;
+
+  private short[] lowHalves = new short[Primitives.PADDING];
 
   /** Null unless a rank exceeds 16 bits. */
-  private final short @Nullable [] highHalves;
+  private short @Nullable [] highHalves;
 
+  /** A bit for each entry whose prefix belongs to the projection of its rank. */
+  private long[] acceptedEntries = new long[1];
+
+  private int entryCount;
   private final int[] projectionSizes;
 
   /** The end of each projected rank's entries, and 0 for other ranks. */
@@ -31,16 +37,65 @@ final class SortedBlock {
   private short[] lowProjections = new short[0];
   private short[] highProjections = new short[0];
 
-  /** Takes padded arrays of entries and the size of each rank's projection. */
-  SortedBlock(short[] lowHalves, short @Nullable [] highHalves, int[] projectionSizes) {
-    this.lowHalves = lowHalves;
-    this.highHalves = highHalves;
-    this.projectionSizes = projectionSizes;
-    this.projectionEnds = new int[projectionSizes.length];
+  SortedBlock(int rankCount) {
+    highHalves = rankCount > 1 << Short.SIZE ? lowHalves.clone() : null;
+    projectionSizes = new int[rankCount];
+    projectionEnds = new int[rankCount];
+  }
+
+  /**
+   * Appends sorted baskets.
+   *
+   * @param progress the fraction of this block's input that has been read, which predicts its size
+   */
+  void appendEntries(int[] entries, int size, PrefixFilter filter, double progress) {
+    int newCount = entryCount + size;
+    if (newCount + Primitives.PADDING > lowHalves.length) {
+      // Allocating fresh memory is slow, so the arrays grow about once.
+      double growth =
+          Math.min(1.02 / progress, newCount < MIN_EXTRAPOLATED_ENTRIES ? 4 : Double.MAX_VALUE);
+      int capacity = (int) (growth * newCount) + Primitives.PADDING;
+      lowHalves = Arrays.copyOf(lowHalves, capacity);
+      highHalves = highHalves == null ? null : Arrays.copyOf(highHalves, capacity);
+      acceptedEntries = Arrays.copyOf(acceptedEntries, capacity / Long.SIZE);
+    }
+    copyHalves(entries, size, 0, lowHalves, entryCount);
+    if (highHalves != null) {
+      copyHalves(entries, size, Short.SIZE, highHalves, entryCount);
+    }
+    acceptEntries(entries, size, filter);
+    entryCount = newCount;
+  }
+
+  private static void copyHalves(int[] entries, int size, int shift, short[] target, int offset) {
+    for (int index = 0; index < size; index++) {
+      target[offset + index] = (short) (entries[index] >> shift);
+    }
+  }
+
+  private void acceptEntries(int[] entries, int size, PrefixFilter filter) {
+    long word = acceptedEntries[entryCount >> 6];
+    long signature = 0;
+    int prefixLength = 0;
+    for (int index = 0; index < size; index++) {
+      int rank = entries[index];
+      int itemMask = ~Entries.getSeparatorMask(rank);
+      long accepted = filter.testPrefix(rank, signature & itemMask);
+      projectionSizes[rank] += prefixLength & (int) -accepted;
+      int position = entryCount + index;
+      word |= accepted << position;
+      if ((position & 63) == 63) {
+        acceptedEntries[position >> 6] = word;
+        word = 0;
+      }
+      signature = (signature | 1L << rank) & itemMask;
+      prefixLength = (prefixLength & itemMask) + 1;
+    }
+    acceptedEntries[(entryCount + size) >> 6] = word;
   }
 
   int getEntryCount() {
-    return lowHalves.length - Primitives.PADDING;
+    return entryCount;
   }
 
   int getProjectionSize(int rank) {
@@ -63,7 +118,7 @@ final class SortedBlock {
     short[] target = size <= buffer.length ? buffer : new short[size + size / 8];
     int firstRank = items.ranks[start];
     int rankSpan = Math.min(items.ranks[end - 1] - firstRank, 0xFFFF);
-    for (int offset = 0, basketStart = 0; offset < getEntryCount(); offset += Long.SIZE) {
+    for (int offset = 0, basketStart = 0; offset < entryCount; offset += Long.SIZE) {
       basketStart = scatterPrefixes(source, offset, basketStart, firstRank, rankSpan, target);
     }
     return target;
@@ -94,14 +149,14 @@ final class SortedBlock {
       separators &= PRIMITIVES.matchRange(highHalves, offset, SEPARATOR, 0);
     }
     long matches = PRIMITIVES.matchRange(lowHalves, offset, firstRank, rankSpan);
-    matches &= -1L >>> Math.max(0, offset + Long.SIZE - getEntryCount());
+    matches &= acceptedEntries[offset >> 6];
     for (; matches != 0; matches &= matches - 1) {
       int index = offset + Long.numberOfTrailingZeros(matches);
       int start =
           findLastSeparator(separators & (matches ^ (matches - 1)), offset, firstBasketStart);
       int rank = (lowHalves[index] & 0xFFFF) | (highHalves == null ? 0 : highHalves[index] << 16);
       int end = projectionEnds[rank];
-      // A rank without a projection copies nothing to offset 0, which avoids a branch.
+      // A rank that matches only in its low half copies nothing, to offset 0.
       int length = (index - start) & (-end >> 31);
       PRIMITIVES.copyShorts(source, start, target, end, length);
       projectionEnds[rank] = end + length;

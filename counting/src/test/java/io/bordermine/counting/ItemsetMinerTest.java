@@ -97,6 +97,21 @@ class ItemsetMinerTest {
   }
 
   @Test
+  void minesSeveralBlocksAndRankRanges() {
+    Random random = new Random(7);
+    TestBaskets baskets = new TestBaskets();
+    baskets.addBatch(
+        IntStream.range(0, 1000)
+            .mapToObj(
+                _ -> random.ints(1 + random.nextInt(20), 0, 100).mapToObj(id -> "i" + id).toList())
+            .toList());
+    Map<Set<String>, Long> expected = baskets.findFrequentItemsets(8);
+    expected.replaceAll((_, count) -> 500 * count);
+    baskets.segments.addAll(Collections.nCopies(499, baskets.segments.getFirst()));
+    assertEquals(expected, TestBaskets.toMap(mineBaskets(baskets, 500 * 8, SEQUENTIAL).toTable()));
+  }
+
+  @Test
   void countsLongBaskets() {
     List<String> longBasket = IntStream.range(0, 1500).mapToObj(id -> "i" + id).toList();
     TestBaskets baskets = new TestBaskets();

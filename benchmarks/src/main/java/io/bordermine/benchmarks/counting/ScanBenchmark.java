@@ -145,6 +145,12 @@ public final class ScanBenchmark implements Runnable {
     measureOnce(
         "scan of a plan of " + plan.size(),
         () -> counter.count(window, new CandidateCollector(minCount / 2), context));
+    for (int pollSize : new int[] {5000, 20}) {
+      int[] indexes = new Random(seed).ints(pollSize, 0, plan.size()).toArray();
+      measureOnce(
+          "poll of " + pollSize,
+          () -> counter.countAdded(plan, indexes, window, new CandidateCollector(0), context));
+    }
     List<List<String>> pair = List.of(plan.getItemNames().stream().limit(2).toList());
     measureOnce("lookup of one pair", () -> ItemsetLookup.count(window, dictionary, pair, context));
     measureMedian(
