@@ -41,11 +41,12 @@ public final class SimulatedSite {
   public final Node primary;
   public final Node replica;
   public final Node spare;
-  private final boolean hasSpare;
   private final int windowDays;
 
-  public SimulatedSite(long seed, boolean hasSpare, int windowDays) {
-    this.hasSpare = hasSpare;
+  /** What a coordinator sends to each starting node; null while none is reachable. */
+  public @Nullable SiteAssignment startAssignment;
+
+  public SimulatedSite(long seed, int windowDays) {
     this.windowDays = windowDays;
     simulation = new Simulation(seed);
     primary = new Node(simulation.addNode("primary"));
@@ -55,7 +56,8 @@ public final class SimulatedSite {
 
   /** Returns a site without a spare whose copies have reconciled. */
   public static SimulatedSite startPair(int windowDays) {
-    SimulatedSite site = new SimulatedSite(1, false, windowDays);
+    SimulatedSite site = new SimulatedSite(1, windowDays);
+    site.startAssignment = createAssignment(0, site.primary, site.replica);
     site.primary.start();
     site.replica.start();
     site.waitUntilWritable();
@@ -117,10 +119,17 @@ public final class SimulatedSite {
 
     public void start() {
       SiteAssignment initial = createAssignment(0, primary, replica);
-      var settings = new SiteSettings(machine.getHost(), initial, hasSpare, windowDays, SMALL_LOG);
+      var settings = new SiteSettings(getEndpoint(), initial, windowDays, SMALL_LOG);
       runtime = machine.start();
       service = new IngestionService(runtime, settings, new CompositeMeterRegistry());
       service.start();
+      if (startAssignment != null) {
+        sendAssignment(startAssignment);
+      }
+    }
+
+    public void sendAssignment(SiteAssignment assignment) {
+      runOnLoop(log -> log.assign(assignment));
     }
 
     /** Kills the process, changes its disk and starts a new one. */

@@ -74,7 +74,7 @@ final class SiteWiring {
     int windowDays = Objects.requireNonNullElse(context.cluster().settings().windowDays(), 0);
     return new SiteNode(
         context.executors().createRuntime(network, new FileDisk(directory)),
-        new SiteSettings(context.processId(), assignment, !site.spares().isEmpty(), windowDays),
+        new SiteSettings(context.createEndpoint(context.processId()), assignment, windowDays),
         new BorderService.Settings(
             site.id(), context.processId(), selectParents(site), borderBytesPerNode, shared),
         context.metrics());

@@ -1,6 +1,5 @@
 package io.bordermine.site.ingestion;
 
-import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
@@ -61,8 +60,7 @@ public final class IngestionService {
 
   /** Returns the base URL of the site's primary, or "" if that is this node or is not yet known. */
   public String getRedirectUrl() {
-    NodeEndpoint primary = log.getAssignment().getPrimary();
-    return primary.getId().equals(settings.node()) ? "" : primary.getUrl();
+    return log.isPrimary() ? "" : log.getAssignment().getPrimary().getUrl();
   }
 
   /** Inserts a batch. A null {@code date} means today. */

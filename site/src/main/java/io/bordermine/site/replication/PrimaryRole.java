@@ -202,7 +202,7 @@ final class PrimaryRole implements Cancellable {
       request
           .setExchange(exchange)
           .setEpoch(assignment.getEpoch())
-          .setPrimaryNode(copy.settings().node());
+          .setPrimaryNode(copy.settings().node().getId());
       byte[] message = request.build().toByteArray();
       sendMessage(connection, message);
       writes.startExchange();

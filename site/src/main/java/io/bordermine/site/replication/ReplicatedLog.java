@@ -75,10 +75,14 @@ public final class ReplicatedLog implements CommittedLog {
     return roles.getAssignment();
   }
 
+  public boolean isPrimary() {
+    return copy.settings().isLocal(getAssignment().getPrimary());
+  }
+
   /** Returns whether the current assignment gives this node no copy. */
   public boolean isSpare() {
     SiteAssignment assignment = getAssignment();
-    String node = copy.settings().node();
+    String node = copy.settings().node().getId();
     return assignment.hasPrimary()
         && !assignment.getPrimary().getId().equals(node)
         && !assignment.getReplica().getId().equals(node);

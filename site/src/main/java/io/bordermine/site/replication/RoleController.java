@@ -1,5 +1,6 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.SiteSettings;
@@ -8,6 +9,7 @@ import io.bordermine.site.log.StateFile;
 import io.bordermine.site.replication.CopyState.Source;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Recovers the log, persists assignments, and runs the role that the current one gives this node.
@@ -101,7 +103,7 @@ final class RoleController {
     stopRole();
     if (supersedesAssignment(announced, stored)) {
       persistAssignment(announced);
-    } else if (announced.getEpoch() < 0 && (settings.hasSpare() || stored.getEpoch() < 0)) {
+    } else if (announced.getEpoch() < 0) {
       // An old disk could otherwise pair with a node that has since been replaced.
       phase = Phase.AWAITING_COORDINATOR;
       copy.state().setProblem(Source.REPLICATION, "waiting for a coordinator to confirm the epoch");
@@ -113,24 +115,41 @@ final class RoleController {
 
   private void startRole() {
 
-    if (stored.getFrozen()) {
+    // At epoch 0, the stored assignment comes from this node's own configuration.
+    SiteAssignment confirmed = announced.getEpoch() == stored.getEpoch() ? announced : stored;
+    Optional<NodeEndpoint> moved = findMovedEndpoint(confirmed);
+    if (moved.isPresent()) {
+      String problem =
+          "the membership has node %s at %s:%d; replace-node moves it here"
+              .formatted(moved.get().getId(), moved.get().getHost(), moved.get().getNodePort());
+      copy.state().setProblem(Source.REPLICATION, problem);
+    } else if (stored.getFrozen()) {
       copy.state().setProblem(Source.REPLICATION, "a copy is being replaced");
-    } else if (stored.getReplica().getId().equals(settings.node())) {
+    } else if (settings.isLocal(stored.getReplica())) {
       role = new ReplicaRole(copy, stored);
-    } else if (!stored.getPrimary().getId().equals(settings.node())) {
+    } else if (!settings.isLocal(stored.getPrimary())) {
       copy.state().setProblem(Source.REPLICATION, "spare");
     } else {
       role = new PrimaryRole(copy, writes, stored);
     }
   }
 
+  /** Returns the copy that has this node's id and another address. */
+  private Optional<NodeEndpoint> findMovedEndpoint(SiteAssignment assignment) {
+    return Stream.of(assignment.getPrimary(), assignment.getReplica())
+        .filter(node -> node.getId().equals(settings.node().getId()) && !settings.isLocal(node))
+        .findAny();
+  }
+
   private void persistAssignment(SiteAssignment next) {
-    String node = settings.node();
+    String node = settings.node().getId();
     boolean isReplica = next.getReplica().getId().equals(node);
     // A former primary may hold records that never committed, and a replica's log would win.
     boolean joinsAsReplica = isReplica && !stored.getReplica().getId().equals(node);
     boolean keepsCopy = next.getPrimary().getId().equals(node) || (isReplica && !joinsAsReplica);
-    if (!keepsCopy || next.getEpoch() != stored.getEpoch() + 1) {
+    if (!keepsCopy
+        || findMovedEndpoint(next).isPresent()
+        || next.getEpoch() != stored.getEpoch() + 1) {
       copy.state().setReconciled(false);
     }
     updateDisk(

@@ -136,7 +136,7 @@ public final class AutomaticWindow {
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
     String problem = findClockProblem();
-    boolean isPrimary = log.getAssignment().getPrimary().getId().equals(settings.node());
+    boolean isPrimary = log.isPrimary();
     suspended = isPrimary && !problem.isEmpty();
     log.setWindowProblem(suspended ? "automatic expiry is suspended: " + problem : "");
     if (!isPrimary || suspended || coordinatorOffsetMillis.isEmpty() || !pendingExpiries.isDone()) {

@@ -81,13 +81,14 @@ class SiteRoutesTest {
             .setReplica(replica.bindEndpoint())
             .build();
     for (Host host : List.of(primary, replica)) {
+      NodeEndpoint endpoint = host == primary ? assignment.getPrimary() : assignment.getReplica();
       var runtime = executors.createRuntime(host.network, new FileDisk(directory.resolve(host.id)));
       var service =
-          new IngestionService(
-              runtime, new SiteSettings(host.id, assignment, false, 0), host.metrics);
+          new IngestionService(runtime, new SiteSettings(endpoint, assignment, 0), host.metrics);
       host.routes.addSite(service);
       services.add(service);
       service.start();
+      runtime.loop().execute(() -> service.getLog().assign(assignment));
     }
     while (!services.stream().allMatch(service -> service.getLog().isReplicating())) {
       Thread.sleep(10);

@@ -342,7 +342,7 @@ class RecoveryTest {
     site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("b"));
 
     for (Node node : List.of(primary, replica)) {
-      node.runOnLoop(log -> log.assign(SimulatedSite.createAssignment(1, primary, replica)));
+      node.sendAssignment(SimulatedSite.createAssignment(1, primary, replica));
     }
     site.waitUntilWritable();
     assertEquals(1, site.insertBatch("b").sequence());

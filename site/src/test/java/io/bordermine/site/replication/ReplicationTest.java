@@ -158,7 +158,7 @@ class ReplicationTest {
 
   @Test
   void spareReplacesDeadPrimaryWhichLaterRejoinsWithDivergentLog() throws IOException {
-    SimulatedSite triple = new SimulatedSite(1, true, 0);
+    SimulatedSite triple = new SimulatedSite(1, 0);
     List.of(triple.primary, triple.replica, triple.spare).forEach(Node::start);
     triple.runSeconds(10);
     assertFalse(triple.primary.isServing());
@@ -178,10 +178,44 @@ class ReplicationTest {
     triple.primary.assertBatchesIntact();
   }
 
+  @Test
+  void replacedPrimaryAcknowledgesNothingWithAnOldDiskOfTheSurvivor() {
+    site.insertBatch("a");
+    SimulatedDisk.Snapshot old = replica.disk.takeSnapshot();
+    primary.machine.crash();
+    site.startAssignment = null;
+    site.spare.start();
+    assignCopies(site, 1, replica, site.spare);
+    site.waitFor(replica.insertBatch("b"));
+
+    primary.start();
+    replica.restartWith(disk -> disk.restoreSnapshot(old));
+    site.runSeconds(30);
+    assertFalse(primary.isServing() || replica.isServing());
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("c"));
+    assignCopies(site, 1, replica, site.spare);
+    assertEquals("b", replica.getCommittedHeaders().getLast().batchId());
+  }
+
+  @Test
+  void formerHostOfAMovedNodeDoesNotServeInTheNewEpoch() {
+    site.insertBatch("a");
+    var moved = SimulatedSite.createAssignment(1, primary, replica).toBuilder();
+    moved.getPrimaryBuilder().setHost("new-primary").setUrl("https://new-primary");
+    moved.getReplicaBuilder().setNodePort(7401);
+    for (Node node : List.of(primary, replica)) {
+      node.sendAssignment(moved.build());
+      site.runSeconds(10);
+      assertFalse(node.isServing());
+      assertTrue(node.getProblem().contains("replace-node"), node.getProblem());
+    }
+    assertEquals("https://new-primary", primary.getService().getRedirectUrl());
+  }
+
   private static void assignCopies(SimulatedSite site, long epoch, Node primary, Node replica) {
     List<Node> nodes = List.of(primary, replica);
     for (Node node : nodes) {
-      node.runOnLoop(log -> log.assign(SimulatedSite.createAssignment(epoch, primary, replica)));
+      node.sendAssignment(SimulatedSite.createAssignment(epoch, primary, replica));
     }
     site.waitUntil(() ->
         nodes.stream()

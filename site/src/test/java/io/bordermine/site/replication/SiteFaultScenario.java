@@ -64,13 +64,14 @@ final class SiteFaultScenario {
   SiteFaultScenario(long seed) {
     boolean hasSpare = seed % 3 == 0;
     onlyDiskFaults = seed % 4 == 3;
-    site = new SimulatedSite(seed, hasSpare, 0);
+    site = new SimulatedSite(seed, 0);
     random = site.simulation.getRandom();
     network = site.simulation.getNetwork();
     primary = site.primary;
     replica = site.replica;
     nodes = hasSpare ? List.of(primary, replica, site.spare) : List.of(primary, replica);
     assignments.add(SimulatedSite.createAssignment(0, primary, replica));
+    site.startAssignment = hasSpare ? null : assignments.getFirst();
   }
 
   /** Runs the scenario and returns the number of acknowledged operations. */
@@ -211,8 +212,7 @@ final class SiteFaultScenario {
     if (random.nextBoolean()) {
       network.clearFaults();
     }
-    SiteAssignment assignment = assignments.getLast();
-    node.runOnLoop(log -> log.assign(assignment));
+    node.sendAssignment(assignments.getLast());
     if (isCurrent(node) && !served.isEmpty()) {
       SitePosition published = served.getLast().position();
       assertTrue(

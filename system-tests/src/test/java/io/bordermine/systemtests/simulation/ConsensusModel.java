@@ -98,7 +98,9 @@ final class ConsensusModel {
 
     @Override
     public Optional<SiteAssignment> findAssignment(String site) {
-      return Optional.empty();
+      return leader == this
+          ? Optional.of(SimulatedCluster.createInitialAssignment(site))
+          : Optional.empty();
     }
 
     @Override

@@ -209,6 +209,14 @@ final class SimulatedCluster {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
+  static SiteAssignment createInitialAssignment(String site) {
+    return SiteAssignment.newBuilder()
+        .setSite(site)
+        .setPrimary(createEndpoint(site + "-primary"))
+        .setReplica(createEndpoint(site + "-replica"))
+        .build();
+  }
+
   private static NodeEndpoint createEndpoint(String host) {
     return NodeEndpoint.newBuilder().setId(host).setHost(host).build();
   }
@@ -220,19 +228,13 @@ final class SimulatedCluster {
     Copy(String site, String suffix, Uplink.Parents parents) {
       String host = site + suffix;
       machine = simulation.addNode(host);
-      SiteAssignment assignment =
-          SiteAssignment.newBuilder()
-              .setSite(site)
-              .setPrimary(createEndpoint(site + "-primary"))
-              .setReplica(createEndpoint(site + "-replica"))
-              .build();
       starters.put(
           host,
           () -> {
             node =
                 new SiteNode(
                     machine.start(),
-                    new SiteSettings(host, assignment, spares, 0, LOG),
+                    new SiteSettings(createEndpoint(host), createInitialAssignment(site), 0, LOG),
                     new BorderService.Settings(
                         site, host, parents, shape.borderBytes(), new SharedResources()),
                     meters);
