@@ -113,7 +113,8 @@ add_mine_options() {
   core_count=$(nproc 2>/dev/null || echo 2)
   if ((byte_count < small_input_bytes)); then
     options+=(-Dbordermine.scalar=true)
-    ((core_count > 1)) || options+=(-XX:TieredStopAtLevel=1)
+    ((core_count > 1)) || options+=(-XX:InlineSmallCode=600 -XX:Tier4InvocationThreshold=100000
+      -XX:Tier4CompileThreshold=1000000 -XX:Tier4BackEdgeThreshold=3000000)
   else
     options+=(-XX:CompileCommand=quiet -XX:InlineSmallCode=600
       '-XX:CompileCommand=CompileThresholdScaling,io.bordermine.counting.VectorPrimitives::*,0.02')
