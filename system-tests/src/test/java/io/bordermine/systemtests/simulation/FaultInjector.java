@@ -10,11 +10,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Draws faults. They overlap freely, except that only one copy of a site has lost data at a time.
  */
 final class FaultInjector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final SimulatedNetwork network;
@@ -89,6 +93,7 @@ final class FaultInjector {
     Copy copy = damaged != null && !site.isHealthy() ? damaged : chooseElement(site.getCopies());
     damagedCopies.put(site.id(), copy);
     if (random.nextInt(3) == 0) {
+      LOGGER.info("Corrupting a file of {}", copy.machine.getHost());
       copy.machine.crash();
       copy.machine.getDisk().corruptRandomFile();
       healMachine(copy.machine);
@@ -101,8 +106,10 @@ final class FaultInjector {
     machine.crash();
     SimulatedDisk.Snapshot snapshot = snapshots.get(machine.getHost());
     if (snapshot != null && random.nextBoolean()) {
+      LOGGER.info("Restoring an old disk of {}", machine.getHost());
       machine.getDisk().restoreSnapshot(snapshot);
     } else {
+      LOGGER.info("Wiping the disk of {}", machine.getHost());
       machine.getDisk().wipe();
     }
     healMachine(machine);
