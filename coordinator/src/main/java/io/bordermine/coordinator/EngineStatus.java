@@ -47,18 +47,21 @@ public record EngineStatus(
    *
    * @param latest the newest position that either copy has reported
    * @param blockingReason why the site delays exact answers; empty if it does not
+   * @param epochVerified whether its nodes have ruled out an epoch that this coordinator has lost
    */
   public record SiteStatus(
       String site,
       SiteHealth health,
       SitePosition latest,
       String blockingReason,
+      boolean epochVerified,
       List<NodeStatus> copies) {}
 
   /**
    * One copy of a site that has connected since this coordinator started.
    *
    * @param serving whether the copy is connected and answers requests
+   * @param corrupt whether it lacks the payload of an unexpired batch
    * @param silenceMillis the time since its last heartbeat
    * @param problem why it cannot serve or cannot accept writes; empty when it is healthy
    * @param newerAssignment an assignment that the copy holds and this coordinator has lost
@@ -68,7 +71,9 @@ public record EngineStatus(
       long epoch,
       boolean serving,
       long sequence,
+      long chainHash,
       long loggedSequence,
+      boolean corrupt,
       long silenceMillis,
       String problem,
       Optional<SiteAssignment> newerAssignment) {}

@@ -16,7 +16,8 @@ public record Membership(long version, List<Member> members) {
 
   /** Returns the first membership of a new cluster. */
   public static Membership createInitial(Collection<String> sites) {
-    return new Membership(1, sites.stream().map(site -> new Member(site, 1, 0, 0)).toList());
+    return new Membership(
+        1, sites.stream().map(site -> new Member(site, 1, 0, List.of())).toList());
   }
 
   public List<String> getSites() {
@@ -30,7 +31,7 @@ public record Membership(long version, List<Member> members) {
    *     before its published sequence joins again as a new member
    * @param epoch increases when a copy is replaced or the site is restored; coordinators ignore
    *     copies with a lower epoch
-   * @param spareCount the number of nodes that can replace a copy
+   * @param nodes the ids of the primary, the replica and the spares
    */
-  public record Member(String site, long joinedVersion, long epoch, int spareCount) {}
+  public record Member(String site, long joinedVersion, long epoch, List<String> nodes) {}
 }

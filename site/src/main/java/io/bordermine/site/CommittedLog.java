@@ -2,9 +2,9 @@ package io.bordermine.site;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.io.IOException;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one copy's log that may be served to coordinators. All methods are thread-safe. */
@@ -43,10 +43,8 @@ public interface CommittedLog {
    */
   void assign(SiteAssignment assignment);
 
-  /** Returns this copy's assignment if the last one that a coordinator sent has a lower epoch. */
-  default Optional<SiteAssignment> findNewerAssignment() {
-    return Optional.empty();
-  }
+  /** Adds to a heartbeat what the coordinators need to assign the site's copies. */
+  default void describeAssignment(CopyStatus.Builder status) {}
 
   /**
    * The state of a copy.

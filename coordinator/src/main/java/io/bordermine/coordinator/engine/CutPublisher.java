@@ -1,12 +1,10 @@
 package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.ClusterStateStore;
-import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,9 +20,6 @@ final class CutPublisher {
   /** Sites that may have been published at a higher sequence than the stored cut says. */
   private final BitSet uncertainSites = new BitSet();
 
-  /** For each uncertain site, the shortest log seen: every published sequence is in every log. */
-  private final long[] maxPublishedSequences;
-
   private SitePosition[] published;
   private long cutTimeMillis;
 
@@ -38,8 +33,6 @@ final class CutPublisher {
     this.store = store;
     this.term = state.term();
     this.published = sites.toPositions(state.published());
-    this.maxPublishedSequences = new long[sites.size()];
-    Arrays.fill(maxPublishedSequences, Long.MAX_VALUE);
     uncertainSites.set(0, sites.size(), state.possiblyStale());
   }
 
@@ -62,14 +55,8 @@ final class CutPublisher {
 
   /** Raises the published cut at each uncertain site that has been verified far enough. */
   void resolveUncertainSites() {
-    for (int site : uncertainSites.stream().filter(sites::isEpochConfirmed).toArray()) {
-      for (SiteCopy copy : sites.getServingCopies(site)) {
-        maxPublishedSequences[site] =
-            Math.min(maxPublishedSequences[site], copy.status().getLoggedSequence());
-      }
-      // A heartbeat that an aggregator relays may be older than the lost publication.
-      if (prober.hasBeenProbed(site)
-          && prober.getVerified(site).sequence() >= maxPublishedSequences[site]) {
+    for (int site : uncertainSites.stream().toArray()) {
+      if (prober.hasVerifiedLogEnd(site)) {
         published[site] = prober.getVerified(site);
         uncertainSites.clear(site);
       } else {

@@ -53,10 +53,12 @@ final class LeaderSession implements ChildRegistry.Listener {
       EngineSettings settings,
       EngineMetrics metrics,
       ChildRegistry children,
+      EpochVerifier epochs,
       ClusterStateStore store,
       ClusterStateStore.LeaderState state,
       Set<ThresholdWatch> watches) {
-    SiteDirectory sites = new SiteDirectory(runtime.loop(), children, store, state.membership());
+    SiteDirectory sites =
+        new SiteDirectory(runtime.loop(), children, epochs, store, state.membership());
     this.children = children;
     this.context =
         new SessionContext(

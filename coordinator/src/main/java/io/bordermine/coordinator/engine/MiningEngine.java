@@ -6,6 +6,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -26,6 +27,7 @@ public final class MiningEngine implements QueryEngine {
   private final ClusterStateStore store;
   private final EngineMetrics metrics;
   private final ChildRegistry children;
+  private final EpochVerifier epochs;
   private final Set<ThresholdWatch> watches = new LinkedHashSet<>();
   private @Nullable LeaderSession session;
 
@@ -38,9 +40,14 @@ public final class MiningEngine implements QueryEngine {
     this.settings = settings;
     this.store = store;
     this.metrics = EngineMetrics.register(registry);
-    this.children =
-        new ChildRegistry(
-            runtime, site -> session == null ? Optional.empty() : store.findAssignment(site));
+    this.children = new ChildRegistry(runtime, this::findAnnouncement);
+    this.epochs = new EpochVerifier(runtime.random(), children::getCopies);
+  }
+
+  private Optional<SiteAssignment> findAnnouncement(String site) {
+    return session == null
+        ? Optional.empty()
+        : store.findAssignment(site).flatMap(epochs::findAnnouncement);
   }
 
   /** Starts accepting children and following the leadership. Any thread may call it. */
@@ -52,14 +59,17 @@ public final class MiningEngine implements QueryEngine {
           @Override
           public void onLeading(ClusterStateStore.LeaderState state) {
             List<ClientRequest> openRequests = closeSession();
+            epochs.updateMembership(state);
             session =
-                new LeaderSession(runtime, settings, metrics, children, store, state, watches);
+                new LeaderSession(
+                    runtime, settings, metrics, children, epochs, store, state, watches);
             session.start();
             openRequests.forEach(session::submit);
           }
 
           @Override
           public void onFollowing() {
+            epochs.endTerm();
             closeSession().forEach(request -> request.fail(Failures.createNotLeadingError()));
             List.copyOf(watches).forEach(watch -> watch.fail(Failures.createNotLeadingError()));
           }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.ProbeTask;
@@ -34,7 +35,10 @@ final class Prober {
   private final SortedMap<Long, Call> openRounds = new TreeMap<>();
   private final BitSet changedSites = new BitSet();
   private final BitSet sitesBeingProbed = new BitSet();
-  private final BitSet probedSites = new BitSet();
+
+  /** For each site, a sequence that a log did not pass when it was probed. */
+  private final long[] logEndBounds;
+
   private long lastRound;
   private long nextRoundNanos;
   private boolean roundRequested;
@@ -45,6 +49,8 @@ final class Prober {
     this.onSiteAdvanced = onSiteAdvanced;
     this.verified = published.clone();
     this.answeredRounds = new long[published.length];
+    this.logEndBounds = new long[published.length];
+    Arrays.fill(logEndBounds, Long.MAX_VALUE);
     this.nextRoundNanos = context.nanoTime();
     changedSites.set(0, published.length);
   }
@@ -100,13 +106,13 @@ final class Prober {
     changedSites.set(site);
   }
 
-  /** Probes each site once, and those whose heartbeats are ahead of their verified position. */
+  /** Probes the sites whose heartbeats promise a higher position or the end of a log. */
   void probeChangedSites() {
     int[] candidates = changedSites.stream().filter(site -> !sitesBeingProbed.get(site)).toArray();
     changedSites.and(sitesBeingProbed);
     int[] sites =
         Arrays.stream(candidates)
-            .filter(site -> !hasBeenProbed(site) || isBehindHeartbeat(site))
+            .filter(site -> isBehindHeartbeat(site) || selectCopyWithVerifiableEnd(site))
             .toArray();
     if (sites.length > 0) {
       Arrays.stream(sites).forEach(sitesBeingProbed::set);
@@ -114,8 +120,26 @@ final class Prober {
     }
   }
 
-  boolean hasBeenProbed(int site) {
-    return probedSites.get(site);
+  /**
+   * Returns whether the verified position covers all that one copy had logged at some time in this
+   * session, and thus every sequence that was published before it.
+   */
+  boolean hasVerifiedLogEnd(int site) {
+    return verified[site].sequence() >= logEndBounds[site];
+  }
+
+  /** Directs the next probe to a copy whose log ends at the verified position, if one is needed. */
+  private boolean selectCopyWithVerifiableEnd(int site) {
+    if (hasVerifiedLogEnd(site)) {
+      return false;
+    }
+    for (SiteCopy copy : context.sites().getServingCopies(site)) {
+      if (copy.status().getLoggedSequence() <= verified[site].sequence()) {
+        routing.preferredNodes()[site] = copy.getNode();
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isBehindHeartbeat(int site) {
@@ -139,7 +163,10 @@ final class Prober {
               for (int index = 0; index < answeredSites.length; index++) {
                 int site = answeredSites[index];
                 raiseVerified(site, Positions.decode(reply.getRanges(index).getTo()));
-                probedSites.set(site);
+                long logEnd =
+                    Math.max(
+                        verified[site].sequence(), reply.getRanges(index).getUncommittedSequence());
+                logEndBounds[site] = Math.min(logEndBounds[site], logEnd);
                 onAnswered.accept(site);
               }
               context.onProgress().run();

@@ -12,7 +12,6 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,14 +28,20 @@ final class SiteDirectory {
 
   private final EventLoop loop;
   private final ChildRegistry children;
+  private final EpochVerifier epochs;
   private final ClusterStateStore store;
   private final @Nullable String[] responsiveNodes;
   private final Membership membership;
   private final Map<String, Integer> indexes = new HashMap<>();
 
   SiteDirectory(
-      EventLoop loop, ChildRegistry children, ClusterStateStore store, Membership membership) {
+      EventLoop loop,
+      ChildRegistry children,
+      EpochVerifier epochs,
+      ClusterStateStore store,
+      Membership membership) {
     this.store = store;
+    this.epochs = epochs;
     this.loop = loop;
     this.children = children;
     this.membership = membership;
@@ -107,15 +112,8 @@ final class SiteDirectory {
         .reduce(SitePosition.ORIGIN, SitePosition::max);
   }
 
-  /**
-   * Returns whether no replacement can have been lost with a coordinator's disk. All nodes but one
-   * include a current copy, which would report the higher epoch.
-   */
-  boolean isEpochConfirmed(int site) {
-    Membership.Member member = membership.members().get(site);
-    Collection<SiteCopy> copies = children.getCopies(member.site());
-    return copies.size() > member.spareCount()
-        && copies.stream().allMatch(copy -> copy.status().getEpoch() <= member.epoch());
+  boolean isEpochVerified(int site) {
+    return epochs.isVerified(getName(site));
   }
 
   List<NodeStatus> describeCopies(int site) {
@@ -126,7 +124,9 @@ final class SiteDirectory {
                 copy.status().getEpoch(),
                 isServing(site, copy),
                 copy.status().getCommitted().getSequence(),
+                copy.status().getCommitted().getChainHash(),
                 copy.status().getLoggedSequence(),
+                copy.status().getCorrupt(),
                 TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.heardNanos()),
                 copy.isConnected() ? copy.status().getProblem() : "not connected",
                 Optional.of(copy.status().getNewerAssignment()).filter(SiteAssignment::hasPrimary)))
@@ -148,6 +148,7 @@ final class SiteDirectory {
   private boolean isServing(int site, SiteCopy copy) {
     return copy.isConnected()
         && copy.status().hasCommitted()
+        && isEpochVerified(site)
         && isCurrentEpoch(site, copy.status().getEpoch())
         && loop.nanoTime() - copy.heardNanos() < UNREACHABLE_SILENCE.toNanos();
   }

@@ -50,6 +50,7 @@ final class StatusReport {
     List<NodeStatus> copies = sites.describeCopies(site);
     SitePosition latest =
         SitePosition.max(session.getProber().getVerified(site), sites.getReportedPosition(site));
+    boolean epochVerified = sites.isEpochVerified(site);
     if (sites.isUnreachable(site)) {
       String reason =
           copies.isEmpty()
@@ -57,7 +58,13 @@ final class StatusReport {
               : copies.stream()
                   .map(StatusReport::describeProblem)
                   .collect(Collectors.joining("; "));
-      return new SiteStatus(sites.getName(site), SiteHealth.UNREACHABLE, latest, reason, copies);
+      if (!epochVerified) {
+        reason +=
+            "; waiting for nodes %s to report their epochs"
+                .formatted(sites.getMembership().members().get(site).nodes());
+      }
+      return new SiteStatus(
+          sites.getName(site), SiteHealth.UNREACHABLE, latest, reason, epochVerified, copies);
     }
     String reason =
         session
@@ -73,6 +80,7 @@ final class StatusReport {
         reason.isEmpty() ? SiteHealth.HEALTHY : SiteHealth.SLOW,
         latest,
         reason,
+        epochVerified,
         copies);
   }
 

@@ -84,6 +84,7 @@ public final class ChildRegistry {
         .filter(assignment ->
             !status.getProblem().isEmpty()
                 || status.hasNewerAssignment()
+                || status.getInquiryId() != assignment.getInquiryId()
                 || status.getEpoch() != assignment.getEpoch())
         .ifPresent(copy.link()::sendAssignment);
   }
@@ -169,7 +170,9 @@ public final class ChildRegistry {
                   : now);
       copies.put(status.getNode(), copy);
       nodesBySite.put(status.getSite(), status.getNode());
-      sendAssignmentIfNeeded(copy);
+      // The answer to an inquiry may release the assignment for all nodes of the site.
+      (status.getInquiryId() == 0 ? List.of(copy) : copies.values())
+          .forEach(ChildRegistry.this::sendAssignmentIfNeeded);
       if (listener != null
           && (previous == null || !sameLink || !previous.status().equals(status))) {
         listener.onCopyChanged(copy);

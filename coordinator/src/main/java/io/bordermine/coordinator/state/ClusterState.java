@@ -160,7 +160,10 @@ final class ClusterState {
       indexes.put(id, memberList.size());
       memberList.add(
           new Membership.Member(
-              id, site.getJoinedVersion(), site.getAssignment().getEpoch(), site.getSparesCount()));
+              id,
+              site.getJoinedVersion(),
+              site.getAssignment().getEpoch(),
+              SiteNodes.fromRecord(site).listNodeIds()));
     });
     List<MembershipEvent> events =
         Stream.concat(members.events.stream(), change.getEventsList().stream()).toList();

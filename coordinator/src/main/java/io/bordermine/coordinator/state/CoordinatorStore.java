@@ -35,6 +35,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   private final List<SiteNodes> initialSites;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private @Nullable LeaderTerm leaderTerm;
+  private boolean membershipComplete;
 
   private record Subscription(Executor executor, Listener listener) {}
 
@@ -49,7 +50,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   /**
    * Reads the state of a single coordinator from its disk, blocking the caller.
    *
-   * @param initialSites the configured sites; those that have never been members are added
+   * @param initialSites the configured sites; those that are not members are added
    */
   public static CoordinatorStore openSingle(
       NodeRuntime runtime, String id, List<SiteNodes> initialSites) throws IOException {
@@ -185,20 +186,25 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
     }
   }
 
-  /** A single coordinator's old disk may lack an added site, which answers must not omit. */
+  /** At its start, a single coordinator's old disk may lack a site that answers must not omit. */
   private boolean isMembershipComplete() {
-    ClusterState state = log.getState();
-    return log instanceof LocalStateLog
-        ? state.listUnknownSites(initialSites).isEmpty()
-        : state.isInitialized();
+    if (!membershipComplete) {
+      ClusterState state = log.getState();
+      membershipComplete =
+          log instanceof LocalStateLog
+              ? new MembershipEditor(state, 0).findConfigurationChange(initialSites).isEmpty()
+              : state.isInitialized();
+    }
+    return membershipComplete;
   }
 
   private void initializeMembership() {
     if (leaderTerm != null && !isMembershipComplete()) {
       Tasks.addCallbacks(
-          changeMembership(editor -> editor.addConfiguredSites(initialSites)),
+          changeMembership(editor ->
+              editor.findConfigurationChange(initialSites).orElseGet(StateChange::newBuilder)),
           loop,
-          _ -> {},
+          _ -> initializeMembership(),
           _ -> loop.schedule(RETRY_DELAY, this::initializeMembership));
     }
   }

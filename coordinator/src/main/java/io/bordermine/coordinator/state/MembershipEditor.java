@@ -17,12 +17,37 @@ import java.util.Set;
  * has already been made gives an empty entry, so that a client can repeat a request.
  */
 record MembershipEditor(ClusterState state, long timeMillis) {
-  /** Creates the cluster, or adds the configured sites that have never been members. */
-  StateChange.Builder addConfiguredSites(List<SiteNodes> configured) {
-    List<SiteNodes> sites = state.listUnknownSites(configured);
-    if (sites.isEmpty()) {
-      return StateChange.newBuilder();
+  /**
+   * Returns the next change that the membership needs to include all configured sites and nodes.
+   */
+  Optional<StateChange.Builder> findConfigurationChange(List<SiteNodes> configured) {
+    List<SiteNodes> unknown = state.listUnknownSites(configured);
+    return unknown.isEmpty()
+        ? configured.stream().flatMap(nodes -> findSiteChange(nodes).stream()).findFirst()
+        : Optional.of(addConfiguredSites(unknown));
+  }
+
+  private Optional<StateChange.Builder> findSiteChange(SiteNodes configured) {
+    Optional<SiteRecord> record = state.findSite(configured.site());
+    if (record.isEmpty()) {
+      return state
+          .findRetirement(configured.site())
+          .map(retirement ->
+              addRetiredSite(configured, retirement, "added again from the configuration"));
     }
+    List<String> knownIds = SiteNodes.fromRecord(record.get()).listNodeIds();
+    List<NodeEndpoint> spares =
+        configured.listNodes().stream().filter(node -> !knownIds.contains(node.getId())).toList();
+    return spares.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            updateSite(
+                "replace",
+                "added spares from the configuration",
+                record.get().toBuilder().addAllSpares(spares).build()));
+  }
+
+  private StateChange.Builder addConfiguredSites(List<SiteNodes> sites) {
     return StateChange.newBuilder()
         .addEvents(
             state.isInitialized()
@@ -38,7 +63,7 @@ record MembershipEditor(ClusterState state, long timeMillis) {
 
   StateChange.Builder addSite(SiteNodes nodes) {
     String site = nodes.site();
-    List<String> ids = nodes.listNodes().stream().map(NodeEndpoint::getId).toList();
+    List<String> ids = nodes.listNodeIds();
     checkArgument(
         Set.copyOf(ids).size() == ids.size(), "the node ids " + ids + " are not distinct");
     Optional<SiteNodes> existing = state.findSite(site).map(SiteNodes::fromRecord);
@@ -48,30 +73,32 @@ record MembershipEditor(ClusterState state, long timeMillis) {
           "site " + site + " is already a member, with other nodes");
       return StateChange.newBuilder();
     }
-    return state
-        .findRetirement(site)
-        .map(retirement -> addRetiredSite(nodes, retirement))
-        .orElseGet(() -> updateSite("add", "added", nodes.toRecord(getNextVersion(), 0)));
+    Optional<MembershipEvent> retirement = state.findRetirement(site);
+    if (retirement.isEmpty()) {
+      return updateSite("add", "added", nodes.toRecord(getNextVersion(), 0));
+    }
+    SiteAssignment retired = retirement.get().getRetiredAssignment();
+    List<String> copyIds = List.of(retired.getPrimary().getId(), retired.getReplica().getId());
+    checkArgument(
+        ids.containsAll(copyIds),
+        "site %s was retired with its copies on nodes %s; include both, or use a new site id"
+            .formatted(site, copyIds));
+    return addRetiredSite(nodes, retirement.get(), "added again");
   }
 
   /** Any other assignment could let an outdated or empty node overwrite the retired site's data. */
-  private StateChange.Builder addRetiredSite(SiteNodes nodes, MembershipEvent retirement) {
+  private StateChange.Builder addRetiredSite(
+      SiteNodes nodes, MembershipEvent retirement, String summary) {
     SiteAssignment retired = retirement.getRetiredAssignment();
-    List<String> ids = List.of(retired.getPrimary().getId(), retired.getReplica().getId());
-    List<NodeEndpoint> copies = ids.stream().flatMap(id -> nodes.findNode(id).stream()).toList();
-    checkArgument(
-        copies.size() == 2,
-        "site %s was retired with its copies on nodes %s; include both, or use a new site id"
-            .formatted(nodes.site(), ids));
     SiteRecord record =
         nodes
-            .assignCopies(copies.get(0), copies.get(1))
+            .assignCopies(retired.getPrimary(), retired.getReplica())
             .toRecord(getNextVersion(), retired.getEpoch())
             .toBuilder()
             .setAssignment(retired)
             .build();
     int siteIndex = -1 - Collections.binarySearch(state.getMembership().getSites(), nodes.site());
-    return updateSite("add", "added again", record)
+    return updateSite("add", summary, record)
         .addSiteIndexes(siteIndex)
         .addPositions(retirement.getRetiredPosition());
   }

@@ -9,6 +9,7 @@ import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -107,16 +108,16 @@ public final class MembershipService {
         .thenApply(status ->
             createObservation(
                 store.getState().getSite(site),
-                status.sites().stream()
-                    .filter(entry -> entry.site().equals(site))
-                    .flatMap(entry -> entry.copies().stream())
-                    .toList()));
+                status.sites().stream().filter(entry -> entry.site().equals(site)).findFirst()));
   }
 
   private SiteObservation createObservation(
-      SiteRecord record, List<EngineStatus.NodeStatus> reports) {
+      SiteRecord record, Optional<EngineStatus.SiteStatus> status) {
     return new SiteObservation(
-        record, reports, TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - leadershipStartNanos));
+        record,
+        status.map(EngineStatus.SiteStatus::copies).orElse(List.of()),
+        status.filter(EngineStatus.SiteStatus::epochVerified).isPresent(),
+        TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - leadershipStartNanos));
   }
 
   private void scheduleCheck() {
@@ -141,8 +142,8 @@ public final class MembershipService {
             .flatMap(site ->
                 state
                     .findSite(site.site())
-                    .flatMap(
-                        record -> createObservation(record, site.copies()).planAutomaticChange())
+                    .flatMap(record ->
+                        createObservation(record, Optional.of(site)).planAutomaticChange())
                     .map(this::reassignSite)
                     .stream())
             .toArray(CompletableFuture<?>[]::new);

@@ -25,6 +25,10 @@ public record SiteNodes(
     return Stream.concat(Stream.of(primary, replica), spares.stream()).toList();
   }
 
+  List<String> listNodeIds() {
+    return listNodes().stream().map(NodeEndpoint::getId).toList();
+  }
+
   Optional<NodeEndpoint> findNode(String id) {
     return listNodes().stream().filter(node -> node.getId().equals(id)).findFirst();
   }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param leadershipMillis how long this coordinator has led, which is the silence of a node that it
  *     has never heard
  */
-record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leadershipMillis) {
+record SiteObservation(
+    SiteRecord record, List<NodeStatus> reports, boolean epochVerified, long leadershipMillis) {
   /** Longer than a restart, and short enough for writes to resume within 30 s. */
   private static final long DEAD_SILENCE_MILLIS = 15_000;
 
@@ -35,12 +36,17 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
     if (isRecordOutdated()) {
       return planAdoption();
     }
+    if (!epochVerified) {
+      return Optional.empty();
+    }
     return planEndOfFreeze().or(this::planReplacementOfDeadCopy).or(this::planRollback);
   }
 
   /** Returns whether the site is frozen and an automatic change is about to end that. */
   boolean isReplacementInProgress() {
-    return record.hasPending() && isLive(record.getPending().getAssignment().getPrimary());
+    return epochVerified
+        && record.hasPending()
+        && isLive(record.getPending().getAssignment().getPrimary());
   }
 
   /** Plans an operator's replacement of {@code nodeId}; empty if it has already been made. */
@@ -77,10 +83,10 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
       // No role changes, so the node recovers as after any restart.
       return createReassignment(createNextEpoch(changed), "replaced " + summary);
     }
-    if (!isServing(peer.get())) {
+    if (!isIntact(peer.get())) {
       throw new BordermineException(
           ErrorCode.REPLICA_UNAVAILABLE,
-          "node %s may hold the only complete copy, because node %s is not serving"
+          "node %s may hold the only complete copy, because node %s is not serving or has corrupt batches"
               .formatted(nodeId, peer.get().getId()),
           List.of(nodes.site()));
     }
@@ -117,10 +123,11 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
 
   private Optional<Reassignment> planReplacementOfDeadCopy() {
     SiteNodes nodes = getNodes();
-    NodeEndpoint survivor = isServing(nodes.primary()) ? nodes.primary() : nodes.replica();
+    NodeEndpoint survivor = isIntact(nodes.primary()) ? nodes.primary() : nodes.replica();
     NodeEndpoint peer = nodes.findPeer(survivor.getId()).orElseThrow();
     // A survivor without a problem still replicates: its peer has only lost its uplink.
-    if (!hasCurrentReport(survivor, report -> report.serving() && !report.problem().isEmpty())
+    if (!isIntact(survivor)
+        || hasCurrentReport(survivor, report -> report.problem().isEmpty())
         || findReport(peer).map(NodeStatus::silenceMillis).orElse(leadershipMillis)
             < DEAD_SILENCE_MILLIS) {
       return Optional.empty();
@@ -144,14 +151,17 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
     }
     SiteNodes nodes = getNodes();
     SiteNodes target = SiteNodes.fromRecord(record.getPending());
-    if (record.hasPending() && isServing(target.primary())) {
+    if (record.hasPending() && isIntact(target.primary())) {
+      NodeStatus survivor = findReport(target.primary()).orElseThrow();
       SiteRecord.Builder next = createNextEpoch(target);
       next.getAssignmentBuilder()
-          .setMinSequence(findReport(target.primary()).orElseThrow().sequence())
+          .setMinSequence(survivor.sequence())
+          .setMinChainHash(survivor.chainHash())
+          .setMaxSequence(survivor.loggedSequence())
           .setReplacedNode(nodes.findPeer(target.primary().getId()).orElseThrow().getId());
       return createReassignment(next, "assigned the replacement");
     }
-    // The survivor has restarted, or the pending replacement was lost with a coordinator's disk.
+    // The survivor has restarted or is corrupt, or a coordinator's disk lost the pending change.
     List<NodeEndpoint> awaited = record.hasPending() ? List.of(target.primary()) : listCopies();
     return awaited.stream().allMatch(node -> hasCurrentReport(node, _ -> true))
         ? createReassignment(createNextEpoch(nodes), "cancelled the replacement")
@@ -202,8 +212,8 @@ record SiteObservation(SiteRecord record, List<NodeStatus> reports, long leaders
     return record.getSparesList().stream().filter(this::isLive).findFirst();
   }
 
-  private boolean isServing(NodeEndpoint node) {
-    return hasCurrentReport(node, NodeStatus::serving);
+  private boolean isIntact(NodeEndpoint node) {
+    return hasCurrentReport(node, report -> report.serving() && !report.corrupt());
   }
 
   private boolean hasCurrentReport(NodeEndpoint node, Predicate<NodeStatus> condition) {

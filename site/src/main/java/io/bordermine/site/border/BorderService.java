@@ -176,6 +176,8 @@ public final class BorderService {
     confirmPosition(range.getTo(), false);
     SitePosition committed = requireCommittedPosition();
     if (request.hasProbe()) {
+      long loggedSequence = log.getState().loggedSequence();
+      range.setUncommittedSequence(loggedSequence > committed.sequence() ? loggedSequence : 0);
       range.setTo(Positions.encode(committed));
       if (range.getTo().equals(range.getFrom())) {
         range.clearTo();
@@ -238,7 +240,7 @@ public final class BorderService {
       if (state.committed() != null) {
         status.setCommitted(Positions.encode(state.committed()));
       }
-      log.findNewerAssignment().ifPresent(status::setNewerAssignment);
+      log.describeAssignment(status);
       return Heartbeat.newBuilder().addCopies(status).build();
     }
   }

@@ -95,6 +95,13 @@ public final class LogStore implements Closeable {
     return new LogRecord(index.getHeader(sequence), files.readPayload(sequence));
   }
 
+  /** Reads every payload, so that the index lists all that are corrupt. */
+  public void verifyPayloads() throws IOException {
+    for (long sequence = 1; sequence <= index.getTail().sequence(); sequence++) {
+      files.readPayload(sequence);
+    }
+  }
+
   /** Rewrites at most one segment to reclaim space, and returns whether it did. */
   public boolean compactOnce() throws IOException {
     synchronized (compactor) {

@@ -87,8 +87,12 @@ final class CopyState {
     }
     if (!state.equals(published)) {
       published = state;
-      listeners.forEach(Runnable::run);
+      notifyListeners();
     }
+  }
+
+  void notifyListeners() {
+    listeners.forEach(Runnable::run);
   }
 
   private void updateCorruption() {

@@ -34,6 +34,7 @@ final class PrimaryRole implements Cancellable {
   private final WriteQueue writes;
   private final SiteAssignment assignment;
   private final NodeEndpoint replica;
+  private final Cancellable spareRepair;
   private @Nullable Session session;
   private Cancellable timer = () -> {};
   private long retryMillis = MIN_RETRY_MILLIS;
@@ -44,12 +45,14 @@ final class PrimaryRole implements Cancellable {
     this.assignment = assignment;
     replica = assignment.getReplica();
     loop = copy.runtime().loop();
+    spareRepair = SpareRepair.startOnPrimary(copy);
     copy.state().setProblem(Source.REPLICATION, "connecting to replica " + replica.getId());
     openSession();
   }
 
   @Override
   public void cancel() {
+    spareRepair.cancel();
     closeSession("replication stopped");
   }
 

@@ -2,6 +2,7 @@ package io.bordermine.site.replication;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
@@ -14,7 +15,6 @@ import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -157,8 +157,8 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
-  public Optional<SiteAssignment> findNewerAssignment() {
-    return roles.findNewerAssignment();
+  public void describeAssignment(CopyStatus.Builder status) {
+    roles.describeAssignment(status.setCorrupt(!index.getMissingPayloads().isEmpty()));
   }
 
   @Override

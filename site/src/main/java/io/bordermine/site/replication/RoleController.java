@@ -1,12 +1,16 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.RecordId;
 import io.bordermine.site.log.StateFile;
 import io.bordermine.site.replication.CopyState.Source;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,6 +34,7 @@ final class RoleController {
   private SiteAssignment announced = UNKNOWN;
 
   private long coordinatorEpoch = Long.MAX_VALUE;
+  private long inquiryId;
   private Cancellable role = () -> {};
   private Phase phase = Phase.UPDATING_DISK;
 
@@ -66,7 +71,11 @@ final class RoleController {
 
   void announceAssignment(SiteAssignment assignment) {
     coordinatorEpoch = assignment.getEpoch();
-    if (supersedesAssignment(assignment, announced)) {
+    if (inquiryId != assignment.getInquiryId()) {
+      inquiryId = assignment.getInquiryId();
+      copy.state().notifyListeners();
+    }
+    if (inquiryId == 0 && supersedesAssignment(assignment, announced)) {
       announced = assignment;
       if (phase == Phase.AWAITING_COORDINATOR
           || (phase == Phase.RUNNING && supersedesAssignment(assignment, stored))) {
@@ -75,8 +84,13 @@ final class RoleController {
     }
   }
 
-  Optional<SiteAssignment> findNewerAssignment() {
-    return Optional.of(stored).filter(assignment -> assignment.getEpoch() > coordinatorEpoch);
+  void describeAssignment(CopyStatus.Builder status) {
+    if (stored.getEpoch() > coordinatorEpoch) {
+      status.setNewerAssignment(stored);
+    }
+    if (inquiryId != 0 && phase != Phase.UPDATING_DISK) {
+      status.setInquiryId(inquiryId).setEpochConfirmed(announced.getEpoch() >= 0);
+    }
   }
 
   /**
@@ -129,6 +143,7 @@ final class RoleController {
       role = new ReplicaRole(copy, stored);
     } else if (!settings.isLocal(stored.getPrimary())) {
       copy.state().setProblem(Source.REPLICATION, "spare");
+      role = SpareRepair.startOnSpare(copy, stored.getPrimary());
     } else {
       role = new PrimaryRole(copy, writes, stored);
     }
@@ -144,7 +159,6 @@ final class RoleController {
   private void persistAssignment(SiteAssignment next) {
     String node = settings.node().getId();
     boolean isReplica = next.getReplica().getId().equals(node);
-    // A former primary may hold records that never committed, and a replica's log would win.
     boolean joinsAsReplica = isReplica && !stored.getReplica().getId().equals(node);
     boolean keepsCopy = next.getPrimary().getId().equals(node) || (isReplica && !joinsAsReplica);
     if (!keepsCopy
@@ -156,11 +170,28 @@ final class RoleController {
         "persist epoch " + next.getEpoch(),
         () -> {
           if (joinsAsReplica) {
-            copy.store().deleteRecords();
+            prepareNewReplica(next);
+          } else if (next.getFrozen() && keepsCopy) {
+            copy.store().verifyPayloads();
           }
           file.writeContent(next.toByteArray());
           return next;
         });
+  }
+
+  /**
+   * Keeps a log that is still complete, because it is the only other copy if the last replica never
+   * caught up. Either way the generation becomes 0, so that the primary's records win.
+   */
+  private void prepareNewReplica(SiteAssignment next) throws IOException {
+    LogIndex index = copy.getIndex();
+    if (next.getMinSequence() > 0
+        && index.containsRecord(new RecordId(next.getMinSequence(), next.getMinChainHash()))
+        && index.getCommitted().sequence() <= next.getMaxSequence()) {
+      copy.store().startGeneration(0);
+    } else {
+      copy.store().deleteRecords();
+    }
   }
 
   private void updateDisk(String description, DiskQueue.Task<SiteAssignment> task) {

@@ -1,7 +1,9 @@
 package io.bordermine.systemtests.simulation;
 
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -59,6 +61,107 @@ class MembershipSimulationTest {
     machine.crash();
     machine.getDisk().wipe();
     cluster.startIfStopped(machine);
+  }
+
+  /** Flips a bit of the last payload in the first segment, unnoticed by the running node. */
+  private void corruptLastBatch(Copy copy) {
+    SimulatedDisk disk = copy.machine.getDisk();
+    String segment = "000000000001.log";
+    disk.corruptFile(segment, requireNonNull(disk.takeSnapshot().files().get(segment)).length - 1);
+  }
+
+  /** Replaces the first primary by a spare that the survivor cannot reach. */
+  private void assignUnreachableSpare() {
+    client.insertBatch(0, "tea");
+    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
+    replaceNode(firstPrimary);
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  private void replaceNode(Copy copy) {
+    callService(service -> service.replaceNode(site.id(), copy.machine.getHost(), null));
+  }
+
+  private void restartWithOldDisk(SimulatedNode machine, SimulatedDisk.Snapshot snapshot) {
+    machine.crash();
+    machine.getDisk().restoreSnapshot(snapshot);
+    cluster.startIfStopped(machine);
+  }
+
+  @Test
+  void replacedNodeRepairsBatchThatIsCorruptedBeforeTheSpareCopiesIt() {
+    assignUnreachableSpare();
+    corruptLastBatch(firstReplica);
+    simulation.getNetwork().clearFaults();
+    waitForEpoch(2, MINUTE);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void deadCopyIsNotReplacedWhileTheSurvivorHasUndetectedCorruption() {
+    client.insertBatch(0, "tea");
+    simulation.runFor(Duration.ofSeconds(5));
+    corruptLastBatch(firstReplica);
+    firstPrimary.machine.crash();
+    simulation.runFor(MINUTE);
+    assertEquals(List.of(firstPrimary, firstReplica), site.getCopies());
+    cluster.startIfStopped(firstPrimary.machine);
+    waitForEpoch(2, MINUTE);
+  }
+
+  @Test
+  void returningNodeKeepsTheOnlyOtherCopy() {
+    assignUnreachableSpare();
+    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), firstPrimary.machine.getHost());
+    replaceNode(spare);
+    simulation.runFor(Duration.ofSeconds(3));
+    restartWithEmptyDisk(firstReplica.machine);
+    simulation.getNetwork().clearFaults();
+    waitForEpoch(4, MINUTE);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void replacedCopyDoesNotPairWithEmptyDiskWhileTheOtherCopyIsSilent() {
+    client.insertBatch(0, "tea");
+    simulation.getNetwork().isolateHost(firstPrimary.machine.getHost());
+    waitForEpoch(2, MINUTE);
+    client.insertBatch(0, "tea");
+    spare.machine.crash();
+    restartWithEmptyDisk(cluster.getLeader().machine);
+    restartWithEmptyDisk(firstReplica.machine);
+    simulation.getNetwork().clearFaults();
+    simulation.runFor(MINUTE);
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    assertFalse(firstPrimary.getIngestion().getLog().isReplicating());
+    cluster.startIfStopped(spare.machine);
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void restartedCoordinatorReplacesDeadCopy() {
+    client.insertBatch(0, "tea");
+    firstPrimary.machine.crash();
+    restartWithEmptyDisk(cluster.getLeader().machine);
+    waitForEpoch(2, Duration.ofSeconds(20));
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void coordinatorWithOldDiskIncludesAddedAndReturnedSites() {
+    client.insertBatch(0, "tea");
+    callService(service -> service.retireSite(site.id()));
+    SimulatedNode coordinator = cluster.getLeader().machine;
+    SimulatedDisk.Snapshot snapshot = coordinator.getDisk().takeSnapshot();
+    Site added = cluster.createSite();
+    added.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    callService(service -> service.addSite(site.toSiteNodes()));
+    callService(service -> service.addSite(added.toSiteNodes()));
+    cluster.waitUntilHealthy();
+    client.insertBatch(2, "jam");
+    restartWithOldDisk(coordinator, snapshot);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
   }
 
   @Test
