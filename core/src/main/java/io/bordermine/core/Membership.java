@@ -31,7 +31,7 @@ public record Membership(long version, List<Member> members) {
    *     before its published sequence joins again as a new member
    * @param epoch increases when a copy is replaced or the site is restored; coordinators ignore
    *     copies with a lower epoch
-   * @param nodes the ids of the primary, the replica and the spares
+   * @param nodes the ids of the primary, the replica and the spares; empty if any node may serve
    */
   public record Member(String site, long joinedVersion, long epoch, List<String> nodes) {}
 }

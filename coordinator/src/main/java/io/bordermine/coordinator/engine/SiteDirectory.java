@@ -146,7 +146,10 @@ final class SiteDirectory {
   }
 
   private boolean isServing(int site, SiteCopy copy) {
+    // After the loss of a coordinator's disk, the epoch alone does not exclude a removed node.
+    List<String> nodes = membership.members().get(site).nodes();
     return copy.isConnected()
+        && (nodes.isEmpty() || nodes.contains(copy.getNode()))
         && copy.status().hasCommitted()
         && isEpochVerified(site)
         && isCurrentEpoch(site, copy.status().getEpoch())
