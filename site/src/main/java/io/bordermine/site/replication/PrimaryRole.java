@@ -134,7 +134,18 @@ final class PrimaryRole implements Cancellable {
         copy.state().publishState();
         writes.acknowledgeWrites(replicaTail.sequence());
       }
-      submitReply(reply, false);
+      if (needsDisk(reply)) {
+        submitReply(reply, false);
+      } else if (session == this) {
+        continueExchange(reply, ReplicationRequest.newBuilder().setReconciled(true), false);
+      }
+    }
+
+    private boolean needsDisk(ReplicationReply reply) {
+      return !reconciled
+          || !Reconciler.getTail(reply).equals(RecordId.of(copy.getIndex().getTail()))
+          || reply.getTransfer().getSerializedSize() > 0
+          || !copy.getIndex().getMissingPayloads().isEmpty();
     }
 
     private void submitReply(ReplicationReply reply, boolean heartbeatDue) {
