@@ -4,23 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /** Builds a {@link BasketBatch}. A repeated item counts once, and an empty basket is dropped. */
 public final class BasketBatchBuilder {
-  private final List<String> names = new ArrayList<>();
   private final BatchLimits limits;
-  private ByteStringIndex codes = new ByteStringIndex();
+  private ByteStringIndex codes;
+  private byte[] nameBytes;
+  private int[] nameOffsets;
+  private int nameCount;
 
   /** For each code, the 1-based number of the last basket that contains it. */
-  private int[] lastBaskets = new int[64];
+  private int[] lastBaskets;
 
   private int[] offsets = new int[64];
-  private int[] items = new int[256];
+  private int[] items;
   private int basketCount;
   private int itemCount;
 
@@ -30,7 +31,18 @@ public final class BasketBatchBuilder {
 
   /** Creates a builder whose methods throw {@code LIMIT_EXCEEDED} beyond {@code limits}. */
   public BasketBatchBuilder(BatchLimits limits) {
+    this(limits, 0);
+  }
+
+  /** Also reserves space for {@code expectedItemCount} items, of which half are distinct. */
+  public BasketBatchBuilder(BatchLimits limits, int expectedItemCount) {
     this.limits = limits;
+    int expectedNameCount = expectedItemCount / 2;
+    nameBytes = new byte[Long.BYTES * expectedNameCount];
+    nameOffsets = new int[expectedNameCount + 1];
+    codes = new ByteStringIndex(expectedNameCount);
+    lastBaskets = new int[expectedNameCount];
+    items = new int[expectedItemCount];
   }
 
   /**
@@ -40,11 +52,10 @@ public final class BasketBatchBuilder {
    */
   public void addItem(String name) {
     byte[] bytes = name.getBytes(UTF_8);
-    int code = encodeItem(bytes, 0, bytes.length);
-    if (!names.get(code).equals(name)) {
+    if (!new String(bytes, UTF_8).equals(name)) {
       throw createEncodingError();
     }
-    addCode(code);
+    addItem(bytes, 0, bytes.length);
   }
 
   /**
@@ -82,12 +93,14 @@ public final class BasketBatchBuilder {
     endBasket();
     BasketBatch batch =
         new BasketBatch(
-            names.toArray(new String[0]),
+            new PackedNames(
+                Arrays.copyOf(nameBytes, nameOffsets[nameCount]),
+                Arrays.copyOf(nameOffsets, nameCount + 1)),
             Arrays.copyOf(offsets, basketCount + 1),
             Arrays.copyOf(items, itemCount));
-    Arrays.fill(lastBaskets, 0, names.size(), 0);
-    names.clear();
-    codes = new ByteStringIndex();
+    Arrays.fill(lastBaskets, 0, nameCount, 0);
+    nameCount = 0;
+    codes = new ByteStringIndex(0);
     basketCount = 0;
     itemCount = 0;
     return batch;
@@ -99,7 +112,7 @@ public final class BasketBatchBuilder {
    * or -1 if it needs {@code addItem}.
    */
   public void findCodes(byte[] bytes, int[] delimiters, int count, int[] results) {
-    codes.findKeys(bytes, delimiters, count, results);
+    codes.findKeys(bytes, delimiters, 1, count, results);
   }
 
   /** Adds the item with a code from {@link #findCodes} to the current basket. */
@@ -118,17 +131,31 @@ public final class BasketBatchBuilder {
   }
 
   private int addName(byte[] bytes, int offset, int length) {
-    limits.checkNewItem(length, names.size() + 1);
-    String name = new String(bytes, offset, length, UTF_8);
-    // Malformed bytes decode to U+FFFD, which may also be a part of a valid name.
-    if (name.indexOf(0xFFFD) >= 0
-        && !UTF_8.encode(name).equals(ByteBuffer.wrap(bytes, offset, length))) {
+    limits.checkNewItem(length, nameCount + 1);
+    int start = nameOffsets[nameCount];
+    if (start + length > nameBytes.length) {
+      nameBytes = ByteArrays.grow(nameBytes, start + length);
+    }
+    if (nameCount == lastBaskets.length) {
+      lastBaskets = IntArrays.grow(lastBaskets, nameCount + 1);
+      nameOffsets = Arrays.copyOf(nameOffsets, lastBaskets.length + 1);
+    }
+    int usedBits = 0;
+    for (int index = 0; index < length; index++) {
+      nameBytes[start + index] = bytes[offset + index];
+      usedBits |= bytes[offset + index];
+    }
+    // A byte outside ASCII is negative. Malformed bytes decode to U+FFFD, which encodes
+    // differently.
+    if (usedBits < 0
+        && !UTF_8
+            .encode(new String(bytes, offset, length, UTF_8))
+            .equals(ByteBuffer.wrap(bytes, offset, length))) {
       throw createEncodingError();
     }
     codes.addKey(bytes, offset, length);
-    names.add(name);
-    lastBaskets = IntArrays.grow(lastBaskets, names.size());
-    return names.size() - 1;
+    nameOffsets[nameCount + 1] = start + length;
+    return nameCount++;
   }
 
   private static BordermineException createEncodingError() {

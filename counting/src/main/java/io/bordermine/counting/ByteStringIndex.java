@@ -1,5 +1,6 @@
 package io.bordermine.counting;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -13,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class ByteStringIndex {
   private static final int MAX_PACKED_LENGTH = 15;
+  private static final int MIN_CAPACITY = 64;
 
   /** A sparser table saves fewer probes than it adds cache misses. */
   private static final int SLOTS_PER_KEY = 2;
@@ -34,16 +36,22 @@ final class ByteStringIndex {
   }
 
   /** The bytes of each key that is too long to pack. */
-  private byte[][] longKeys = new byte[64][];
+  private byte[][] longKeys;
 
   /** The two words of each key. */
-  private long[] words = new long[2 * longKeys.length];
+  private long[] words;
 
   /** An open-addressing table of index + 1; 0 marks a free slot. */
-  private int[] slots = new int[SLOTS_PER_KEY * longKeys.length];
+  private int[] slots;
 
   private long[] packedKeys = new long[0];
   private int size;
+
+  ByteStringIndex(int expectedKeyCount) {
+    longKeys = new byte[HashCommon.nextPowerOfTwo(Math.max(MIN_CAPACITY, expectedKeyCount))][];
+    words = new long[2 * longKeys.length];
+    slots = new int[SLOTS_PER_KEY * longKeys.length];
+  }
 
   /** Returns the index of the key, or -1. */
   int findKey(byte[] bytes, int offset, int length) {
@@ -63,18 +71,19 @@ final class ByteStringIndex {
   }
 
   /**
-   * See {@link BasketBatchBuilder#findCodes}. Probes once and without a branch, so cache misses
-   * overlap.
+   * Looks up the keys from {@code delimiters[i] + gap} to {@code delimiters[i + 1]}. Probes once
+   * and without a branch, so cache misses overlap; a result of -1 needs {@link #findKey}.
    */
-  void findKeys(byte[] bytes, int[] delimiters, int keyCount, int[] indexes) {
+  void findKeys(byte[] bytes, int[] delimiters, int gap, int keyCount, int[] indexes) {
     packedKeys = LongArrays.grow(packedKeys, 2 * keyCount, 0);
-    packKeys(bytes, delimiters, keyCount, packedKeys, indexes);
+    packKeys(bytes, delimiters, gap, keyCount, packedKeys, indexes);
     verifyKeys(keyCount, packedKeys, indexes);
   }
 
-  private void packKeys(byte[] bytes, int[] delimiters, int keyCount, long[] keys, int[] hashes) {
+  private void packKeys(
+      byte[] bytes, int[] delimiters, int gap, int keyCount, long[] keys, int[] hashes) {
     for (int key = 0; key < keyCount; key++) {
-      int offset = delimiters[key] + 1;
+      int offset = delimiters[key] + gap;
       int length = Math.min(delimiters[key + 1] - offset, MAX_PACKED_LENGTH + 1);
       long low = readWord(bytes, offset) & LOW_MASKS[length & MAX_PACKED_LENGTH];
       long high =

@@ -1,6 +1,7 @@
 package io.bordermine.counting;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +11,12 @@ public final class ItemDictionary {
   /** The code of no item. It precedes each basket in a sequence of codes. */
   static final int SEPARATOR = 0;
 
-  private final Object2IntOpenHashMap<String> codes = new Object2IntOpenHashMap<>();
+  /** The names of one block are looked up together, so that their cache misses overlap. */
+  private static final int BLOCK_NAME_COUNT = 256;
+
+  /** A name's index is its code minus 1. */
+  private final ByteStringIndex indexes = new ByteStringIndex(0);
+
   private final List<String> names = new ArrayList<>();
 
   /** Returns the number of items. */
@@ -19,23 +25,46 @@ public final class ItemDictionary {
   }
 
   /** Returns the code of each name, and assigns codes to new names. */
-  public synchronized int[] encodeNames(String[] itemNames) {
-    int[] result = new int[itemNames.length];
-    for (int index = 0; index < result.length; index++) {
-      result[index] = codes.getInt(itemNames[index]);
-      if (result[index] == SEPARATOR) {
-        // Sites that share a process share one copy of each name.
-        names.add(itemNames[index].intern());
-        codes.put(names.getLast(), names.size());
-        result[index] = names.size();
+  public int[] encodeNames(String[] itemNames) {
+    return encodeNames(PackedNames.of(itemNames));
+  }
+
+  synchronized int[] encodeNames(PackedNames itemNames) {
+    int[] codes = new int[itemNames.size()];
+    int[] offsets = new int[BLOCK_NAME_COUNT + 1];
+    int[] found = new int[BLOCK_NAME_COUNT];
+    for (int first = 0; first < codes.length; first += BLOCK_NAME_COUNT) {
+      int count = Math.min(BLOCK_NAME_COUNT, codes.length - first);
+      System.arraycopy(itemNames.getOffsets(), first, offsets, 0, count + 1);
+      indexes.findKeys(itemNames.getBytes(), offsets, 0, count, found);
+      for (int index = 0; index < count; index++) {
+        codes[first + index] =
+            found[index] >= 0
+                ? found[index] + 1
+                : encodeName(
+                    itemNames.getBytes(), offsets[index], offsets[index + 1] - offsets[index]);
       }
     }
-    return result;
+    return codes;
+  }
+
+  private int encodeName(byte[] bytes, int offset, int length) {
+    int index = indexes.findKey(bytes, offset, length);
+    if (index >= 0) {
+      return index + 1;
+    }
+    indexes.addKey(bytes, offset, length);
+    // Sites that share a process share one copy of each name.
+    names.add(new String(bytes, offset, length, UTF_8).intern());
+    return names.size();
   }
 
   /** Returns the code of {@code name}, or 0 if it has none. */
   public synchronized int findCode(String name) {
-    return codes.getInt(name);
+    byte[] bytes = name.getBytes(UTF_8);
+    int index = indexes.findKey(bytes, 0, bytes.length);
+    // An unpaired surrogate is encoded as a question mark.
+    return index >= 0 && names.get(index).equals(name) ? index + 1 : SEPARATOR;
   }
 
   /** Returns the names of {@code codes} after the first, which is the separator. */

@@ -33,7 +33,7 @@ public final class Segment {
 
   /** Encodes {@code batch} and adds its new items to {@code dictionary}. */
   public static Segment encode(BasketBatch batch, ItemDictionary dictionary) {
-    int[] codes = dictionary.encodeNames(batch.itemNames());
+    int[] codes = dictionary.encodeNames(batch.packedNames());
     int[] offsets = batch.offsets();
     Segment segment = new Segment();
     PageBuffer buffer = new PageBuffer();

@@ -3,6 +3,7 @@ package io.bordermine.formats;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.ScanContext;
 import java.io.IOException;
@@ -19,6 +20,11 @@ import java.util.function.Consumer;
 public final class FimiParser {
   static final String SEPARATORS = " \t";
   static final int CHUNK_BYTES = 16 << 20;
+
+  private static final int TYPICAL_ITEM_BYTES = 5;
+
+  /** Growing the dictionary is a large part of the time only in a small batch. */
+  private static final int MAX_RESERVED_ITEMS = 1 << 15;
 
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
@@ -53,7 +59,8 @@ public final class FimiParser {
    * @throws BordermineException naming the line that is not valid UTF-8 or exceeds {@code limits}
    */
   public static BasketBatch parse(byte[] text, BatchLimits limits) {
-    return new TextTokenizer(SEPARATORS, limits)
+    int expectedItemCount = Math.min(text.length / TYPICAL_ITEM_BYTES, MAX_RESERVED_ITEMS);
+    return new TextTokenizer(SEPARATORS, new BasketBatchBuilder(limits, expectedItemCount))
         .parseLines(text, findTextStart(text), text.length, () -> 1);
   }
 
@@ -77,7 +84,7 @@ public final class FimiParser {
     FimiParser parser = new FimiParser(input, firstLineNumber, consumer);
     context.runLoop(
         context.parallelism(),
-        () -> new TextTokenizer(separators, BatchLimits.NONE),
+        () -> new TextTokenizer(separators, new BasketBatchBuilder()),
         (tokenizer, _) -> parser.parseChunks(tokenizer));
     try {
       return parser.nextLineNumber.join();

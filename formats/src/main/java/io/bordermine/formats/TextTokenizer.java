@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
-import io.bordermine.counting.BatchLimits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -34,8 +33,8 @@ final class TextTokenizer {
   private final int[] codes = new int[BLOCK_BYTES];
   private int lineEndCount;
 
-  TextTokenizer(String separators, BatchLimits limits) {
-    builder = new BasketBatchBuilder(limits);
+  TextTokenizer(String separators, BasketBatchBuilder builder) {
+    this.builder = builder;
     int highestDelimiter = 0;
     for (byte delimiter : (separators + "\r\n").getBytes(US_ASCII)) {
       delimiterFlags[delimiter] = 1;

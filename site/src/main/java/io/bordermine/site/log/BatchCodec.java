@@ -1,12 +1,11 @@
 package io.bordermine.site.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.PackedNames;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -25,47 +24,72 @@ public final class BatchCodec {
   private static final int COUNTS_SIZE = 4 * Integer.BYTES;
   private static final int COMPRESSION_LEVEL = 1;
 
+  /** The level's value for large inputs. Shorter matches in codes cost both time and space. */
+  private static final int MIN_MATCH_BYTES = 7;
+
   private BatchCodec() {}
 
   static byte[] encodeBatch(BasketBatch batch) {
     int[] offsets = batch.offsets();
-    int[] basketLengths = new int[batch.getBasketCount()];
-    Arrays.setAll(basketLengths, basket -> offsets[basket + 1] - offsets[basket]);
-
-    int[] items = batch.items();
-    int[] symbols = new int[offsets[basketLengths.length] - offsets[0]];
-    int[] symbolByCode = new int[batch.itemNames().length];
-    byte[][] names = new byte[symbolByCode.length][];
-    int nameCount = 0;
-    for (int index = 0; index < symbols.length; index++) {
-      int code = items[offsets[0] + index];
-      symbols[index] = symbolByCode[code];
-      if (symbols[index] == 0) {
-        names[nameCount++] = batch.itemNames()[code].getBytes(UTF_8);
-        symbolByCode[code] = nameCount;
-      }
-    }
-    int[] nameLengths = new int[nameCount];
-    Arrays.setAll(nameLengths, index -> names[index].length);
-    ByteBuffer nameBytes = ByteBuffer.allocate(Arrays.stream(nameLengths).sum());
-    for (int index = 0; index < nameCount; index++) {
-      nameBytes.put(names[index]);
-    }
+    int[] basketLengths = computeLengths(offsets);
+    int[] symbols = Arrays.copyOfRange(batch.items(), offsets[0], offsets[basketLengths.length]);
+    PackedNames names = replaceCodesBySymbols(symbols, batch.packedNames());
 
     List<byte[]> parts = new ArrayList<>();
     ByteBuffer counts = ByteBuffer.allocate(COUNTS_SIZE);
-    counts.putInt(basketLengths.length).putInt(nameCount);
-    parts.add(counts.putInt(nameBytes.capacity()).putInt(symbols.length).array());
+    counts.putInt(basketLengths.length).putInt(names.size());
+    parts.add(counts.putInt(names.getBytes().length).putInt(symbols.length).array());
     try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
-      compressor.setLevel(COMPRESSION_LEVEL);
+      compressor.setLevel(COMPRESSION_LEVEL).setMinMatch(MIN_MATCH_BYTES);
       addIntegers(basketLengths, compressor, parts);
-      addIntegers(nameLengths, compressor, parts);
-      addFrame(nameBytes.array(), compressor, parts);
+      addIntegers(computeLengths(names.getOffsets()), compressor, parts);
+      addFrame(names.getBytes(), compressor, parts);
       addIntegers(symbols, compressor, parts);
     }
     ByteBuffer payload = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
     parts.forEach(payload::put);
     return payload.array();
+  }
+
+  private static int[] computeLengths(int[] offsets) {
+    int[] lengths = new int[offsets.length - 1];
+    for (int index = 0; index < lengths.length; index++) {
+      lengths[index] = offsets[index + 1] - offsets[index];
+    }
+    return lengths;
+  }
+
+  private static int[] computeOffsets(int[] lengths, int minLength, int total) throws IOException {
+    int[] offsets = new int[lengths.length + 1];
+    for (int index = 0; index < lengths.length; index++) {
+      checkFormat(
+          lengths[index] >= minLength && lengths[index] <= total - offsets[index], "length");
+      offsets[index + 1] = offsets[index] + lengths[index];
+    }
+    return offsets;
+  }
+
+  /** Returns the names that {@code items} use, in order of first occurrence. */
+  private static PackedNames replaceCodesBySymbols(int[] items, PackedNames names) {
+    int[] symbolByCode = new int[names.size()];
+    int[] usedCodes = new int[names.size() + 1];
+    int usedCount = 0;
+    int renumberedBits = 0;
+    for (int index = 0; index < items.length; index++) {
+      int code = items[index];
+      int symbol = symbolByCode[code];
+      // Branch-free, because first occurrences are unpredictable.
+      int firstOccurrenceMask = (symbol - 1) >> 31;
+      items[index] = symbol;
+      usedCodes[usedCount] = code;
+      renumberedBits |= (code ^ usedCount) & firstOccurrenceMask;
+      usedCount -= firstOccurrenceMask;
+      symbolByCode[code] = symbol | (usedCount & firstOccurrenceMask);
+    }
+    // The parsers already number names in this order.
+    return renumberedBits == 0 && usedCount == names.size()
+        ? names
+        : names.selectNames(Arrays.copyOf(usedCodes, usedCount));
   }
 
   /** Decodes a payload, or throws if it is malformed. */
@@ -81,21 +105,12 @@ public final class BatchCodec {
       byte[] nameBytes = readFrame(input, nameByteCount, decompressor);
       int[] items = readIntegers(input, itemCount, decompressor);
 
-      int[] offsets = new int[basketCount + 1];
-      for (int basket = 0; basket < basketCount; basket++) {
-        int length = basketLengths[basket];
-        checkFormat(length > 0 && length <= itemCount - offsets[basket], "basket length");
-        offsets[basket + 1] = offsets[basket] + length;
-      }
-      String[] names = new String[nameCount];
-      for (int code = 0, offset = 0; code < nameCount; offset += nameLengths[code++]) {
-        names[code] = new String(nameBytes, offset, nameLengths[code], UTF_8);
-      }
+      int[] offsets = computeOffsets(basketLengths, 1, itemCount);
+      var names = new PackedNames(nameBytes, computeOffsets(nameLengths, 0, nameByteCount));
       int nextCode = 0;
       for (int index = 0; index < itemCount; index++) {
         int symbol = items[index];
         checkFormat(symbol >= 0 && symbol <= nextCode, "item symbol");
-        // Branch-free, because first occurrences are unpredictable.
         int firstOccurrenceMask = (symbol - 1) >> 31;
         nextCode -= firstOccurrenceMask;
         items[index] = symbol - 1 + (nextCode & firstOccurrenceMask);

@@ -1,7 +1,10 @@
 package io.bordermine.site.log;
 
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** A batch in its stored form. */
 public record EncodedBatch(BatchSummary summary, byte[] payload) {
@@ -17,15 +20,7 @@ public record EncodedBatch(BatchSummary summary, byte[] payload) {
 
   /** Sums mixed hashes at both levels, so that no sorting is needed to ignore order. */
   private static long hashContent(BasketBatch batch) {
-    long[] nameHashes = new long[batch.itemNames().length];
-    for (int code = 0; code < nameHashes.length; code++) {
-      String name = batch.itemNames()[code];
-      long hash = HASH_SEED;
-      for (int index = 0; index < name.length(); index++) {
-        hash = HashCommon.murmurHash3(hash + name.charAt(index));
-      }
-      nameHashes[code] = hash;
-    }
+    long[] nameHashes = hashNames(batch.packedNames());
     int[] offsets = batch.offsets();
     int[] items = batch.items();
     long batchHash = 0;
@@ -37,5 +32,22 @@ public record EncodedBatch(BatchSummary summary, byte[] payload) {
       batchHash += HashCommon.murmurHash3(basketHash);
     }
     return batchHash;
+  }
+
+  private static long[] hashNames(PackedNames names) {
+    int[] offsets = names.getOffsets();
+    var padded =
+        ByteBuffer.wrap(Arrays.copyOf(names.getBytes(), names.getBytes().length + Long.BYTES));
+    long[] hashes = new long[names.size()];
+    for (int code = 0; code < hashes.length; code++) {
+      int end = offsets[code + 1];
+      long hash = HASH_SEED;
+      for (int offset = offsets[code]; offset < end; offset += Long.BYTES) {
+        int excessBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - end);
+        hash = HashCommon.murmurHash3(hash + (padded.getLong(offset) >>> excessBits));
+      }
+      hashes[code] = HashCommon.murmurHash3(hash + end - offsets[code]);
+    }
+    return hashes;
   }
 }

@@ -41,6 +41,13 @@ class BatchCodecTest {
   }
 
   @Test
+  void preservesBasketsWithUnusedOrReorderedNames() throws IOException {
+    String[] names = {"a", "a name of several words", "é"};
+    assertRoundTrip(new BasketBatch(names, new int[] {0, 2, 4}, new int[] {2, 0, 1, 2}));
+    assertRoundTrip(new BasketBatch(names, new int[] {1, 3}, new int[] {2, 0, 1}));
+  }
+
+  @Test
   void contentHashIgnoresOrderOnly() {
     assertEquals(hashText("a b\nc d"), hashText("d\tc c\r\n\nb a\n"));
     List<String> texts =
@@ -54,6 +61,10 @@ class BatchCodecTest {
             "a\na\nb",
             "a\nb\nb",
             "a",
+            "abcdefgh",
+            "abcdefghi",
+            "bbcdefghi",
+            "\0a",
             "a\0");
     assertEquals(texts.size(), texts.stream().map(BatchCodecTest::hashText).distinct().count());
   }
