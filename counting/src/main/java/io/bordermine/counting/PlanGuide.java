@@ -1,6 +1,7 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Follows a plan. A node is a plan index, and a rank is a plan item id plus 1. */
 final class PlanGuide implements SearchGuide {
@@ -14,6 +15,7 @@ final class PlanGuide implements SearchGuide {
   private final CandidateSink sink;
   private final CountList candidates = new CountList();
   private final RowExtractor extractor = new RowExtractor();
+  private final IntArrayList exemptItems = new IntArrayList();
   private int watermark;
 
   PlanGuide(Plan plan, PlanScope scope, CandidateSink sink) {
@@ -36,6 +38,9 @@ final class PlanGuide implements SearchGuide {
         row[rank] = 0;
       }
     }
+    if (watermark > 0 && rankCount > 0) {
+      extractExemptCandidates(node, row);
+    }
     for (int index = 0, size = extractor.extractCounts(row, ranks, rankCount, watermark);
         index < size;
         index++) {
@@ -46,6 +51,18 @@ final class PlanGuide implements SearchGuide {
     }
     if (candidates.size() >= CHUNK_SIZE) {
       flushCandidates();
+    }
+  }
+
+  private void extractExemptCandidates(int node, int[] row) {
+    exemptItems.clear();
+    sink.listExemptItems(node, exemptItems);
+    for (int index = 0; index < exemptItems.size(); index++) {
+      int item = exemptItems.getInt(index);
+      if (row[item + 1] != 0 && scope.includesCandidate(node, item)) {
+        candidates.add(Plan.createKey(node, item), row[item + 1]);
+        row[item + 1] = 0;
+      }
     }
   }
 

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Times a cold expansion, refreshes and a flash sale at one site, on one thread. */
+/** Times a cold expansion, refreshes, a flash sale and large moves at one site, on one thread. */
 @Command(name = "BorderBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class BorderBenchmark implements Runnable {
   @Mixin SiteWorkload workload = new SiteWorkload();
@@ -41,6 +41,21 @@ public final class BorderBenchmark implements Runnable {
     measureExpansion(site, speculated ? List.of(mergeLevels(deltas)) : deltas);
     measureRefreshes(site, log);
     measureFlashSale(site, log);
+    measureLargeMoves(site, log);
+  }
+
+  /** Inserts 1%, 3% and 6% of the window. */
+  private static void measureLargeMoves(SiteDriver site, GeneratedLog log) {
+    int interval = WINDOW_INTERVALS;
+    for (int batchCount : new int[] {1, 3, 6}) {
+      for (int index = 0; index < batchCount; index++) {
+        log.insertBatch(new BatchKey(BatchKey.Kind.LAUNCH, 0, interval++, 1));
+      }
+      site.runMaintenance(); // Generates and caches the batches.
+      System.out.printf(
+          "move over %d launch batches: %.0f ms; background %.0f ms; %s%n",
+          batchCount, site.refreshPlan().millis(), site.runMaintenance(), site.describeState());
+    }
   }
 
   private static PlanDelta mergeLevels(List<PlanDelta> deltas) {

@@ -6,6 +6,7 @@ import io.bordermine.counting.CountList;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.PlanCounts;
 import io.bordermine.protocol.wire.RefusalReason;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -55,6 +56,10 @@ final class BorderCounts {
 
   long getExplicitCount() {
     return explicit.size();
+  }
+
+  void listExplicitItems(int parent, IntArrayList items) {
+    explicit.listItems(parent, items);
   }
 
   ImplicitBounds getImplicitBounds() {

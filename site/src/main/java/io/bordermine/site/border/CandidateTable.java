@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -44,6 +45,17 @@ final class CandidateTable {
     int previous = block.counts.get(offset);
     block.counts.set(offset, previous + difference);
     return previous;
+  }
+
+  /** Appends the item of each candidate of {@code parent} to {@code items}. */
+  void listItems(int parent, IntArrayList items) {
+    Block block = getBlock(parent >> BLOCK_BITS);
+    int row = parent & (BLOCK_ROWS - 1);
+    for (int offset = block.offsets.get(row), end = block.offsets.get(row + 1);
+        offset < end;
+        offset++) {
+      items.add(block.items.get(offset));
+    }
   }
 
   /** Inserts counts whose keys are absent. */

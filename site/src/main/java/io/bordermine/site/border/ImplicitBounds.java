@@ -10,9 +10,10 @@ import java.io.IOException;
  * Upper bounds on the counts of the candidates that are not explicit.
  *
  * <p>Each was at most the watermark at the last recount. A one-row count-min sketch accumulates its
- * increases since then, so watermark plus cell bounds its count. A candidate whose bound comes
- * halfway from the watermark to the quota becomes a <em>suspect</em>, with a bound of its own that
- * also falls with expiries. See journal/border-maintenance.md.
+ * increases since then, except those that a large update omits and adds to the watermark. So
+ * watermark plus cell bounds its count. A candidate whose bound comes halfway from the watermark to
+ * the quota becomes a <em>suspect</em>, with a bound of its own that also falls with expiries. See
+ * journal/border-maintenance.md.
  */
 final class ImplicitBounds {
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
@@ -67,6 +68,16 @@ final class ImplicitBounds {
         suspects.put(key, bound);
         overflowCount += 2L * (watermark + difference) <= watermark + quota ? 1 : 0;
       }
+    }
+  }
+
+  /** Records that the count of any implicit candidate may have risen by up to {@code increase}. */
+  void raiseAllBounds(int increase) {
+    if (increase > 0 && commonBound != Integer.MAX_VALUE) {
+      watermark += increase;
+      commonBound += increase;
+      suspects.long2IntEntrySet().forEach(entry -> entry.setValue(entry.getIntValue() + increase));
+      cachedMaxSuspectBound = UNKNOWN;
     }
   }
 

@@ -2,7 +2,6 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
-import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
@@ -21,16 +20,11 @@ import org.jspecify.annotations.Nullable;
  * may be called again.
  */
 final class LocalCounts {
-  /**
-   * A move can be cancelled between steps, which are whole operations of this many baskets or more.
-   */
-  private static final int STEP_BASKETS = 4096;
-
   /** A move over up to this many baskets is short: it never becomes a recount to save time. */
   private static final long SHORT_MOVE_BASKETS = 50_000;
 
   /** How many baskets a window scan counts in the time that an update takes for one. */
-  private static final int UPDATE_COST_RATIO = 16;
+  private static final int UPDATE_COST_RATIO = 4;
 
   private final Window window;
   private final MemoryBudget budget;
@@ -159,31 +153,22 @@ final class LocalCounts {
   /** Returns false if the batches alone do not suffice to reach {@code target}. */
   private boolean applyOperations(SitePosition target, ScanContext context) {
     long targetQuota = getPlan().getQuota(target.getBasketCount());
-    int direction = Long.signum(target.sequence() - position.sequence());
     // The higher quota applies in between, which minimizes temporary excesses and suspects.
     recordChange(counts.changeQuota(Math.max(counts.getQuota(), targetQuota)));
     peakQuota = Math.max(peakQuota, targetQuota);
-    while (counts.getImplicitBounds().getCommonBound() <= targetQuota) {
-      if (position.sequence() == target.sequence()) {
-        recordChange(counts.changeQuota(targetQuota));
-        return true;
-      }
-      SitePosition next = position;
-      while (next.sequence() != target.sequence()
-          && countChangedBaskets(position, next) < STEP_BASKETS) {
-        next = window.getPosition(next.sequence() + direction);
-      }
-      if (!applyStep(next, context)) {
-        break;
-      }
+    if (counts.getImplicitBounds().getCommonBound() > targetQuota
+        || (position.sequence() != target.sequence() && !applyDifference(target, context))
+        || counts.getImplicitBounds().getCommonBound() > targetQuota) {
+      return false;
     }
-    return false;
+    recordChange(counts.changeQuota(targetQuota));
+    return true;
   }
 
   /** Returns false if a batch has been reclaimed. */
-  private boolean applyStep(SitePosition next, ScanContext context) {
-    Window.Difference difference = window.computeDifference(position.sequence(), next.sequence());
-    counts.getImplicitBounds().initializeSketch(computeSketchSize(next.getBasketCount()));
+  private boolean applyDifference(SitePosition target, ScanContext context) {
+    Window.Difference difference = window.computeDifference(position.sequence(), target.sequence());
+    counts.getImplicitBounds().initializeSketch(computeSketchSize(target.getBasketCount()));
     try {
       position =
           window.readBatches(
@@ -194,9 +179,8 @@ final class LocalCounts {
                       difference.removed(),
                       context,
                       removed -> {
-                        updateCounts(added, 1);
-                        updateCounts(removed, -1);
-                        return next;
+                        updateCounts(added, removed, context);
+                        return target;
                       }));
       return true;
     } catch (RefusalException e) {
@@ -207,25 +191,25 @@ final class LocalCounts {
     }
   }
 
-  /** Is not cancellable, because a step must apply wholly. */
-  private void updateCounts(List<Segment> segments, int sign) {
-    if (!segments.isEmpty()) {
-      ScanSink sink = new ScanSink(() -> 0, candidates -> updateCandidates(candidates, sign));
-      recordChange(
-          counts.updateCounts(
-              prepared.counter().count(segments, sink, ScanContext.SEQUENTIAL), sign));
-      metrics.recordUpdate(Segment.countBaskets(segments));
-    }
+  /** An update must apply wholly, so only a long one, which works on a copy, is cancellable. */
+  private void updateCounts(List<Segment> added, List<Segment> removed, ScanContext context) {
+    long basketCount = Segment.countBaskets(added) + Segment.countBaskets(removed);
+    boolean inPlace = basketCount <= SHORT_MOVE_BASKETS;
+    BorderCounts updated = inPlace ? counts : counts.copy();
+    recordChange(
+        new CountUpdate(prepared, counts, updated, () -> enforceLimits(updated))
+            .applyBatches(added, removed, inPlace ? ScanContext.SEQUENTIAL : context));
+    counts = updated;
+    metrics.recordUpdate(basketCount);
   }
 
-  private void updateCandidates(SparseVector candidates, int sign) {
-    recordChange(counts.updateCandidates(candidates, sign));
-    counts.getImplicitBounds().limitSuspects(budget.getSuspectLimit());
+  private void enforceLimits(BorderCounts updated) {
+    updated.getImplicitBounds().limitSuspects(budget.getSuspectLimit());
     try {
-      budget.enforceLimit(counts, chargedBytes);
+      budget.enforceLimit(updated, chargedBytes);
     } catch (RefusalException e) {
       // The counters are between two positions, so only a recount may follow.
-      counts.getImplicitBounds().discardBounds();
+      updated.getImplicitBounds().discardBounds();
       throw e;
     }
   }

@@ -69,6 +69,31 @@ class BorderMaintenanceTest {
   }
 
   @Test
+  void omittedIncreasesAreBoundedAndExplicitCountsStayExact() {
+    log.insertBatch(nCopies(200, Set.of("i0", "i1")));
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    for (int round = 0; round < 150; round++) {
+      SitePosition from = log.getHead();
+      log.insertBatch(List.of(Set.of("i0", "i1", "i2")));
+      SitePosition padded = log.insertBatch(nCopies(10, Set.of("i3")));
+      coordinator.assertRefresh(plan, from, padded);
+      coordinator.assertRefresh(plan, padded, log.expireBatch(padded.sequence()));
+    }
+  }
+
+  @Test
+  void longMoveInEitherDirectionScansNoWindow() {
+    log.insertBatch(nCopies(220_000, Set.of("i0", "i1")));
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    SitePosition from = log.getHead();
+    log.insertBatch(nCopies(1200, Set.of("i0", "i1", "i2")));
+    SitePosition to = log.insertBatch(nCopies(51_000, Set.of("i3")));
+    assertRefreshWithoutScan(plan, from, to);
+    log.expireBatch(to.sequence());
+    assertRefreshWithoutScan(plan, to, log.expireBatch(to.sequence() - 1));
+  }
+
+  @Test
   void pollOfAnExplicitCandidateScansNothing() {
     log.insertBatch(nCopies(200, Set.of("i0", "i1")));
     Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);

@@ -28,6 +28,11 @@ class ImplicitBoundsTest {
       int difference = Math.max(-counts[key], random.nextInt(-3, 6));
       counts[key] += difference;
       bounds.addDifference(key, difference, random.nextLong(watermark, 60));
+      if (random.nextInt(10) == 0) {
+        int increase = random.nextInt(3);
+        Arrays.setAll(counts, index -> counts[index] + increase);
+        bounds.raiseAllBounds(increase);
+      }
       bounds = random.nextBoolean() ? bounds.copy() : restoreBounds(bounds);
       int bound = Math.max(bounds.getCommonBound(), bounds.findMaxSuspectBound());
       assertTrue(Arrays.stream(counts).allMatch(count -> count <= bound), "step " + step);

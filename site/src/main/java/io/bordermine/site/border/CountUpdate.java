@@ -1,0 +1,103 @@
+package io.bordermine.site.border;
+
+import io.bordermine.counting.CandidateSink;
+import io.bordermine.counting.CountList;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
+/**
+ * Applies inserted and expired baskets to counters, with one pass over each.
+ *
+ * <p>Most candidates of a large pass occur only a few times, and recording them would cost several
+ * times as much as counting. The pass omits them unless they are explicit, and all bounds rise by
+ * the highest omitted count instead. See journal/border-maintenance.md.
+ */
+final class CountUpdate {
+  /** One update spends at most the margin between the bounds and the quota divided by this. */
+  private static final int MARGIN_DIVISOR = 8;
+
+  private final PreparedPlan prepared;
+  private final BorderCounts source;
+  private final BorderCounts target;
+  private final Runnable limitEnforcer;
+  private final ReportSum changes = new ReportSum();
+
+  /**
+   * Prepares an update of {@code target}.
+   *
+   * @param target a copy of {@code source}, or {@code source} itself for a sequential scan that is
+   *     never cancelled
+   * @param limitEnforcer runs after each chunk of candidates
+   */
+  CountUpdate(
+      PreparedPlan prepared, BorderCounts source, BorderCounts target, Runnable limitEnforcer) {
+    this.prepared = prepared;
+    this.source = source;
+    this.target = target;
+    this.limitEnforcer = limitEnforcer;
+  }
+
+  /** Returns the change of the report. */
+  Report applyBatches(List<Segment> added, List<Segment> removed, ScanContext context) {
+    countSegments(added, 1, context);
+    countSegments(removed, -1, context);
+    return changes.computeSum();
+  }
+
+  private void countSegments(List<Segment> segments, int sign, ScanContext context) {
+    if (segments.isEmpty()) {
+      return;
+    }
+    int maxOmittedCount = computeMaxOmittedCount(Segment.countBaskets(segments));
+    changes.add(
+        target.updateCounts(
+            prepared.counter().count(segments, new Sink(sign, maxOmittedCount), context), sign));
+    if (sign > 0) {
+      target.getImplicitBounds().raiseAllBounds(maxOmittedCount);
+    }
+  }
+
+  /**
+   * Returns about a quarter of the quota of {@code basketCount} baskets, or 0 for a small batch.
+   */
+  private int computeMaxOmittedCount(long basketCount) {
+    if (target.getWatermark() == 0) {
+      return 0;
+    }
+    long margin = Math.max(0, target.getQuota() - target.getImplicitBounds().getCommonBound());
+    return (int)
+        Math.min(
+            Math.ceilDiv(prepared.plan().getQuota(2 * basketCount), 8), margin / MARGIN_DIVISOR);
+  }
+
+  private final class Sink implements CandidateSink {
+    private final int sign;
+    private final int maxOmittedCount;
+
+    Sink(int sign, int maxOmittedCount) {
+      this.sign = sign;
+      this.maxOmittedCount = maxOmittedCount;
+    }
+
+    @Override
+    public int getWatermark() {
+      return maxOmittedCount;
+    }
+
+    @Override
+    public void listExemptItems(int parent, IntArrayList items) {
+      source.listExplicitItems(parent, items);
+    }
+
+    @Override
+    public void acceptCandidates(CountList candidates) {
+      var sorted = candidates.toVector();
+      synchronized (this) {
+        changes.add(target.updateCandidates(sorted, sign));
+        limitEnforcer.run();
+      }
+    }
+  }
+}
