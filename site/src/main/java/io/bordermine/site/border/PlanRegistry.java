@@ -131,6 +131,7 @@ final class PlanRegistry {
             report.isPresent()
                 ? completedFuture(report.get())
                 : job.submitScan(
+                    counts.getPlan().size(),
                     context -> Objects.requireNonNull(counts.refresh(from, to, true, context))));
   }
 
@@ -213,20 +214,22 @@ final class PlanRegistry {
 
   private CompletableFuture<LocalCounts> scanCounts(
       PreparedPlan plan, Optional<LocalCounts> fork, SitePosition position, Job job) {
-    return job.submitScan(context -> {
-      if (fork.isPresent()) {
-        fork.get().moveTo(position, true, context);
-        fork.get().extendPlan(plan, context);
-        return fork.get();
-      }
-      LocalCounts counts = new LocalCounts(plan, window, budget, metrics);
-      if (new CheckpointStore(runtime.disk()).restoreCounts(counts)) {
-        counts.moveTo(position, true, context);
-      } else {
-        counts.recount(position, context);
-      }
-      return counts;
-    });
+    return job.submitScan(
+        plan.plan().size(),
+        context -> {
+          if (fork.isPresent()) {
+            fork.get().moveTo(position, true, context);
+            fork.get().extendPlan(plan, context);
+            return fork.get();
+          }
+          LocalCounts counts = new LocalCounts(plan, window, budget, metrics);
+          if (new CheckpointStore(runtime.disk()).restoreCounts(counts)) {
+            counts.moveTo(position, true, context);
+          } else {
+            counts.recount(position, context);
+          }
+          return counts;
+        });
   }
 
   /** Returns the slot's plan on the event loop, and requests its chain while it is missing. */

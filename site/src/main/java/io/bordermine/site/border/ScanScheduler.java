@@ -4,6 +4,7 @@ import io.bordermine.counting.ScanContext;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -17,15 +18,26 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  *
  * <p>A background task that delays a foreground task is cancelled and later runs again. Suspending
- * it instead would keep the temporary memory of both scans allocated.
+ * it instead would keep the temporary memory of both scans allocated. A foreground task is only
+ * suspended, and only for a much smaller one, which its thread runs when the scan next polls.
  */
 final class ScanScheduler {
   /** Short background tasks may finish within this delay. */
   private static final Duration PREEMPTION_DELAY = Duration.ofMillis(20);
 
+  /** A task overtakes those with at least this many times its itemsets. */
+  private static final int MIN_SIZE_RATIO = 4;
+
+  /** Scans for fewer itemsets all take about the time of reading the baskets. */
+  private static final long MIN_ITEMSET_COUNT = 25_000;
+
+  /** Bounds the search for the smallest task in a process with thousands of sites. */
+  private static final int MAX_SEARCHED_TASKS = 16;
+
   private final SequencedSet<Task<?>> foregroundQueue = new LinkedHashSet<>();
   private final SequencedSet<Task<?>> backgroundQueue = new LinkedHashSet<>();
   private volatile @Nullable Task<?> oldestForegroundTask;
+  private volatile @Nullable Task<?> smallestForegroundTask;
   private int runningCount;
   private int runningForegroundCount;
 
@@ -45,9 +57,18 @@ final class ScanScheduler {
       this.background = background;
     }
 
-    /** Queues {@code body}, which must be safe to run again after a cancellation. */
+    /** Queues a scan for few itemsets. */
     <T> CompletableFuture<T> submitScan(Function<ScanContext, T> body) {
-      Task<T> task = new Task<>(this, body);
+      return submitScan(0, body);
+    }
+
+    /**
+     * Queues {@code body}, which must be safe to run again after a cancellation.
+     *
+     * @param itemsetCount the size of the scanned plan, as an estimate of the cost
+     */
+    <T> CompletableFuture<T> submitScan(long itemsetCount, Function<ScanContext, T> body) {
+      Task<T> task = new Task<>(this, Math.max(itemsetCount, MIN_ITEMSET_COUNT), body);
       synchronized (ScanScheduler.this) {
         if (cancelled) {
           return CompletableFuture.failedFuture(new CancellationException());
@@ -92,6 +113,11 @@ final class ScanScheduler {
   /** Call it with the lock held after each change. A worker that starts a task calls it again. */
   private void dispatchTasks(NodeRuntime runtime) {
     oldestForegroundTask = foregroundQueue.isEmpty() ? null : foregroundQueue.getFirst();
+    smallestForegroundTask =
+        foregroundQueue.stream()
+            .limit(MAX_SEARCHED_TASKS)
+            .min(Comparator.comparingLong(task -> task.itemsetCount))
+            .orElse(null);
     if (runningCount < runtime.parallelism() && !getRunnableQueue().isEmpty()) {
       runtime.backgroundWorkers().execute(() -> runNextTask(runtime));
     }
@@ -117,11 +143,15 @@ final class ScanScheduler {
     synchronized (this) {
       runningCount--;
       runningForegroundCount -= foregroundIncrement;
-      if (!completed) {
-        task.job.getQueue().addFirst(task);
-      }
-      dispatchTasks(runtime);
+      finishRun(task, completed);
     }
+  }
+
+  private void finishRun(Task<?> task, boolean completed) {
+    if (!completed) {
+      task.job.getQueue().addFirst(task);
+    }
+    dispatchTasks(task.job.runtime);
   }
 
   private final class Task<T> {
@@ -129,11 +159,19 @@ final class ScanScheduler {
     final CompletableFuture<T> result = new CompletableFuture<>();
     private final Function<ScanContext, T> body;
     private final long submitNanos;
+    private final long itemsetCount;
 
-    Task(Job job, Function<ScanContext, T> body) {
+    /** Guarded by the scheduler, as is {@link #nextSuspensionNanos}. */
+    private boolean suspended;
+
+    private long nextSuspensionNanos;
+
+    Task(Job job, long itemsetCount, Function<ScanContext, T> body) {
+      this.itemsetCount = itemsetCount;
       this.job = job;
       this.body = body;
       this.submitNanos = job.runtime.loop().nanoTime();
+      this.nextSuspensionNanos = submitNanos;
     }
 
     /** Returns false if the task was preempted. */
@@ -144,7 +182,10 @@ final class ScanScheduler {
                 new ScanContext(
                     job.runtime.backgroundWorkers(),
                     threadCount,
-                    () -> job.cancelled || isPreempted())));
+                    () -> {
+                      runSmallerTask(threadCount);
+                      return job.cancelled || isPreempted();
+                    })));
       } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
         if (e instanceof CancellationException && !job.cancelled) {
           return false;
@@ -152,6 +193,31 @@ final class ScanScheduler {
         result.completeExceptionally(e);
       }
       return true;
+    }
+
+    private void runSmallerTask(int threadCount) {
+      Task<?> smaller = smallestForegroundTask;
+      if (smaller == null
+          || job.background
+          || smaller.itemsetCount * MIN_SIZE_RATIO > itemsetCount) {
+        return;
+      }
+      long startNanos = job.runtime.loop().nanoTime();
+      synchronized (ScanScheduler.this) {
+        if (suspended || startNanos - nextSuspensionNanos < 0 || !foregroundQueue.remove(smaller)) {
+          return;
+        }
+        suspended = true;
+        dispatchTasks(job.runtime);
+      }
+      boolean completed = smaller.run(threadCount);
+      long endNanos = job.runtime.loop().nanoTime();
+      synchronized (ScanScheduler.this) {
+        suspended = false;
+        // Leaves this task at least a fifth of the time.
+        nextSuspensionNanos = endNanos + (endNanos - startNanos) / 4;
+        finishRun(smaller, completed);
+      }
     }
 
     private boolean isPreempted() {

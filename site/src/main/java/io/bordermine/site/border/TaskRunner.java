@@ -66,7 +66,10 @@ final class TaskRunner {
               .expandPlan(request.getExpand(), to, job)
               .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
       case LOOKUP -> job.submitScan(context -> lookUpItemsets(request.getLookup(), range, context));
-      case SAMPLE -> job.submitScan(context -> mineSample(request.getSample(), range, context));
+      case SAMPLE ->
+          job.submitScan(
+              Integer.toUnsignedLong(request.getSample().getMaxItemsets()),
+              context -> mineSample(request.getSample(), range, context));
       default ->
           CompletableFuture.failedFuture(
               new RefusalException(

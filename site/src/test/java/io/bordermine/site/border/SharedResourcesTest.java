@@ -44,12 +44,35 @@ class SharedResourcesTest {
     Job background = shared.scheduler.createJob(runtime, true);
     simulation.waitFor(
         background.submitScan(
-            context -> context.runLoop(2, () -> events, (_, index) -> runBackgroundUnit(index))),
+            context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index))),
         TestCoordinator.TIMEOUT);
     assertEquals(List.of("unit 0", "foreground", "unit 0", "unit 1"), events);
   }
 
-  private void runBackgroundUnit(int index) {
+  @Test
+  void smallScanSuspendsALargeForegroundScan() {
+    runForegroundUnits(1_000_000);
+    assertEquals(List.of("unit 0", "foreground", "unit 1"), events);
+  }
+
+  @Test
+  void foregroundScansOfSimilarSizeRunInOrder() {
+    runForegroundUnits(50_000);
+    assertEquals(List.of("unit 0", "unit 1", "foreground"), events);
+  }
+
+  private void runForegroundUnits(long itemsetCount) {
+    var _ =
+        shared
+            .scheduler
+            .createJob(runtime, false)
+            .submitScan(
+                itemsetCount,
+                context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index)));
+    simulation.waitUntil(() -> events.size() >= 3, TestCoordinator.TIMEOUT);
+  }
+
+  private void runUnit(int index) {
     events.add("unit " + index);
     if (events.size() == 1) {
       CompletableFuture<Boolean> foreground =
