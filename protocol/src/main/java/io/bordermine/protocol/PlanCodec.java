@@ -42,10 +42,14 @@ public final class PlanCodec {
         });
   }
 
-  /** Builds the plan of a chain and verifies its version. */
+  /** Builds the plan of a chain that starts at the empty plan. */
   public static Plan decodeChain(PlanChain chain) {
-    Plan plan =
-        Plan.EMPTY.extendAll(chain.getDeltasList().stream().map(PlanCodec::decode).toList());
+    return decodeChain(Plan.EMPTY, chain);
+  }
+
+  /** Builds the plan of a chain that starts at {@code base}, and verifies its version. */
+  public static Plan decodeChain(Plan base, PlanChain chain) {
+    Plan plan = base.extendAll(chain.getDeltasList().stream().map(PlanCodec::decode).toList());
     if (plan.getVersion() != chain.getVersion()) {
       throw new IllegalArgumentException(
           "plan chain has version %x, expected %x"

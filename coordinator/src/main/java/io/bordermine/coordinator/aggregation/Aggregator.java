@@ -3,6 +3,7 @@ package io.bordermine.coordinator.aggregation;
 import io.bordermine.coordinator.routing.ChildLink;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.protocol.ChainMessages;
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyStatus;
@@ -15,10 +16,10 @@ import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a group of site copies to the coordinators. */
@@ -34,13 +35,15 @@ public final class Aggregator {
   private final ChildRegistry children;
   private final Uplink uplink;
   private final Map<Long, Relay> relays = new RecentMap<>(MAX_RELAY_COUNT);
-  private final Map<Long, byte[]> planMessages = new RecentMap<>(CACHED_PLAN_COUNT);
+  private final Map<Long, ChainMessages> planMessages = new RecentMap<>(CACHED_PLAN_COUNT);
   private final Map<Long, PlanFetch> planFetches = new RecentMap<>(4 * CACHED_PLAN_COUNT);
   private final Heartbeat.Builder changedCopies = Heartbeat.newBuilder();
   private Uplink.@Nullable Link leader;
 
   private static final class PlanFetch {
-    final Set<ChildLink> waitingLinks = new LinkedHashSet<>();
+    /** The known plan versions of each child that waits. */
+    final Map<ChildLink, List<Long>> waitingLinks = new LinkedHashMap<>();
+
     long nextRequestNanos = Long.MIN_VALUE;
   }
 
@@ -95,13 +98,14 @@ public final class Aggregator {
 
     private void deliverPlan(DownstreamMessage message) {
       PlanChain chain = message.getPlanChain();
-      byte[] bytes = message.toByteArray();
+      ChainMessages messages = new ChainMessages(chain);
       if (chain.getDeltasCount() > 0) {
-        planMessages.put(chain.getVersion(), bytes);
+        planMessages.put(chain.getVersion(), messages);
       }
       PlanFetch fetch = planFetches.remove(chain.getVersion());
       if (fetch != null) {
-        fetch.waitingLinks.forEach(child -> child.sendBulk(bytes));
+        fetch.waitingLinks.forEach(
+            (child, knownVersions) -> child.sendBulk(messages.getMessage(knownVersions)));
       }
     }
 
@@ -148,14 +152,14 @@ public final class Aggregator {
     }
 
     @Override
-    public void onMissingPlan(ChildLink link, long version) {
-      byte[] cached = planMessages.get(version);
+    public void onMissingPlan(ChildLink link, long version, List<Long> knownVersions) {
+      ChainMessages cached = planMessages.get(version);
       if (cached != null) {
-        link.sendBulk(cached);
+        link.sendBulk(cached.getMessage(knownVersions));
         return;
       }
       PlanFetch fetch = planFetches.computeIfAbsent(version, _ -> new PlanFetch());
-      fetch.waitingLinks.add(link);
+      fetch.waitingLinks.put(link, knownVersions);
       long now = runtime.loop().nanoTime();
       if (leader != null && now >= fetch.nextRequestNanos) {
         fetch.nextRequestNanos = now + PLAN_REQUEST_INTERVAL.toNanos();

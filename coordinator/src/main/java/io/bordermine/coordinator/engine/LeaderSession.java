@@ -278,12 +278,12 @@ final class LeaderSession implements ChildRegistry.Listener {
   }
 
   @Override
-  public void onMissingPlan(ChildLink link, long version) {
+  public void onMissingPlan(ChildLink link, long version, List<Long> knownVersions) {
     link.sendBulk(
         Stream.concat(tiers.streamActivePlans(), tiers.streamPendingPlans())
             .filter(plan -> plan.getPlan().getVersion() == version)
             .findFirst()
-            .map(SharedPlan::getChainMessage)
+            .map(plan -> plan.getChainMessage(knownVersions))
             .orElseGet(() ->
                 DownstreamMessage.newBuilder()
                     .setPlanChain(PlanChain.newBuilder().setVersion(version))

@@ -2,9 +2,10 @@ package io.bordermine.coordinator.engine;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.protocol.ChainMessages;
 import io.bordermine.protocol.PlanCodec;
-import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.PlanChain;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A plan with the forms that are derived from it once and shared. Thread-safe. */
@@ -13,12 +14,13 @@ final class SharedPlan {
 
   private final Plan plan;
   private final PlanChain chain;
-  private volatile byte @Nullable [] chainMessage;
+  private final ChainMessages chainMessages;
   private @Nullable PlanItemsets itemsets;
 
   private SharedPlan(Plan plan, PlanChain chain) {
     this.plan = plan;
     this.chain = chain;
+    this.chainMessages = new ChainMessages(chain);
   }
 
   static SharedPlan decode(PlanChain chain) {
@@ -31,6 +33,7 @@ final class SharedPlan {
         extended,
         chain.toBuilder()
             .setVersion(extended.getVersion())
+            .addBaseVersions(plan.getVersion())
             .addDeltas(PlanCodec.encode(delta))
             .build());
   }
@@ -43,14 +46,9 @@ final class SharedPlan {
     return chain;
   }
 
-  /** Returns the message that carries the plan to a site. */
-  byte[] getChainMessage() {
-    byte[] message = chainMessage;
-    if (message == null) {
-      message = DownstreamMessage.newBuilder().setPlanChain(chain).build().toByteArray();
-      chainMessage = message;
-    }
-    return message;
+  /** Returns the message that carries the plan to a copy that has {@code knownVersions}. */
+  byte[] getChainMessage(List<Long> knownVersions) {
+    return chainMessages.getMessage(knownVersions);
   }
 
   synchronized PlanItemsets getItemsets() {

@@ -49,7 +49,7 @@ public final class ChildRegistry {
 
     void onRefusal(Refusal refusal);
 
-    void onMissingPlan(ChildLink link, long version);
+    void onMissingPlan(ChildLink link, long version, List<Long> knownVersions);
   }
 
   /** {@code assignments} returns a site's assignment on the leader, and nothing elsewhere. */
@@ -135,7 +135,8 @@ public final class ChildRegistry {
         link.clearSharedTasks();
         listener.onRefusal(message.getRefusal());
       } else if (message.hasMissingPlanVersion()) {
-        listener.onMissingPlan(link, message.getMissingPlanVersion());
+        listener.onMissingPlan(
+            link, message.getMissingPlanVersion(), message.getKnownPlanVersionsList());
       }
     }
 

@@ -146,7 +146,11 @@ public final class BorderService {
 
   private void requestChain(long version) {
     if (leaderLink != null) {
-      leaderLink.send(UpstreamMessage.newBuilder().setMissingPlanVersion(version).build());
+      leaderLink.send(
+          UpstreamMessage.newBuilder()
+              .setMissingPlanVersion(version)
+              .addAllKnownPlanVersions(runner.registry.listKnownVersions())
+              .build());
     }
   }
 

@@ -20,8 +20,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The plans of one copy, and the asynchronous operations on their counts. Confined to the loop. */
 final class PlanRegistry {
@@ -78,19 +80,34 @@ final class PlanRegistry {
     budget.setUsedBytes(slots.values().stream().mapToLong(slot -> slot.byteSize).sum());
   }
 
+  List<Long> listKnownVersions() {
+    return slots.keySet().stream().filter(version -> findPlan(version) != null).toList();
+  }
+
+  private @Nullable Plan findPlan(long version) {
+    PlanSlot slot = slots.get(version);
+    if (slot == null) {
+      return version == Plan.EMPTY.getVersion() ? Plan.EMPTY : null;
+    }
+    CompletableFuture<PreparedPlan> plan = slot.reference.getPlan();
+    return plan.state() == Future.State.SUCCESS ? plan.resultNow().plan() : null;
+  }
+
+  /** Ignores a chain whose base has been dropped meanwhile, because the fetch is repeated. */
   void acceptChain(PlanChain chain) {
     PlanSlot slot = slots.get(chain.getVersion());
-    if (slot != null) {
-      var _ = slot.reference.decodePlan(() -> decodeChain(chain), runtime.workers());
+    Plan base = chain.getBaseVersionsCount() == 0 ? Plan.EMPTY : findPlan(chain.getBaseVersions(0));
+    if (slot != null && base != null) {
+      var _ = slot.reference.decodePlan(() -> decodeChain(base, chain), runtime.workers());
     }
   }
 
-  private static Plan decodeChain(PlanChain chain) {
+  private static Plan decodeChain(Plan base, PlanChain chain) {
     if (chain.getDeltasCount() == 0) {
       throw new RefusalException(
           RefusalReason.UNAVAILABLE, "plan version %x is unknown".formatted(chain.getVersion()));
     }
-    return PlanCodec.decodeChain(chain);
+    return PlanCodec.decodeChain(base, chain);
   }
 
   /** Returns the report at {@code to} minus that at {@code from}. */

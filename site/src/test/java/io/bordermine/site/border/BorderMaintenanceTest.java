@@ -112,6 +112,8 @@ class BorderMaintenanceTest {
     SitePosition to = slideWindow();
     runMaintenance(List.of(grown), 20);
     assertEquals(40, coordinator.getCounter("bordermine.border.updated.baskets"));
+    assertEquals(2, coordinator.chainSizes.size());
+    assertTrue(coordinator.chainSizes.getLast() < coordinator.chainSizes.getFirst());
     coordinator.assertRefresh(grown, from, to);
     assertEquals(1, coordinator.getScanCount());
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.protocol.ChainMessages;
 import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.Uplink;
@@ -50,6 +51,7 @@ final class TestCoordinator implements Connection.Handler {
   final Map<Long, PlanChain> chains = new HashMap<>();
   final List<UpstreamMessage> outcomes = new ArrayList<>();
   final List<Heartbeat> heartbeats = new ArrayList<>();
+  final List<Integer> chainSizes = new ArrayList<>();
   MeterRegistry meters = new SimpleMeterRegistry();
   int ignoredFetchCount;
 
@@ -93,7 +95,11 @@ final class TestCoordinator implements Connection.Handler {
     PlanChain.Builder chain = findChain(base.getVersion()).toBuilder();
     chains.put(
         plan.getVersion(),
-        chain.setVersion(plan.getVersion()).addDeltas(PlanCodec.encode(delta)).build());
+        chain
+            .setVersion(plan.getVersion())
+            .addBaseVersions(base.getVersion())
+            .addDeltas(PlanCodec.encode(delta))
+            .build());
     return new Step(base, delta, plan);
   }
 
@@ -205,8 +211,11 @@ final class TestCoordinator implements Connection.Handler {
     } else if (!message.hasMissingPlanVersion()) {
       outcomes.add(message);
     } else if (ignoredFetchCount-- <= 0) {
-      sendMessage(
-          DownstreamMessage.newBuilder().setPlanChain(findChain(message.getMissingPlanVersion())));
+      byte[] chain =
+          new ChainMessages(findChain(message.getMissingPlanVersion()))
+              .getMessage(message.getKnownPlanVersionsList());
+      chainSizes.add(chain.length);
+      Objects.requireNonNull(connection).send(chain);
     }
   }
 
