@@ -129,15 +129,9 @@ final class BitmapSearch {
       return (index + 1) * wordCount;
     }
 
-    /** The JIT compiler vectorizes this loop. */
     int countIntersection(int first, int second) {
-      int firstOffset = getOffset(first);
-      int secondOffset = getOffset(second);
-      int count = 0;
-      for (int index = 0; index < wordCount; index++) {
-        count += Long.bitCount(words[firstOffset + index] & words[secondOffset + index]);
-      }
-      return count;
+      return Primitives.getInstance()
+          .countIntersection(words, getOffset(first), getOffset(second), wordCount);
     }
 
     void intersectBitmaps(int first, int second, long[] target, int offset) {

@@ -62,6 +62,15 @@ sealed class Primitives permits VectorPrimitives {
     Arrays.sort(target, offset, offset + length);
   }
 
+  /** Returns the size of the intersection of two bitmaps. {@code length} is a multiple of 8. */
+  int countIntersection(long[] words, int first, int second, int length) {
+    int count = 0;
+    for (int index = 0; index < length; index++) {
+      count += Long.bitCount(words[first + index] & words[second + index]);
+    }
+    return count;
+  }
+
   /** Writes the intersection of two bitmaps. {@code length} is a multiple of 8. */
   void intersectBitmaps(
       long[] words, int first, int second, long[] target, int offset, int length) {

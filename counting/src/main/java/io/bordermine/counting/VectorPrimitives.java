@@ -110,4 +110,17 @@ final class VectorPrimitives extends Primitives {
           .intoArray(target, offset + index);
     }
   }
+
+  @Override
+  int countIntersection(long[] words, int first, int second, int length) {
+    LongVector sums = LongVector.zero(LONGS);
+    for (int index = 0; index < length; index += LONGS.length()) {
+      sums =
+          LongVector.fromArray(LONGS, words, first + index)
+              .and(LongVector.fromArray(LONGS, words, second + index))
+              .lanewise(VectorOperators.BIT_COUNT)
+              .add(sums);
+    }
+    return (int) sums.reduceLanes(VectorOperators.ADD);
+  }
 }

@@ -49,6 +49,9 @@ class PrimitivesTest {
       new Primitives().intersectBitmaps(words, 0, second, expected, 1, length);
       new VectorPrimitives().intersectBitmaps(words, 0, second, actual, 1, length);
       assertArrayEquals(expected, actual);
+      assertEquals(
+          new Primitives().countIntersection(words, 0, second, length),
+          new VectorPrimitives().countIntersection(words, 0, second, length));
     }
   }
 
