@@ -48,7 +48,7 @@ final class TierMonitor {
    * What is known at {@code cut}.
    *
    * @param sets the proven sets
-   * @param unprovable the thresholds that smaller steps would not prove
+   * @param unprovable the thresholds that need growth, or that new steps have not proven either
    * @param newTask the steps to use from now on, if they change
    */
   record Evaluation(
@@ -130,18 +130,15 @@ final class TierMonitor {
       long taskId) {
     SitePosition[] cut = estimate.counts().getCut();
     boolean sameThresholds = previous != null && previous.thresholds().equals(thresholds);
-    boolean isRetry =
-        previous != null
-            && sameThresholds
-            && previous.newTask() != null
-            && Arrays.equals(previous.cut(), cut);
+
     Map<Threshold, FrequentSet> sets = new LinkedHashMap<>();
     List<Threshold> unprovable = new ArrayList<>();
     for (Threshold threshold : thresholds) {
       Optional<FrequentSet> set = estimate.proveSet(threshold);
       if (set.isPresent()) {
         sets.put(threshold, set.get());
-      } else if (isRetry || estimate.needsGrowth(threshold)) {
+      } else if (estimate.needsGrowth(threshold)
+          || (previous != null && sameThresholds && !previous.sets().containsKey(threshold))) {
         unprovable.add(threshold);
       }
     }

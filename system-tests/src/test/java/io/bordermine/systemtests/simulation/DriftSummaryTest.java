@@ -81,6 +81,17 @@ class DriftSummaryTest extends SimulatedClusterTest {
   }
 
   @Test
+  void roundedExcessesDoNotHideNewItem() {
+    startCluster(4);
+    insertAtEverySite("10000x rye");
+    AnswerStream watch = startWatch(new Threshold.MinCount(920));
+    // The quota is 123 and the excess step 32, so each site's estimated cap is 219.
+    insertAtEverySite("230x jam");
+    runSeconds(10);
+    assertEquals(920, watch.getCounts().get("jam"));
+  }
+
+  @Test
   void baseSetChangesWithoutRefreshes() {
     startCluster(2);
     insertAtEverySite("19971x rye / 20x tea / 9x jam");
