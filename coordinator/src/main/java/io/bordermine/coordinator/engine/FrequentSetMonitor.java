@@ -43,7 +43,7 @@ final class FrequentSetMonitor {
   }
 
   /** Returns the tier on which {@code threshold} is monitored. */
-  Optional<Tier> findTier(Threshold threshold) {
+  private Optional<Tier> findTier(Threshold threshold) {
     return tiers.getTiers().stream()
         .filter(tier -> tier.covers(threshold) && !tiers.isSuperseded(tier))
         .findFirst();

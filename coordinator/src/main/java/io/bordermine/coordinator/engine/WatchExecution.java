@@ -22,10 +22,20 @@ final class WatchExecution extends QueryExecution {
   void advance() {
     super.advance();
     if (!counted) {
-      session
-          .getMonitor()
-          .findTier(watch.getThreshold())
-          .ifPresent(tier -> tier.refreshStaleSites(session.getProber()));
+      refreshTiers();
+    }
+  }
+
+  /** A query waits for each superseded tier that precedes the first one that it could grow. */
+  private void refreshTiers() {
+    TierSet tiers = session.getTiers();
+    for (Tier tier : tiers.getTiers()) {
+      if (tier.covers(watch.getThreshold())) {
+        tier.refreshStaleSites(session.getProber());
+        if (!tiers.isSuperseded(tier)) {
+          return;
+        }
+      }
     }
   }
 
