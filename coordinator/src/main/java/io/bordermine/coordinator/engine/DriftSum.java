@@ -11,7 +11,6 @@ import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,7 @@ final class DriftSum implements Call.Handler {
   private final SitePosition[] base;
   private final TierCounts estimates;
   private final Call.Routing routing;
-  private final BitSet pendingSites = new BitSet();
+  private final SitePosition[] requestedCut;
   private final List<Call> calls = new ArrayList<>();
   private boolean failed;
 
@@ -44,6 +43,7 @@ final class DriftSum implements Call.Handler {
     this.task = task;
     this.estimates = tier.getCounts().copy();
     this.base = estimates.getCut().clone();
+    this.requestedCut = base.clone();
     this.routing = new Call.Routing(tier.copyPreferredNodes(), RETRY_DELAY, true);
   }
 
@@ -70,7 +70,8 @@ final class DriftSum implements Call.Handler {
     int[] sites =
         IntStream.range(0, base.length)
             .filter(site ->
-                !pendingSites.get(site) && target[site].sequence() > getCut()[site].sequence())
+                requestedCut[site].equals(getCut()[site])
+                    && target[site].sequence() > getCut()[site].sequence())
             .toArray();
     if (sites.length == 0) {
       return;
@@ -82,7 +83,7 @@ final class DriftSum implements Call.Handler {
             .setBackground(true);
     Call call = new Call(context, request, routing, this);
     for (int site : sites) {
-      pendingSites.set(site);
+      requestedCut[site] = target[site];
       call.addSite(
           site,
           getCut()[site],
@@ -103,10 +104,8 @@ final class DriftSum implements Call.Handler {
             CompletableFuture.supplyAsync(() -> decodeChanges(reply), context.runtime().workers()),
             changes -> {
               estimates.add(changes);
-              for (int index = 0; index < sites.length; index++) {
-                pendingSites.clear(sites[index]);
-                estimates.setPosition(
-                    sites[index], Positions.decode(reply.getRanges(index).getTo()));
+              for (int site : sites) {
+                estimates.setPosition(site, requestedCut[site]);
               }
               context.metrics().driftSummaries().increment(sites.length);
             },

@@ -28,7 +28,7 @@ final class TierMonitor {
    * The tier is refreshed once a site's inserts and expiries since the base reach this fraction of
    * its window. The site then still retains those batches, and counts them faster than its window.
    */
-  private static final double MAX_CHANGED_FRACTION = 0.05;
+  private static final double MAX_CHANGED_FRACTION = 0.06;
 
   private static final long MIN_REFRESH_CHANGES = 50_000;
 

@@ -60,7 +60,9 @@ final class TaskRunner {
       case DRIFT ->
           new DriftReporter(registry, runtime.workers())
               .reportDrift(request.getDrift(), range, job)
-              .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
+              .thenApplyAsync(
+                  report -> encodeReport(report, range.toBuilder().clearTo().build()),
+                  runtime.workers());
       case EXPAND ->
           registry
               .expandPlan(request.getExpand(), to, job)
