@@ -1,0 +1,74 @@
+# The count codec
+
+## Problem
+
+Count vectors are nearly all cross-site bytes. A refresh at 0.05% should take at most 8 KB from an average site, and an
+expansion reply at 0.005% (1.9 MB) occupies a 2 Mbit/s link for 7.6 s of a cold query. The coordinator decodes 600 such
+replies, so a core must decode close to 100 million numbers a second. An entry is two numbers: a key gap and a value.
+
+The first codec split each number into a symbol (magnitude and three leading bits) and raw bits, and gave the symbols to
+Zstandard.
+
+## Data
+
+Vectors were dumped at the coordinator during `replay --sites 4 --baskets 30000000`, with plans of 49,887 and 1,507,965
+itemsets. Each column is one vector; the refreshes are among the largest of the run. Entropies are those of the vector's
+own histograms, with raw bits and without the cost of the histograms.
+
+| Bytes | Refresh 0.05% | Refresh 0.005% | Expansion 0.005%: counts | Its excesses | 27 excess changes |
+|---|---|---|---|---|---|
+| Entries | 26,660 | 205,088 | 1,142,120 | 388,263 | 27 |
+| Varints | 53,351 | 411,369 | 3,416,450 | 1,118,175 | 156 |
+| Zstandard on symbols | 12,742 | 123,671 | 1,367,554 | 538,690 | 152 |
+| Common shift, tANS order 0 | 12,103 | 125,491 | 1,500,268 | 418,834 | 108 |
+| **Common shift, tANS order 1** | **11,271** | **116,847** | **1,291,236** | **401,294** | **108** |
+| Also whether the last two symbols are equal | 11,266 | 115,050 | 1,282,352 | 389,176 | 108 |
+| Entropy of the dense vector, order 0 | 13,570 | 147,021 | 1,552,724 | | |
+| Entropy of gaps and values, order 1 | 10,731 | 115,822 | 1,282,548 | 383,296 | |
+| The same in depth-first order of the plan | 10,773 | 113,063 | 1,419,256 | | |
+| Entropy given the parent, the joined sibling and the previous value | 8,879 | 86,427 | 1,221,101 | | |
+
+Million numbers a second, best of repeated runs on one core of a shared machine with a load of twice its cores. Runs of
+nearly the same code differed by a quarter.
+
+| Decode (encode) | Refresh 0.05% | Refresh 0.005% | Counts | Excesses | 27 changes |
+|---|---|---|---|---|---|
+| Zstandard | 231 (164) | 169 (95) | 195 (112) | 108 (72) | 5 (4) |
+| Order 0 | 149 (75) | 138 (73) | 141 (65) | 93 (55) | 16 (10) |
+| Order 1, up to 1,024 states | 110 (63) | 118 (66) | 105 (70) | 78 (48) | 15 (9) |
+| **Order 1, up to 2,048 states** | 81 (56) | 90 (66) | 92 (65) | 61 (50) | 13 (8) |
+| With the equality bit | 67 (42) | 74 (50) | 78 (53) | 54 (43) | 14 (8) |
+
+## Decision
+
+Order 1 with the common shift. The expansion reply shrinks by 11%, which is 0.85 s on the slowest link, and refreshes by 6
+to 12%. The coder is within 1 to 5% of its model's entropy.
+
+- **The shift** is most of the gain in expansions: 152 of 214 KB. Excesses are multiples of a power of two, and their
+  zero bits had been stored raw.
+- **The context** gains 7 to 14% on counts over order 0. Below 4,096 symbols its histograms cost more than that (1,489
+  against 1,217 bytes), so short streams have one table.
+- **The price** is half the decoding speed: 37 instead of 19 ms for that expansion reply. Extrapolated to 600 sites that is
+  11 more core-seconds, spread over the replies' arrival and over any aggregators. If a flat coordinator on fast links turns
+  out to be bound by decoding, Zstandard with the shift keeps 70% of the gain.
+
+## A refresh at 0.05% from an average site
+
+`BorderBenchmark --floor F --days 1 --speculated`: one site with 7.5M baskets, an insert and an expiry, mean of 144.
+
+| Floor | Plan | Zstandard | Order 1 |
+|---|---|---|---|
+| 0.035% (the engine's) | 31,370 | 7,814 | 7,233 |
+| 0.04% | 28,479 | | 6,698 |
+
+On real processes with four sites of 7.5M baskets on average, the engine's plan had 48,185 itemsets. A batch took 7,685 bytes
+with its probe, as the mean of 356. The sites' own means were 2,819, 5,342, 8,852, 13,233. Bytes grow more slowly than a
+site's size: the site nearest to the mean size (7.1M baskets) sent 8,852.
+
+## Wrong guesses and what was not built
+
+- Zero-order entropy was taken for the lower limit. Zstandard was already below it, because neighbouring itemsets come from
+  one bundle and have equal counts. A better zero-order coder made the expansion counts 10% larger.
+- Depth-first order was expected to give the parent's context for free. It gains 2% at best and loses 10% on expansions.
+- Contexts from the plan would take another fifth off refreshes and 5% off expansions. Aggregators would need every plan
+  and every expansion step, and decoding would visit all 1.5 million itemsets instead of the 205,000 that changed.
