@@ -109,7 +109,7 @@ final class Expansion {
   }
 
   @Nullable Prediction getPrediction() {
-    return prediction;
+    return speculation != null ? speculation.getPreview() : prediction;
   }
 
   Goal getGoal() {

@@ -124,9 +124,8 @@ final class ExpansionPlanner {
             return index >= plan.size()
                 || (totals[index] >= targetCount && !plan.isExpanded(index));
           }
-          // Both sides of the join must be frequent in the whole chain. Otherwise one site's
-          // repeated
-          // bulk order could keep the expansion going through all subsets of that order.
+          // Both sides of the join must be frequent in the whole chain. Otherwise one
+          // site's bulk order could keep the expansion going through all of its subsets.
           int parent = Plan.getKeyParent(keys[index - firstKeyIndex]);
           int sibling =
               plan.findChild(plan.getParent(parent), Plan.getKeyItem(keys[index - firstKeyIndex]));

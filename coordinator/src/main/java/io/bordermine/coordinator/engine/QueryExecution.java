@@ -48,7 +48,8 @@ sealed class QueryExecution extends Execution permits WatchExecution {
   private boolean exactAnswerStarted;
 
   /** What an approximate answer was based on. Another one is sent when this changes. */
-  private record Basis(double floorSupport, boolean predicted, List<String> unreachableSites) {}
+  private record Basis(
+      double floorSupport, @Nullable SharedPlan predictedPlan, List<String> unreachableSites) {}
 
   QueryExecution(
       LeaderSession session,
@@ -126,11 +127,12 @@ sealed class QueryExecution extends Execution permits WatchExecution {
         exactAnswerStarted = true;
         sendAnswer(snapshot.getCut(), startMillis, laggingSites, snapshot::getExactResult);
         return;
-      } else if (tierToGrow == null && !awaitsRefresh && !tiers.isSuperseded(tier)) {
+      } else if (tierToGrow == null && !tiers.isSuperseded(tier)) {
         tierToGrow = tier;
       }
     }
-    if (tierToGrow != null) {
+    // Growth scans at every site, which a tier that is about to catch up may make unnecessary.
+    if (tierToGrow != null && !awaitsRefresh) {
       awaitedExpansion =
           tiers.requestGrowth(
               tierToGrow, threshold.getMinCount(tierToGrow.getCounts().getBasketCount()), false);
@@ -205,7 +207,7 @@ sealed class QueryExecution extends Execution permits WatchExecution {
     Basis basis =
         new Basis(
             tier.map(source -> source.getFloor().support()).orElse(1.0),
-            prediction != null,
+            prediction == null ? null : prediction.plan(),
             sites.getNames(sites::isUnreachable));
     if (basis.equals(lastBasis)) {
       return;

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,11 +35,15 @@ final class Speculation implements Call.Handler {
   /** Sampling pays only if a site's window is at least this many samples. */
   private static final int MIN_WINDOW_RATIO = 2;
 
+  /** The first samples give estimates some seconds before all of them give a plan. */
+  private static final int PREVIEW_SAMPLES = 16;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final SessionContext context;
   private final Expansion.Goal goal;
   private final double quotaSupport;
+  private final double thresholdSupport;
   private final SampleSums sums;
   private final Map<String, Long> pendingWeights = new HashMap<>();
 
@@ -48,11 +52,17 @@ final class Speculation implements Call.Handler {
   private final Call call;
   private final int quorum;
 
+  /** Later samples are added only after the preview has read the sums. */
+  private CompletableFuture<?> sumsAvailable = CompletableFuture.completedFuture(null);
+
+  private volatile @Nullable Prediction preview;
+
   Speculation(
       SessionContext context, Expansion.Goal goal, SitePosition[] cut, Call.Routing routing) {
     this.context = context;
     this.goal = goal;
     this.quotaSupport = goal.limits().alpha() * goal.floor().support();
+    this.thresholdSupport = Floor.at(goal.minCount(), Cuts.countBaskets(cut)).support();
     this.sums = new SampleSums(quotaSupport);
     int sampleSize = (int) (SAMPLE_QUOTA / quotaSupport);
     SampleTask.Builder task =
@@ -99,10 +109,31 @@ final class Speculation implements Call.Handler {
     call.start();
     context.runtime().loop().schedule(TIMEOUT, this::finishSampling);
     finishIfSufficient();
-    Executor executor = context.runtime().backgroundWorkers();
+
     return sampled
-        .thenCompose(_ -> CompletableFuture.allOf(additions.toArray(CompletableFuture<?>[]::new)))
-        .thenApplyAsync(_ -> buildPrediction(), executor);
+        .thenCompose(_ -> selectItemsets(goal.floor().support()))
+        .thenApplyAsync(this::buildPrediction, context.runtime().backgroundWorkers());
+  }
+
+  private CompletableFuture<SampleSums.Selection> selectItemsets(double minSupport) {
+    int sampleCount = additions.size();
+    return CompletableFuture.allOf(additions.toArray(CompletableFuture<?>[]::new))
+        .thenApplyAsync(
+            _ -> sums.selectItemsets(minSupport, sampleCount),
+            context.runtime().backgroundWorkers());
+  }
+
+  private void startPreview() {
+    CompletableFuture<SampleSums.Selection> selection = selectItemsets(thresholdSupport);
+    sumsAvailable = selection;
+    var _ =
+        selection.thenAcceptAsync(
+            selected -> preview = buildPrediction(selected).orElse(null),
+            context.runtime().workers());
+  }
+
+  @Nullable Prediction getPreview() {
+    return preview;
   }
 
   Call getCall() {
@@ -117,10 +148,14 @@ final class Speculation implements Call.Handler {
   public void onReply(Reply reply, int[] sites) {
     Long weight = pendingWeights.remove(reply.getRanges(0).getSite());
     if (weight != null) {
-
       additions.add(
-          CompletableFuture.runAsync(
+          sumsAvailable.thenRunAsync(
               () -> sums.addSample(reply, weight), context.runtime().backgroundWorkers()));
+      if (additions.size() == PREVIEW_SAMPLES
+          && quorum >= 2 * PREVIEW_SAMPLES
+          && !goal.background()) {
+        startPreview();
+      }
       finishIfSufficient();
     }
   }
@@ -144,12 +179,12 @@ final class Speculation implements Call.Handler {
     }
   }
 
-  private Optional<Prediction> buildPrediction() {
-    SampleSums.Selection selection = sums.selectItemsets(goal.floor().support(), additions.size());
+  private Optional<Prediction> buildPrediction(SampleSums.Selection selection) {
     LOGGER.debug(
         "Floor {}: selected {} itemsets", goal.floor().support(), selection.hashes().length);
     boolean usable =
-        !additions.isEmpty() && selection.hashes().length <= goal.limits().maxTrackedItemsets() / 4;
+        selection.hashes().length > 0
+            && selection.hashes().length <= goal.limits().maxTrackedItemsets() / 4;
     return usable
         ? Optional.of(new PredictionBuilder(selection).build(quotaSupport))
         : Optional.empty();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.Threshold;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,24 @@ class SpeculationTest extends SimulatedClusterTest {
         List.of(1, 64, 64),
         answers.stream().map(answer -> answer.itemsets().getRowCount()).toList());
     assertEquals(stepCount + 1, cluster.sumCounter("bordermine.expansion.steps"));
+  }
+
+  @Test
+  void firstSamplesGiveAPreviewWhileOthersAreLate() {
+    startCluster(40);
+    insertAtEverySite("700x rye / 300x a b c");
+    cluster.sites.stream()
+        .limit(20)
+        .forEach(site -> site.primary().machine.setMaxWorkerDelay(Duration.ofSeconds(20)));
+    RecordingClient.AnswerStream stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            Threshold.parseSupport("0.1"),
+            AllowLag.NONE,
+            SimulatedCluster.TIMEOUT);
+    runSeconds(1);
+    assertEquals(0, cluster.sumCounter("bordermine.expansion.steps"));
+    assertEquals(8, stream.answers.getLast().itemsets().getRowCount());
   }
 
   @Test
