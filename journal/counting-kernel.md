@@ -18,7 +18,7 @@ a warm-up. Even there, 5% is noise.
 | Projections written and read once, 16 bits an entry | 2.5 GB |
 
 We did not count the increments below pairs. The prototype's 1.41G on similar data gives a floor of 0.45 to 0.8 s here.
-Compiled mining takes 4.2 to 6.5 s, about 9 times that. **The target of 5 times is missed.** No step dominates: projecting
+Compiled mining takes 4.2 to 6.5 s, depending on the host, about 9 times that. **The target of 5 times is missed.** No step dominates: projecting
 28%, filtering 15%, intersections 15%, building bitmaps 8%, histograms 6%, sorting 5%. Moving entries costs more than
 counting them.
 
@@ -48,13 +48,17 @@ Time of mining at 0.005% with one change, relative to the kernel, alternated.
 | All scalar | 1.65 | |
 | `Arrays.sort` for each basket in place of the vector rank sort | 1.20 | Rank sort kept |
 | Keep baskets with fewer than two items | 1.04 | They are dropped; incremental rounds raise the minimum |
-| Plain loop in place of the vector population count | 0.97 | Vector version removed |
+| Plain loop in place of the vector population count | 0.97 | Removed, then restored: see below |
 | No `Long.compress` of bitmaps to the parent's baskets | 0.95 | Compression removed |
 | No vector bitmap prefilter before the table lookup | 1.00 | Prefilter removed |
 | Blocks of 1M or 16M entries in place of 4M | 0.98, 1.02 | No effect once access is sequential |
-| Ranges of 1/4 or all of the baskets' size in place of 1/2 | 0.90, 1.03 | 1/4, which also saves memory |
+| Ranges of 1/4 or all of the baskets' size in place of 1/2 | 0.90, 1.03 | 1/4 |
 | Clear the projections first, to load them into the cache | 1.07 | Rejected |
 | Copy 16 entries at a time in place of 32 | 1.05 | Rejected |
+
+Removing the vector population count was a mistake. On an idle machine (seed 7, three runs), the mining phase of `mine`
+took 9.2 to 9.9 s without it and 7.5 to 7.9 s with it. We did not find why the alternated runs showed no difference, so
+the other ratios near 1 deserve a second run on an idle machine.
 
 These three were timed as extra steps on the real first-level projections, and not built into the search:
 
@@ -72,10 +76,24 @@ node carries the depth of its nearest reported count. Rounds then took 2.6, 3.8,
 
 A poll of 5,000 scattered itemsets still projected most occurrences. The signature filter cut it from 1.76 s to 1.32 s
 (one run each). With a table that accepted everything, it added 0 to 10% to mining, so full scans bypass the table.
+The same commit sized blocks by extrapolation and halved the ranges. On an idle machine, the three together cost `mine`
+6% (7.2 s to 7.6 s) and raised its peak memory at 0.005% from 837 to 1,048 MiB, although the sizing was meant to
+allocate less. We have not separated them. A cold query, one scan and one to three polls, should about break even.
 
 **Keeping projections between rounds** was rejected by size and not built. The reduced projections take 550 MB at 16
 bits, of a budget of 1 GiB. Keeping only the sorted baskets (170 MB) would save about 0.7 s a round, and speculation
 replaces most rounds by one scan.
+
+## Threads
+
+`ScanBenchmark --seed 7`, idle machine, compiled code, median of three, before the signature filter. The cores are virtual.
+
+| Threads | 1 | 2 | 4 | 8 | Speed-up at 8 |
+|---|---|---|---|---|---|
+| Mining, s | 6.47 | 3.44 | 1.89 | 1.12 | 5.8 |
+| Full plan scan, s | 6.34 | 3.38 | 1.84 | 1.07 | 5.9 |
+
+That is just below the target of 6.
 
 ## Batch updates
 
