@@ -36,9 +36,21 @@ aggregator would replace healthy copies at many sites at once.
 ## A coordinator without its disk
 
 It believes epoch 0 until a node tells it otherwise, and a replaced copy that was cut off throughout
-still serves at epoch 0. A possibly stale leader therefore waits until all but one of a site's nodes
-have reported. A gap remains if, at the same time, one current copy is silent and the other has no
-record of its epoch (a lost disk, or a log that it is still recovering).
+still serves at epoch 0 (seed 29).
+
+| Rule | Result |
+|---|---|
+| Answer when all but one of the site's nodes have reported | Fixes seed 29. But with one current copy silent and the other wiped, the leader assigned epoch 0 again and answered from the replaced copy (scripted test). |
+| Always wait for all nodes | Not built: after a restart, a coordinator could not replace a dead copy. |
+| Wait for all nodes, or all but one if those hold an assignment in memory (chosen, `EpochVerifier`) | Assignments are withheld too. Nodes echo an inquiry id, so a delayed heartbeat does not count. |
+
+The cost: if the coordinator and a copy restart together while the spare is down, the site waits for
+the spare. The leader cannot tell that state from two old disks and a silent current copy.
+
+An old disk can also predate the return of a retired site, and a scripted test showed an exact answer
+without that site. The disk cannot be told from a current one, so `cluster.json` now decides at the
+start. A retired site that is left in the file returns, with a line in the membership log; the
+alternative omits a site silently. For the same reason a node must be in the file before it is added.
 
 ## Measurement
 
@@ -46,8 +58,16 @@ One site of 7.5 million baskets with a spare, three coordinators, loopback, one 
 machine: a write sent at the kill of the primary was acknowledged after 18.7 s, of which 15 s is the
 silence timeout.
 
-## Open fault
+## Faults before the new replica has caught up
 
-`MembershipFaultsTest` with `-DfirstSeed=110 -DseedCount=1` ends, after two replacements, with one
-batch corrupt on both copies. The probable cause, not yet traced: serving does not prove that the
-survivor's payloads are intact. The frozen epoch should verify them before the other copy is given up.
+Seeds 110 and 1012 ended with one batch corrupt on both copies. The first guess was that the survivor
+had been corrupt at the freeze. That was wrong: in both traces the corruption came *after* the
+assignment, so no verification could have found it. The intact batch was on the replaced node, which
+nobody asked, and in seed 1012 a second replacement then made that node delete it.
+
+| Change | What it prevents by itself |
+|---|---|
+| Spares offer their payloads to the primary every 5 s | Corruption of the survivor after the assignment |
+| The copies read all payloads before the frozen epoch, and a corrupt survivor blocks the replacement | Earlier corruption, where the replaced node is down or is removed from the site |
+| A node that joins as replica keeps a log that holds the survivor's committed record | Replace A by S and S by A before S has caught up, then lose the survivor: every copy was empty |
+| A rollback selects any spare that holds that record, by chain hash, and not the last replaced node by id | A cancelled second replacement forgot the id, and the site stayed down with its data on a spare (seeds 1396 and 1940) |

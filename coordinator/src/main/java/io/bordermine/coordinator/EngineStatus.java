@@ -61,6 +61,7 @@ public record EngineStatus(
    * One copy of a site that has connected since this coordinator started.
    *
    * @param serving whether the copy is connected and answers requests
+   * @param incomplete whether it lacks a record from before the last replacement
    * @param corrupt whether it lacks the payload of an unexpired batch
    * @param silenceMillis the time since its last heartbeat
    * @param problem why it cannot serve or cannot accept writes; empty when it is healthy
@@ -73,6 +74,7 @@ public record EngineStatus(
       long sequence,
       long chainHash,
       long loggedSequence,
+      boolean incomplete,
       boolean corrupt,
       long silenceMillis,
       String problem,

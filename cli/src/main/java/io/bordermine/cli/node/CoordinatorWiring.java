@@ -1,5 +1,6 @@
 package io.bordermine.cli.node;
 
+import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.cli.configuration.ClusterSettings;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
@@ -60,7 +61,8 @@ final class CoordinatorWiring {
     return new RoleServices(
         routes -> {
           queries.registerRoutes(routes);
-          new MembershipApi(membership, router).registerRoutes(routes);
+          new MembershipApi(membership, router, (site, node) -> isConfigured(context, site, node))
+              .registerRoutes(routes);
         },
         () -> store.findProblem().orElse(""));
   }
@@ -89,6 +91,13 @@ final class CoordinatorWiring {
             runtime,
             new RaftSettings(id, peers, context.dataDirectory().resolve("raft")),
             initialSites);
+  }
+
+  /** The nodes of a local cluster start from the coordinator's own file, so it cannot lack one. */
+  private static boolean isConfigured(NodeContext context, String site, String node) {
+    return context.cluster().caFile() == null
+        || ClusterConfiguration.readFile(context.clusterFile()).listHostedSites(node).stream()
+            .anyMatch(hosted -> hosted.id().equals(site));
   }
 
   private static SiteNodes createSiteNodes(NodeContext context, SiteConfiguration site) {

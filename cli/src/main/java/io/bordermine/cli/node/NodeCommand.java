@@ -59,7 +59,8 @@ public final class NodeCommand implements Callable<Integer> {
     // A coordinator has one loop for mining and one for consensus, which mining must not delay.
     int loopCount = process.role() == Role.COORDINATOR ? 2 : Math.clamp(sites.size(), 1, coreCount);
     var executors = new ProcessExecutors(loopCount, coreCount);
-    var context = new NodeContext(cluster, processId, dataDirectory, executors, network, metrics);
+    var context =
+        new NodeContext(cluster, file, processId, dataDirectory, executors, network, metrics);
     RoleServices services =
         switch (process.role()) {
           case COORDINATOR -> CoordinatorWiring.startCoordinator(context);

@@ -17,6 +17,7 @@ import java.util.List;
 /** The configuration and the shared resources of one process. */
 record NodeContext(
     ClusterConfiguration cluster,
+    Path clusterFile,
     String processId,
     Path dataDirectory,
     ProcessExecutors executors,

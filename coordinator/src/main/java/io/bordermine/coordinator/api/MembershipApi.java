@@ -18,11 +18,18 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
-/** Serves {@code /v1/membership}. Every reply is the membership after the request, with its log. */
-public record MembershipApi(MembershipService membership, LeaderRouter router) {
+/**
+ * Serves {@code /v1/membership}. Every reply is the membership after the request, with its log.
+ *
+ * @param isConfigured tests a site id and a node id against the configuration that this coordinator
+ *     would start from after the loss of its disk
+ */
+public record MembershipApi(
+    MembershipService membership, LeaderRouter router, BiPredicate<String, String> isConfigured) {
   private static final String SITE_PATH = "/v1/membership/sites/{site}";
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,99}");
 
@@ -80,6 +87,7 @@ public record MembershipApi(MembershipService membership, LeaderRouter router) {
     }
     parameters.rejectUnknownNames();
     Parameters.checkRange("the length of nodes", nodes.size(), 2, 16);
+    nodes.forEach(node -> requireConfigured(getSite(context), node));
     return membership.addSite(
         new SiteNodes(
             getSite(context), nodes.get(0), nodes.get(1), nodes.subList(2, nodes.size())));
@@ -92,7 +100,18 @@ public record MembershipApi(MembershipService membership, LeaderRouter router) {
     NodeEndpoint replacement =
         parameters.findField("replacement").map(json -> readNode("replacement", json)).orElse(null);
     parameters.rejectUnknownNames();
+    if (replacement != null) {
+      requireConfigured(getSite(context), replacement);
+    }
     return membership.replaceNode(getSite(context), node, replacement);
+  }
+
+  private void requireConfigured(String site, NodeEndpoint node) {
+    if (!isConfigured.test(site, node.getId())) {
+      throw Parameters.createError(
+          "the coordinator's cluster.json has no node %s of site %s; copy its new bundle first"
+              .formatted(node.getId(), site));
+    }
   }
 
   private static NodeEndpoint readNode(String name, JsonNode json) {

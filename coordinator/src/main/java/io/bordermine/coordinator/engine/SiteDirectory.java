@@ -126,6 +126,7 @@ final class SiteDirectory {
                 copy.status().getCommitted().getSequence(),
                 copy.status().getCommitted().getChainHash(),
                 copy.status().getLoggedSequence(),
+                copy.status().getIncomplete(),
                 copy.status().getCorrupt(),
                 TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.heardNanos()),
                 copy.isConnected() ? copy.status().getProblem() : "not connected",

@@ -157,8 +157,7 @@ record SiteObservation(
       next.getAssignmentBuilder()
           .setMinSequence(survivor.sequence())
           .setMinChainHash(survivor.chainHash())
-          .setMaxSequence(survivor.loggedSequence())
-          .setReplacedNode(nodes.findPeer(target.primary().getId()).orElseThrow().getId());
+          .setMaxSequence(survivor.loggedSequence());
       return createReassignment(next, "assigned the replacement");
     }
     // The survivor has restarted or is corrupt, or a coordinator's disk lost the pending change.
@@ -171,14 +170,12 @@ record SiteObservation(
   /** If the survivor loses its disk before the new replica has caught up, no write has followed. */
   private Optional<Reassignment> planRollback() {
     SiteAssignment assignment = record.getAssignment();
-    Predicate<NodeStatus> isComplete =
-        report -> report.loggedSequence() >= assignment.getMinSequence();
-    if (!listCopies().stream().allMatch(node -> hasCurrentReport(node, isComplete.negate()))) {
+    if (!listCopies().stream().allMatch(node -> hasCurrentReport(node, NodeStatus::incomplete))) {
       return Optional.empty();
     }
-    return getNodes()
-        .findNode(assignment.getReplacedNode())
-        .filter(node -> hasCurrentReport(node, isComplete))
+    return record.getSparesList().stream()
+        .filter(node -> hasCurrentReport(node, report -> !report.incomplete()))
+        .findFirst()
         .flatMap(node ->
             createReassignment(
                 createNextEpoch(getNodes().assignCopies(node, assignment.getReplica())),
@@ -188,7 +185,11 @@ record SiteObservation(
 
   private SiteRecord.Builder createNextEpoch(SiteNodes nodes) {
     SiteRecord.Builder next = nodes.toRecord(record.getJoinedVersion(), getEpoch() + 1).toBuilder();
-    next.getAssignmentBuilder().setMinSequence(record.getAssignment().getMinSequence());
+    SiteAssignment current = record.getAssignment();
+    next.getAssignmentBuilder()
+        .setMinSequence(current.getMinSequence())
+        .setMinChainHash(current.getMinChainHash())
+        .setMaxSequence(current.getMaxSequence());
     return next;
   }
 

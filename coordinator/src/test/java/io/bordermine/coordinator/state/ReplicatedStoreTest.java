@@ -2,6 +2,7 @@ package io.bordermine.coordinator.state;
 
 import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -32,6 +33,24 @@ class ReplicatedStoreTest {
     List<LeaderState> found = new ArrayList<>();
     waitUntil(() -> group.findLeader().flatMap(Member::findState).map(found::add).isPresent());
     return found.getFirst();
+  }
+
+  @Test
+  void followersCopyLargeCheckpointWhileCutsArePublished() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      byte[] checkpoint = new byte[100 << 20];
+      new Random(1).nextBytes(checkpoint);
+      Member leader = group.waitForLeader();
+      leader.getStore().saveCheckpoint(checkpoint).join();
+      for (Member follower : group.getOthers(leader)) {
+        waitUntil(() -> {
+          assertDoesNotThrow(group::publishNextCut);
+          return follower.getStore().loadCheckpoint().join().isPresent();
+        });
+        assertArrayEquals(checkpoint, follower.getStore().loadCheckpoint().join().orElseThrow());
+      }
+    }
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.DiskQueue;
-import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.log.StateFile;
 import io.bordermine.site.replication.CopyState.Source;
@@ -85,6 +84,7 @@ final class RoleController {
   }
 
   void describeAssignment(CopyStatus.Builder status) {
+    status.setIncomplete(stored.getMinSequence() > 0 && !containsMinRecord(stored));
     if (stored.getEpoch() > coordinatorEpoch) {
       status.setNewerAssignment(stored);
     }
@@ -184,14 +184,18 @@ final class RoleController {
    * caught up. Either way the generation becomes 0, so that the primary's records win.
    */
   private void prepareNewReplica(SiteAssignment next) throws IOException {
-    LogIndex index = copy.getIndex();
     if (next.getMinSequence() > 0
-        && index.containsRecord(new RecordId(next.getMinSequence(), next.getMinChainHash()))
-        && index.getCommitted().sequence() <= next.getMaxSequence()) {
+        && containsMinRecord(next)
+        && copy.getIndex().getCommitted().sequence() <= next.getMaxSequence()) {
       copy.store().startGeneration(0);
     } else {
       copy.store().deleteRecords();
     }
+  }
+
+  private boolean containsMinRecord(SiteAssignment assignment) {
+    return copy.getIndex()
+        .containsRecord(new RecordId(assignment.getMinSequence(), assignment.getMinChainHash()));
   }
 
   private void updateDisk(String description, DiskQueue.Task<SiteAssignment> task) {

@@ -72,6 +72,7 @@ class CoordinatorGroupTest {
     try (var cluster = ClusterFixture.startDeployment(directory, hosts)) {
       runAs("administrator", "cluster", "add-site", "south")
           .assertFailure(2, "run 'cluster init' first");
+      String oldBundle = Files.readString(cluster.getClusterFile());
       Path hostsFile =
           Files.writeString(
               directory.resolve("hosts.txt"), hosts + "site south 127.0.0.1 127.0.0.1");
@@ -82,10 +83,18 @@ class CoordinatorGroupTest {
               "--deployment-dir=" + directory,
               "--data-dir=data")
           .assertSuccess();
-      cluster.startProcesses();
+      cluster.launchProcess("south-primary");
+      cluster.launchProcess("south-replica");
 
       runAs("analyst", "cluster", "add-site", "south").assertFailure(1, "administrator");
+      String newBundle = Files.readString(cluster.getClusterFile());
+      Files.writeString(cluster.getClusterFile(), oldBundle);
+      runAs("administrator", "cluster", "add-site", "south")
+          .assertFailure(2, "copy its new bundle");
+      Files.writeString(cluster.getClusterFile(), newBundle);
       runAs("administrator", "cluster", "add-site", "south").assertSuccess();
+      // The nodes become ready only with their first assignment.
+      cluster.startProcesses();
       cluster.killProcess(COORDINATORS.getFirst());
 
       assertTrue(

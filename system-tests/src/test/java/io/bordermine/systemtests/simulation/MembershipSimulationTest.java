@@ -122,6 +122,17 @@ class MembershipSimulationTest {
   }
 
   @Test
+  void replacedNodeTakesOverAfterASecondReplacementIsCancelled() {
+    assignUnreachableSpare();
+    var _ =
+        cluster.getLeader().getMembership().replaceNode(site.id(), spare.machine.getHost(), null);
+    simulation.waitUntil(() -> site.getAssignment().getFrozen(), MINUTE);
+    restartWithEmptyDisk(firstReplica.machine);
+    waitForEpoch(5, MINUTE);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
   void replacedCopyDoesNotPairWithEmptyDiskWhileTheOtherCopyIsSilent() {
     client.insertBatch(0, "tea");
     simulation.getNetwork().isolateHost(firstPrimary.machine.getHost());
