@@ -25,6 +25,7 @@ sealed class QueryExecution extends Execution permits WatchExecution {
   private static final Duration EMPTY_ANSWER_DELAY = Duration.ofMillis(250);
 
   private static final Duration APPROXIMATION_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration GROWTH_DELAY = Duration.ofSeconds(1);
   private static final Duration SLOW_SITE_DELAY = Duration.ofMillis(1800);
 
   /** A site that counts more changed baskets than this is busy with a bulk load, not slow. */
@@ -127,12 +128,13 @@ sealed class QueryExecution extends Execution permits WatchExecution {
         exactAnswerStarted = true;
         sendAnswer(snapshot.getCut(), startMillis, laggingSites, snapshot::getExactResult);
         return;
-      } else if (tierToGrow == null && !tiers.isSuperseded(tier)) {
+      } else if (tierToGrow == null && !awaitsRefresh && !tiers.isSuperseded(tier)) {
         tierToGrow = tier;
       }
     }
     // Growth scans at every site, which a tier that is about to catch up may make unnecessary.
-    if (tierToGrow != null && !awaitsRefresh) {
+    if (tierToGrow != null
+        && (!awaitsRefresh || context.nanoTime() - startNanos > GROWTH_DELAY.toNanos())) {
       awaitedExpansion =
           tiers.requestGrowth(
               tierToGrow, threshold.getMinCount(tierToGrow.getCounts().getBasketCount()), false);
