@@ -110,6 +110,21 @@ class MembershipSimulationTest {
   }
 
   @Test
+  void siteResumesOnceTheBatchThatBothCopiesLostIsExpired() {
+    client.insertBatch(0, "jam");
+    String batchId = client.insertBatch(0, "tea");
+    simulation.runFor(Duration.ofSeconds(5));
+    corruptLastBatch(firstReplica);
+    firstPrimary.machine.crash();
+    simulation.runFor(MINUTE);
+    restartWithEmptyDisk(firstPrimary.machine);
+    simulation.runFor(MINUTE);
+    client.expireBatch(0, batchId);
+    waitForEpoch(2, MINUTE);
+    assertEquals(Map.of("jam", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
   void returningNodeKeepsTheOnlyOtherCopy() {
     assignUnreachableSpare();
     simulation.getNetwork().cutLink(firstReplica.machine.getHost(), firstPrimary.machine.getHost());
