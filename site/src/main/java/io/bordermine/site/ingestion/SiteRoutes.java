@@ -29,7 +29,7 @@ import tools.jackson.core.json.JsonFactory;
 
 /** The HTTP endpoints of all site copies in one process. */
 public final class SiteRoutes {
-  static final int MAX_BATCH_ID_BYTES = 256;
+  private static final int MAX_BATCH_ID_BYTES = 256;
   private static final String BATCH_PATH = "/v1/sites/{site}/batches/{batchId}";
   private static final String DATE_FORMAT = "YYYY-MM-DD";
   private static final int WRITE_TIMEOUT_SECONDS = 30;

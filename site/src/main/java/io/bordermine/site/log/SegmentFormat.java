@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The bytes of a segment file: a file header, then frames. See docs/storage-formats.md. */
 final class SegmentFormat {
-  static final int VERSION = 1;
+  private static final int VERSION = 1;
   static final int FILE_HEADER_SIZE = 20;
   private static final int FILE_MAGIC = 0x424D4C47; // "BMLG"
 

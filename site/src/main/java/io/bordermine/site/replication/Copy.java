@@ -12,8 +12,4 @@ record Copy(
   LogIndex getIndex() {
     return store.getIndex();
   }
-
-  String getServiceName() {
-    return "replication/" + settings.getSite();
-  }
 }

@@ -3,7 +3,6 @@ package io.bordermine.site.replication;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
-import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The primary's side of replication during one epoch: one connection to the replica at a time. */
 final class PrimaryRole implements Cancellable {
-  /** Messages above this size are flow-controlled. */
-  private static final int BULK_BYTES = 256 << 10;
-
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
@@ -30,6 +26,7 @@ final class PrimaryRole implements Cancellable {
   private static final long MAX_RETRY_MILLIS = 400;
 
   private final Copy copy;
+  private final PeerConnections peers;
   private final EventLoop loop;
   private final WriteQueue writes;
   private final SiteAssignment assignment;
@@ -41,6 +38,7 @@ final class PrimaryRole implements Cancellable {
 
   PrimaryRole(Copy copy, WriteQueue writes, SiteAssignment assignment) {
     this.copy = copy;
+    peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     this.writes = writes;
     this.assignment = assignment;
     replica = assignment.getReplica();
@@ -89,9 +87,7 @@ final class PrimaryRole implements Cancellable {
     private @Nullable ReplicationReply idleReply;
 
     Session() {
-      Address address =
-          new Address(replica.getHost(), replica.getNodePort(), copy.getServiceName());
-      connection = copy.runtime().network().connect(address, loop, this);
+      connection = peers.openConnection(replica, this);
     }
 
     @Override
@@ -99,7 +95,7 @@ final class PrimaryRole implements Cancellable {
       if (session != this) {
         return;
       }
-      if (!connection.getPeer().hostsSite(copy.settings().getSite())) {
+      if (!peers.isAuthorized(connection)) {
         failSession("its certificate does not cover site " + copy.settings().getSite());
         return;
       }
@@ -218,7 +214,7 @@ final class PrimaryRole implements Cancellable {
           .setEpoch(assignment.getEpoch())
           .setPrimaryNode(copy.settings().node().getId());
       byte[] message = request.build().toByteArray();
-      sendMessage(connection, message);
+      PeerConnections.sendMessage(connection, message);
       writes.startExchange();
       awaitingReply = true;
       boolean expectsRecords =
@@ -235,14 +231,6 @@ final class PrimaryRole implements Cancellable {
         setTimer(Duration.ofMillis(retryMillis), PrimaryRole.this::openSession);
         retryMillis = Math.min(MAX_RETRY_MILLIS, 2 * retryMillis);
       }
-    }
-  }
-
-  static void sendMessage(Connection connection, byte[] message) {
-    if (message.length > BULK_BYTES) {
-      connection.sendBulk(message);
-    } else {
-      connection.send(message);
     }
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The replica's side of replication during one epoch. A new connection fences all earlier ones. */
 final class ReplicaRole implements Cancellable {
   private final Copy copy;
+  private final PeerConnections peers;
   private final SiteAssignment assignment;
   private final RecordTransfer transfers;
   private final Cancellable listener;
@@ -24,10 +25,10 @@ final class ReplicaRole implements Cancellable {
 
   ReplicaRole(Copy copy, SiteAssignment assignment) {
     this.copy = copy;
+    peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     this.assignment = assignment;
     transfers = new RecordTransfer(copy.store(), copy.settings().log());
-    listener =
-        copy.runtime().network().listen(copy.getServiceName(), copy.runtime().loop(), Session::new);
+    listener = peers.acceptConnections(Session::new);
     closeSession();
   }
 
@@ -78,7 +79,7 @@ final class ReplicaRole implements Cancellable {
 
     @Override
     public void onMessage(byte[] message) {
-      if (cancelled || !connection.getPeer().hostsSite(copy.settings().getSite())) {
+      if (cancelled || !peers.isAuthorized(connection)) {
         connection.close();
         return;
       }
@@ -145,7 +146,7 @@ final class ReplicaRole implements Cancellable {
     }
 
     private void sendReply(Exchange exchange, ReplicationReply.Builder reply) {
-      PrimaryRole.sendMessage(connection, reply.setExchange(exchange).build().toByteArray());
+      PeerConnections.sendMessage(connection, reply.setExchange(exchange).build().toByteArray());
     }
   }
 }

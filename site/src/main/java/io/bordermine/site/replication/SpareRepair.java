@@ -2,7 +2,6 @@ package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.site.replication.wire.Transfer;
@@ -20,33 +19,28 @@ final class SpareRepair implements Cancellable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final Copy copy;
+  private final PeerConnections peers;
   private final RecordTransfer transfers;
-  private final String service;
   private final Set<Session> sessions = new LinkedHashSet<>();
   private Cancellable listenerOrTimer = () -> {};
 
   private SpareRepair(Copy copy) {
     this.copy = copy;
+    peers = new PeerConnections(copy, PeerConnections.REPAIR);
     transfers = new RecordTransfer(copy.store(), copy.settings().log());
-    service = "repair/" + copy.settings().getSite();
   }
 
   static Cancellable startOnPrimary(Copy copy) {
     SpareRepair repair = new SpareRepair(copy);
     repair.listenerOrTimer =
-        copy.runtime()
-            .network()
-            .listen(
-                repair.service,
-                copy.runtime().loop(),
-                connection -> repair.new Session(true, _ -> connection));
+        repair.peers.acceptConnections(connection -> repair.new Session(true, _ -> connection));
     return repair;
   }
 
   static Cancellable startOnSpare(Copy copy, NodeEndpoint primary) {
     SpareRepair repair = new SpareRepair(copy);
     if (copy.getIndex().getTail().sequence() > 0) {
-      repair.pollPrimary(new Address(primary.getHost(), primary.getNodePort(), repair.service));
+      repair.pollPrimary(primary);
     }
     return repair;
   }
@@ -57,11 +51,9 @@ final class SpareRepair implements Cancellable {
     List.copyOf(sessions).forEach(Session::close);
   }
 
-  private void pollPrimary(Address primary) {
+  private void pollPrimary(NodeEndpoint primary) {
     if (sessions.isEmpty()) {
-      new Session(
-          false,
-          handler -> copy.runtime().network().connect(primary, copy.runtime().loop(), handler));
+      new Session(false, handler -> peers.openConnection(primary, handler));
     }
     sessions.forEach(session -> session.sendTransfer(Transfer.getDefaultInstance()));
     listenerOrTimer = copy.runtime().loop().schedule(POLL_INTERVAL, () -> pollPrimary(primary));
@@ -82,7 +74,7 @@ final class SpareRepair implements Cancellable {
 
     @Override
     public void onMessage(byte[] message) {
-      if (!sessions.contains(this) || !connection.getPeer().hostsSite(copy.settings().getSite())) {
+      if (!sessions.contains(this) || !peers.isAuthorized(connection)) {
         close();
         return;
       }
@@ -112,7 +104,7 @@ final class SpareRepair implements Cancellable {
     }
 
     void sendTransfer(Transfer transfer) {
-      PrimaryRole.sendMessage(connection, transfer.toByteArray());
+      PeerConnections.sendMessage(connection, transfer.toByteArray());
     }
 
     void close() {

@@ -14,9 +14,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AutomaticWindow {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
-  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final int EXPIRIES_PER_GROUP = 256;
 
   private final EventLoop loop;
@@ -38,9 +35,6 @@ public final class AutomaticWindow {
   private boolean clockLoaded;
   private volatile boolean suspended;
 
-  /** The coordinator's wall clock minus this process's monotonic clock. */
-  private OptionalLong coordinatorOffsetMillis = OptionalLong.empty();
-
   public AutomaticWindow(NodeRuntime runtime, SiteSettings settings, ReplicatedLog log) {
     this.settings = settings;
     this.log = log;
@@ -49,8 +43,7 @@ public final class AutomaticWindow {
   }
 
   public void start() {
-    log.setCoordinatorTimeListener(
-        millis -> coordinatorOffsetMillis = OptionalLong.of(millis - getMonotonicMillis()));
+    log.setCoordinatorTimeListener(clock::observeCoordinatorTime);
     if (settings.windowDays() > 0) {
       log.addListener(this::loadClock);
       runPeriodicCheck();
@@ -84,7 +77,7 @@ public final class AutomaticWindow {
    * latest of their days, and a date is refused only if it is outside the window by all of them.
    */
   public int resolveDate(@Nullable LocalDate date) {
-    LongSummaryStatistics days = summarizeDays();
+    LongSummaryStatistics days = clock.summarizeDays();
     if (date == null) {
       return Math.toIntExact(days.getMax());
     }
@@ -135,14 +128,14 @@ public final class AutomaticWindow {
 
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
-    String problem = findClockProblem();
+    String problem = clock.findProblem();
     boolean isPrimary = log.isPrimary();
     suspended = isPrimary && !problem.isEmpty();
     log.setWindowProblem(suspended ? "automatic expiry is suspended: " + problem : "");
-    if (!isPrimary || suspended || coordinatorOffsetMillis.isEmpty() || !pendingExpiries.isDone()) {
+    if (!isPrimary || suspended || !clock.hasCoordinatorTime() || !pendingExpiries.isDone()) {
       return;
     }
-    long firstDay = summarizeDays().getMin() - settings.windowDays();
+    long firstDay = clock.summarizeDays().getMin() - settings.windowDays();
     List<String> batchIds = log.getIndex().findBatchIdsBefore(firstDay, EXPIRIES_PER_GROUP);
     if (!batchIds.isEmpty()) {
       CompletableFuture<?>[] expiries =
@@ -152,34 +145,5 @@ public final class AutomaticWindow {
       pendingExpiries =
           CompletableFuture.allOf(expiries).thenRun(() -> loop.execute(this::expireDueBatches));
     }
-  }
-
-  private String findClockProblem() {
-    long nowMillis = loop.currentTimeMillis();
-    String jump = clock.checkReading(nowMillis);
-    long skewMillis = Math.abs(getCoordinatorMillis().orElse(nowMillis) - nowMillis);
-    return jump.isEmpty() && skewMillis > ClockMonitor.MAX_JUMP.toMillis()
-        ? "the site's clock and the coordinator's differ by %d days"
-            .formatted(Math.round((double) skewMillis / DAY_MILLIS))
-        : jump;
-  }
-
-  /** Returns today by the site's clock, its last trusted reading and the coordinator's clock. */
-  private LongSummaryStatistics summarizeDays() {
-    long nowMillis = loop.currentTimeMillis();
-    return LongStream.of(
-            nowMillis,
-            clockRequested ? clock.getTrustedMillis() : nowMillis,
-            getCoordinatorMillis().orElse(nowMillis))
-        .map(millis -> Math.floorDiv(millis, DAY_MILLIS))
-        .summaryStatistics();
-  }
-
-  private OptionalLong getCoordinatorMillis() {
-    return coordinatorOffsetMillis.stream().map(offset -> offset + getMonotonicMillis()).findAny();
-  }
-
-  private long getMonotonicMillis() {
-    return loop.nanoTime() / 1_000_000;
   }
 }
