@@ -35,6 +35,41 @@ Profile of the primary in a bulk load: HTTP threads 6.4 s, JIT compilers 6.0 s (
 largest Java frame is the parser's dictionary lookup (23% of samples); encoding and hashing take 14%. Reading the
 body took 8%, so two of its copies were removed, with no measurable gain (13.2 s before, 13.1 s after).
 
+## Small batches
+
+The target allows 1,160 microseconds for a batch of 578 baskets. Such a batch has 5,889 items and 2,646 distinct names,
+so the cost of each name matters. Thread CPU microseconds for each batch, in a loop without HTTP or disk (best of
+8 passes over 1,008 batches; the three versions ran at the same time):
+
+| Version | Parse | Encode | Decode | Build segment | Stored bytes |
+|---|---|---|---|---|---|
+| First | 309 | 303 | 113 | 240 | 12,188 |
+| Reserved parser dictionary (parse); Zstandard minimum match of 7 (encode, decode, bytes); block lookups in `ItemDictionary` (segment) | 238 | 265 | 104 | 136 | 11,738 |
+| Also names in UTF-8 throughout (`PackedNames`), hashed by words, and a branch-free symbol loop | 238 | 165 | 68 | 94 | 11,738 |
+
+Compression alone took 140 microseconds. A reused context took 127 and was not kept. Level -1 took 121 and made
+the payload 67% larger.
+
+The gain is much smaller in real processes. These had one active processor but were not pinned, so wall time
+is not a figure for one core. The load average was 25 to 120, and each before/after pair ran at the same time.
+
+| Batches | Thousand baskets/s, wall | Primary CPU s | Replica CPU s |
+|---|---|---|---|
+| 578 baskets, 4 clients, before | 161, 267, 301 | 34.1, 19.9, 14.3 | 13.1, 7.4, 5.0 |
+| The same, after | 167, 281, 315 | 30.5, 16.7, 12.1 | 11.4, 5.8, 4.8 |
+| After, 32 clients | 306, 543, 610 | 21.9, 11.8, 10.1 | 5.6, 3.2, 2.1 |
+| After, 4 clients, C1 compiler only (not kept) | 112, 174, 182 | 22.0, 16.9, 16.6 | 7.7, 5.6, 5.5 |
+| 83,000 baskets, 2 clients, before | 708, 1,377, 1,381 | 6.8, 2.9, 2.8 | 2.3, 1.0, 1.0 |
+| The same, after | 767, 1,305, 1,384 | 5.9, 2.7, 2.7 | 2.4, 0.9, 0.8 |
+
+"After" also skips the disk queue when a reply leaves nothing to send, with no measurable gain by itself.
+
+**Small batches still miss the target:** 207,000 baskets a CPU second of a compiled primary with 4 clients (174,000
+before), and 247,000 with 32, which share more syncs. The guess that names dominate was wrong. Of 54 s on a pinned
+primary, the JIT compilers take about 17 s, the kernel 10 s (syncs, sockets, thread switches), our own code 7 s and
+Jetty with Javalin 4 s. No Java method exceeds 3%. The remaining cost is for each request, so only fewer requests
+can remove it: batches of a day reach 940,000 baskets a CPU second. A request with several batches was not built.
+
 ## Acknowledgement latency
 
 One client sends 580 baskets on a new connection, then waits 20 ms.
