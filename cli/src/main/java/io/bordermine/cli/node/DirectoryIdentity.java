@@ -1,15 +1,21 @@
 package io.bordermine.cli.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.bordermine.cli.configuration.StrictJson;
 import io.bordermine.cli.configuration.Validation;
+import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.zip.CRC32C;
+import org.slf4j.LoggerFactory;
 
 /**
- * The content of {@code identity.json}, which ties a data directory to its cluster and owners.
+ * The content of {@code identity.json}, which ties a data directory to its cluster and owners. Its
+ * checksum distinguishes a corrupt file from the file of another cluster.
  *
  * @param owners site ids, or the process id of a coordinator or an aggregator
  */
@@ -25,7 +31,13 @@ record DirectoryIdentity(int formatVersion, String clusterId, List<String> owner
       throws IOException {
     var expected = new DirectoryIdentity(FORMAT_VERSION, clusterId, owners);
     Path file = directory.resolve("identity.json");
-    if (Files.exists(file)) {
+    Path checksumFile = directory.resolve("identity.crc");
+    if (Files.exists(file)
+        && Files.exists(checksumFile)
+        && !Files.readString(checksumFile, ISO_8859_1).equals(computeChecksum(file))) {
+      LoggerFactory.getLogger(DirectoryIdentity.class)
+          .warn("{} does not match its checksum; writing it again", file);
+    } else if (Files.exists(file)) {
       DirectoryIdentity stored = StrictJson.readFile(file, DirectoryIdentity.class);
       if (stored.equals(expected)) {
         return;
@@ -36,5 +48,12 @@ record DirectoryIdentity(int formatVersion, String clusterId, List<String> owner
               .formatted(directory, stored.owners, stored.clusterId, owners, clusterId));
     }
     StrictJson.writeFile(file, expected);
+    FileDisk.replaceFile(checksumFile, computeChecksum(file));
+  }
+
+  private static String computeChecksum(Path file) throws IOException {
+    var checksum = new CRC32C();
+    checksum.update(Files.readAllBytes(file));
+    return Long.toHexString(checksum.getValue());
   }
 }
