@@ -22,6 +22,8 @@ import io.bordermine.site.CommittedLog;
 import io.bordermine.site.border.ScanScheduler.Job;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -86,11 +88,13 @@ final class TaskRunner {
             .setCounts(VectorCodec.encode(report.counts()))
             .setExcesses(VectorCodec.encode(report.excesses()));
     SparseVector items = report.itemExcesses();
+    // Sorted by name, because dictionary order would list new items basket by basket.
+    SortedMap<String, Long> excessesByName = new TreeMap<>();
     for (int index = 0; index < items.size(); index++) {
-      reply.putItemExcesses(
+      excessesByName.put(
           window.getDictionary().getName((int) items.keys()[index]), items.values()[index]);
     }
-    return reply;
+    return reply.putAllItemExcesses(excessesByName);
   }
 
   private Reply.Builder lookUpItemsets(LookupTask task, SiteRange range, ScanContext context) {
