@@ -77,6 +77,7 @@ final class ClusterScenario {
           Duration.ofMillis(random.nextInt(random.nextInt(10) == 0 ? 4000 : 100)));
     }
     faults.healAll();
+    cluster.waitUntilRecovered();
     cluster.simulation.runFor(Duration.ofSeconds(30));
     IntStream.range(0, cluster.sites.size()).forEach(site -> client.insertBatch(site, "tea jam"));
     checkQuiescentSets();

@@ -188,6 +188,17 @@ final class SimulatedCluster {
     simulation.runFor(Duration.ofSeconds(3));
   }
 
+  /** Waits until no copy has a problem, except the one that only a successful write can clear. */
+  void waitUntilRecovered() {
+    assertTrue(
+        simulation.runUntil(
+            () ->
+                sites.stream()
+                    .allMatch(site -> site.primary().isRecovered() && site.replica().isRecovered()),
+            TIMEOUT),
+        sites::toString);
+  }
+
   Coordinator getLeader() {
     return coordinators.stream()
         .filter(coordinator -> consensus != null && consensus.isLeader(coordinator.machine))
@@ -252,8 +263,14 @@ final class SimulatedCluster {
     }
 
     boolean isHealthy() {
+      return isRecovered() && getIngestion().getLog().getState().problem().isEmpty();
+    }
+
+    boolean isRecovered() {
       CommittedLog.State state = getIngestion().getLog().getState();
-      return machine.isRunning() && state.committed() != null && state.problem().isEmpty();
+      return machine.isRunning()
+          && state.committed() != null
+          && state.problem().matches("(the last write to the log failed: [^;]*)?");
     }
   }
 
