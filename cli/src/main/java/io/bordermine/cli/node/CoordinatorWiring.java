@@ -64,7 +64,7 @@ final class CoordinatorWiring {
           new MembershipApi(membership, router, (site, node) -> isConfigured(context, site, node))
               .registerRoutes(routes);
         },
-        () -> store.findProblem().orElse(""));
+        () -> store.findProblem().or(engine::findProblem).orElse(""));
   }
 
   /** An aggregator stores nothing, so it has nothing to catch up on. */

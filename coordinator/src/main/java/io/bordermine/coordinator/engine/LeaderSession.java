@@ -47,6 +47,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private boolean advanceScheduled;
   private boolean tickScheduled;
   private boolean closed;
+  private volatile boolean cutCertain;
 
   LeaderSession(
       NodeRuntime runtime,
@@ -104,6 +105,11 @@ final class LeaderSession implements ChildRegistry.Listener {
     return closed;
   }
 
+  /** Any thread may call it. */
+  boolean isCutCertain() {
+    return cutCertain;
+  }
+
   SessionContext getContext() {
     return context;
   }
@@ -158,6 +164,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       activeUntilNanos = context.nanoTime() + ACTIVE_PERIOD.toNanos();
     }
     publisher.resolveUncertainSites();
+    cutCertain = publisher.isCertain();
     tiers.collectResults();
     // Queries come before refreshes, so that a new tier answers them at the cut where it is exact.
     advanceExecutions();

@@ -29,7 +29,7 @@ public final class MiningEngine implements QueryEngine {
   private final ChildRegistry children;
   private final EpochVerifier epochs;
   private final Set<ThresholdWatch> watches = new LinkedHashSet<>();
-  private @Nullable LeaderSession session;
+  private volatile @Nullable LeaderSession session;
 
   public MiningEngine(
       NodeRuntime runtime,
@@ -74,6 +74,13 @@ public final class MiningEngine implements QueryEngine {
             List.copyOf(watches).forEach(watch -> watch.fail(Failures.createNotLeadingError()));
           }
         });
+  }
+
+  /** Returns why this coordinator leads but cannot answer yet. Any thread may call it. */
+  public Optional<String> findProblem() {
+    return Optional.ofNullable(session)
+        .filter(leader -> !leader.isCutCertain())
+        .map(_ -> "waiting for every site to confirm the published cut; see /v1/status");
   }
 
   private List<ClientRequest> closeSession() {
