@@ -39,6 +39,7 @@ final class RaftNode implements Closeable {
   private final RecoveryGate gate;
   private final RaftTransport transport;
   private final RaftStateMachine stateMachine;
+  private final RaftThreadGroup threads;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ClientId clientId = ClientId.randomId();
@@ -52,6 +53,7 @@ final class RaftNode implements Closeable {
     this.settings = settings;
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
     transport = new RaftTransport(runtime, settings.peers(), gate);
+    threads = new RaftThreadGroup(settings.id());
     stateMachine = new RaftStateMachine(onRoleChange);
     Path logDirectory =
         settings.directory().resolve(RaftSettings.GROUP_ID.getUuid().toString(), "current");
@@ -64,6 +66,7 @@ final class RaftNode implements Closeable {
             .setProperties(settings.createProperties())
             .setParameters(NodeRpcType.createParameters(transport))
             .setStateMachine(stateMachine)
+            .setThreadGroup(threads)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     try {
@@ -99,7 +102,12 @@ final class RaftNode implements Closeable {
 
   /** Ratis stops after a disk error and after a process pause of a minute. */
   boolean hasFailed() {
-    return stateMachine.hasLogFailed() || !division.getInfo().isAlive();
+    return stateMachine.hasLogFailed() || threads.hasFailed() || !division.getInfo().isAlive();
+  }
+
+  /** Must be called periodically, so that {@link #hasFailed} covers an abandoned election. */
+  void checkElection() {
+    threads.checkElection(division.getInfo());
   }
 
   Optional<Leadership> findLeadership() {

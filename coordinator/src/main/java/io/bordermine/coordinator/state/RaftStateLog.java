@@ -94,6 +94,7 @@ final class RaftStateLog implements StateLog {
   }
 
   private void ensureNodeRunning() throws IOException {
+    node.ifPresent(RaftNode::checkElection);
     if (node.filter(RaftNode::hasFailed).isPresent()) {
       stopNode("the Raft server has failed and is restarting");
     }

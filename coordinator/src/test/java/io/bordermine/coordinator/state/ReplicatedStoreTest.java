@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +82,31 @@ class ReplicatedStoreTest {
       assertArrayEquals(checkpoint, successor.loadCheckpoint().join().orElseThrow());
       leader.isolated = false;
       waitUntil(() -> leader.getStore().getLeaderId().equals(successor.getLeaderId()));
+    }
+  }
+
+  @Test
+  void electionsResumeAfterNoMemberCouldPersistItsTerm() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Cut cut = group.publishNextCut();
+      // A directory with the name of the temporary file makes each write of the term fail.
+      List<Path> blockers = new ArrayList<>();
+      for (Member member : group.members) {
+        String groupId = RaftSettings.GROUP_ID.getUuid().toString();
+        blockers.add(member.dataDirectory.resolve("raft", groupId, "current", "raft-meta.tmp"));
+        Files.createDirectories(blockers.getLast().resolve("child"));
+        member.isolated = true;
+      }
+      waitUntil(() -> group.members.stream().allMatch(member -> member.findState().isEmpty()));
+      group.members.forEach(member -> member.isolated = false);
+      Thread.sleep(ELECTION_WINDOW.multipliedBy(2));
+      assertTrue(group.findLeader().isEmpty());
+
+      for (Path blocker : blockers) {
+        FileUtils.deleteFully(blocker);
+      }
+      assertEquals(cut, waitForState(group).published());
     }
   }
 
