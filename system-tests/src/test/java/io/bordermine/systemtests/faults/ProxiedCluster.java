@@ -23,12 +23,15 @@ final class ProxiedCluster implements AutoCloseable {
   ProxiedCluster(Path directory, Object... options) throws Exception {
     fixture = ClusterFixture.startCluster(directory, options);
     api = new HttpApi(fixture.getClusterFile());
+    List<String> siteNodes = api.listProcesses("site");
     for (String id : api.listProcesses()) {
       fixture.killProcess(id);
       JsonNode configuration = HttpApi.JSON.readTree(fixture.getClusterFile());
       for (JsonNode peer : configuration.get("processes")) {
         String peerId = peer.get("id").asString();
-        if (!peerId.equals(id)) {
+        // Nothing connects into a site, and the membership needs the real addresses of its nodes.
+        boolean entersSite = siteNodes.contains(peerId) && !siteNodes.contains(id);
+        if (!peerId.equals(id) && !entersSite) {
           int port = proxy.openLink(new Direction(id, peerId), peer.get("nodePort").asInt());
           ((ObjectNode) peer).put("nodePort", port);
         }
