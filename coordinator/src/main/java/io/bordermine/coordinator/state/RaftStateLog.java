@@ -36,6 +36,7 @@ final class RaftStateLog implements StateLog {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final long MIN_FREE_BYTES = 16 << 20;
+  private static final int WRITE_PROBE_BYTES = 4 << 20;
   private static final ThreadFactory THREADS =
       Thread.ofPlatform().name("raft-", 0).daemon().factory();
 
@@ -106,9 +107,7 @@ final class RaftStateLog implements StateLog {
 
   private void startNode() throws IOException {
     Path directory = Files.createDirectories(settings.directory());
-    // Checked first, so that a full disk is never taken for a corrupt one.
-    if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES) {
-      failure = "the disk of " + directory + " has fewer than " + MIN_FREE_BYTES + " free bytes";
+    if (!checkWritable(directory)) {
       return;
     }
     try {
@@ -120,11 +119,30 @@ final class RaftStateLog implements StateLog {
                   || cause instanceof AccessDeniedException)) {
         throw e;
       }
+      if (!checkWritable(directory)) {
+        return;
+      }
       Path target = directory.resolveSibling(directory.getFileName() + ".corrupt");
       LOGGER.error(
           "Cannot read {}; moving it to {} and recovering from the peers", directory, target, e);
       FileUtils.deleteFully(target);
       Files.move(directory, target);
+    }
+  }
+
+  /** Keeps a full disk from being taken for a corrupt one. Free space does not reflect a quota. */
+  private boolean checkWritable(Path directory) throws IOException {
+    if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES) {
+      failure = "the disk of " + directory + " has fewer than " + MIN_FREE_BYTES + " free bytes";
+      return false;
+    }
+    try {
+      Files.delete(
+          Files.write(directory.resolveSibling("write-probe.tmp"), new byte[WRITE_PROBE_BYTES]));
+      return true;
+    } catch (IOException e) {
+      failure = "the disk of " + directory + " is not writable: " + e.getMessage();
+      return false;
     }
   }
 
