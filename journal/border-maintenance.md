@@ -85,6 +85,28 @@ Wrong guess: that counting all suspects together would save later passes. Most s
 items, so the pass could discard almost no basket. The real ones share the sale's items. Streaming alone shows in the
 expiry of a sale batch, which needs no scan: 0.25 to 0.10 s at 0.05%, and 0.8 to 0.32 s at 0.005%.
 
+## Large moves
+
+In the `growth` workload on 48 full-size sites, the 0.005% tier took 27 to 45 s to catch up. A move ran in steps of 4,096
+baskets or one batch, on one thread, and sorted, searched and hashed every candidate that occurred at all.
+
+A move is now one pass over the inserted batches and one over the expired. The kernel omits implicit candidates up to a
+quarter of the quota of the moved baskets (4 for 6% of the window), and all bounds rise by that number. Explicit candidates
+are exempt, because their counts must stay exact. A move of more than 50,000 baskets works on a copy, so it can be cancelled
+and use all threads. `BorderBenchmark` at 0.005%, one thread, this change alone:
+
+| Inserted baskets | Steps, s | One pass with a watermark, s |
+|---|---|---|
+| 75,000 (1%) | 1.28 | 0.53 |
+| 225,000 (3%) | 3.05 | 0.91 |
+| 450,000 (6%) | 6.91 | 1.32 |
+| A sale batch, with its suspect scan | 0.49-0.94 | 0.27-1.04 |
+| An ordinary batch | 0.042 | 0.041 |
+
+A window scan took 5.5 to 6.9 s in these runs, so the 6% move still costs 3 to 4 times a scan for each basket. A move
+therefore becomes a recount at a quarter of the window. An ordinary batch omits nothing: raising all bounds by 1 for 580
+baskets would use the margin up in a day. A successor plan still counts the backlog since its pinned cut again.
+
 ## Cold expansion
 
 Level by level, 0.005% took 21.5 s (0.4, 4.1, 5.3, 3.9, 2.8, 1.8, 1.0, 0.8 and four steps of 0.3 to 0.5), against 7.5 s for
@@ -104,6 +126,11 @@ Counts are mutable and belong to one operation at a time. Every long operation (
 works on a fork, which shares the keys and copies the counters. A fork may be installed at an old position, because any
 counts can move to any position. A background scan that delays a foreground scan by 20 ms is cancelled and repeated later;
 suspending it would hold two scans' temporary memory.
+
+Foreground scans at first shared one FIFO queue, so on one core a lookup waited for a cold query's whole scan. Cancelling
+that scan would lose seconds each time. Instead its thread runs the smaller scan from within the cancellation poll, and then
+works for at least a quarter of the time that it was suspended. This holds two scans' temporary memory. A unit test shows the
+order; the gain in latency has not been measured by itself.
 
 ## Tests
 

@@ -18,6 +18,40 @@ Wrong guess: that the serial collector with a small initial heap stays small. It
 the bulk load before it ran one full collection. A low heap limit meets the target too, but leaves no room for a larger plan.
 The times of these runs varied by a factor of two with the machine's load, so the collectors' cost in time is unmeasured.
 
+## Under a workload
+
+`replay --workload growth --sites 1 --baskets 7500000 --analysts 2 --compression 60 --duration 80`, with the options of a
+4 GiB machine and each copy pinned to one core. Other jobs used the same cores (load average 20 to 120), so only the memory
+figures are comparable. The cold queries are speculated. In two runs the coordinator built a second 0.005% tier after the
+new items, while the first was still active; one warm query then took 47 and 30 s.
+
+| Run | Second tier | Peak MiB, primary and replica | Primary's page faults | Primary's system time, s |
+|---|---|---|---|---|
+| Before one-pass moves | Yes | 1,103 and 1,205 | 1.49M | 5.8 |
+| Default options | No | 901 and 914 | 1.08M | 4.6 |
+| `-XX:+UseTransparentHugePages` | No | 1,040 and 1,018 | 0.12M | 9.1 |
+| `-Xms512m -XX:MaxGCPauseMillis=20` | Yes | 1,270 and 1,087 | 0.70M | 3.6 |
+
+Neither option was adopted. Huge pages remove nine faults in ten but doubled the system time, probably because the heap
+shrinks after each scan and is zeroed again. They may still win where a fault is more expensive. The target is missed while
+a second large tier is built, and a run with 30 writes a second reached 1,116 MiB after its new items.
+
+Through the load and the cold queries the primary peaked at 716 to 851 MiB, against 2,374 MiB at the `baseline` tag. That is
+9.0M to 10.7M baskets for each GiB, against 3.2M.
+
+An ordinary workload at `--compression 40000` hit its timeout after 175 s of writes, before a full turnover. The primary
+stayed between 530 and 830 MiB with a peak of 977 MiB. Each copy's directory grew from 153 to 210 MB and stayed there for
+the last minute.
+
+## Cold queries under ingestion
+
+At 30 writes a second on one shared core, the cold query at 0.005% took 97 and 74 s, against 18 to 32 s with few writes. In
+the first run the two copies made 17 scans instead of 8 or 9, and the acknowledgement p99 was 116 ms over 1,457 batches (91
+ms over 30 batches without a cold query). Collection pauses with the default options were at most 53 ms in the runs above.
+
+The guess was that niceness 10 starves the scan. With niceness 3 the query took 76 s, and that at 0.05% took 23 s as before,
+so niceness is at most a part of the cause. It was left at 10.
+
 ## What keeps the counts small
 
 - Counters are 1, 2 or 4 bytes wide, chosen for each page or block.
