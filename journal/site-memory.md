@@ -49,8 +49,8 @@ At 30 writes a second on one shared core, the cold query at 0.005% took 97 and 7
 the first run the two copies made 17 scans instead of 8 or 9, and the acknowledgement p99 was 116 ms over 1,457 batches (91
 ms over 30 batches without a cold query). Collection pauses with the default options were at most 53 ms in the runs above.
 
-The guess was that niceness 10 starves the scan. With niceness 3 the query took 76 s, and that at 0.05% took 23 s as before,
-so niceness is at most a part of the cause. It was left at 10.
+Wrong guess: that a lower niceness would help. Side by side, the query took 74 s at niceness 10 and 76 s at 3, and that at
+0.05% took 23 s at both. The cause has not been profiled.
 
 ## What keeps the counts small
 
