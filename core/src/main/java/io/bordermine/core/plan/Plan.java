@@ -177,7 +177,12 @@ public final class Plan {
    * most changes of {@code count} do not change the result.
    */
   public static long computeExcess(long count, long quota) {
-    long step = Math.max(1, Long.highestOneBit(quota / HEADROOM_DIVISOR));
+    return computeExcess(count, quota, HEADROOM_DIVISOR);
+  }
+
+  /** Returns the excess under another headroom than the protocol's, for comparisons. */
+  public static long computeExcess(long count, long quota, int headroomDivisor) {
+    long step = Math.max(1, Long.highestOneBit(quota / headroomDivisor));
     return count <= quota ? 0 : (count - quota + step - 1) & -step;
   }
 
