@@ -48,7 +48,7 @@ final class ExpansionPlanner {
       return Optional.of(
           new PlanDelta(settings.alpha() * floor.support(), List.of(), new long[0], new int[0]));
     }
-    SparseVector excesses = counts.compactExcesses();
+    SparseVector excesses = counts.selectExcesses(getTargetCount() - counts.getQuotaSum());
     // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
     long frequentCount = counts.countFrequent(minCount) + countAtLeast(excesses, minCount);
     if (isMarginTooLarge(excesses)) {

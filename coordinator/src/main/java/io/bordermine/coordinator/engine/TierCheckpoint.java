@@ -38,7 +38,7 @@ final class TierCheckpoint {
               .setFloorSupport(entry.floor().support())
               .setPlan(counts.getSharedPlan().getChain())
               .setTotals(VectorCodec.encode(SparseVector.fromDense(counts.getTotals(), 0)))
-              .setExcesses(VectorCodec.encode(counts.compactExcesses()))
+              .setExcesses(VectorCodec.encode(counts.getExcesses().compact()))
               .putAllItemExcesses(counts.getItemExcesses());
       sites
           .toCut(counts.getCut())

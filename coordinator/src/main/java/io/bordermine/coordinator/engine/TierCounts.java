@@ -132,9 +132,9 @@ final class TierCounts {
     add(changes);
   }
 
-  /** Tightens the untracked bound, and returns the summed excesses. */
-  SparseVector compactExcesses() {
+  /** Tightens the untracked bound, and returns the summed excesses of at least {@code minSum}. */
+  SparseVector selectExcesses(long minSum) {
     untrackedBound = -1;
-    return excesses.compact();
+    return excesses.selectAtLeast(minSum);
   }
 }
