@@ -25,14 +25,21 @@ final class SiteWiring {
   /** The rest of the heap is for plans, scans and batches in transit. */
   private static final double BORDER_HEAP_FRACTION = 0.25;
 
+  /** That rest does not grow with the heap, so counts get more of the heap beyond this size. */
+  private static final long LARGE_HEAP_BYTES = 2L << 30;
+
   private final NodeContext context;
   private final long borderBytesPerNode;
   private final SharedResources shared = new SharedResources();
 
   private SiteWiring(NodeContext context, int nodeCount) {
     this.context = context;
+    long heapBytes = Runtime.getRuntime().maxMemory();
     borderBytesPerNode =
-        (long) (Runtime.getRuntime().maxMemory() * BORDER_HEAP_FRACTION / nodeCount);
+        (long)
+            ((heapBytes + Math.max(0, heapBytes - LARGE_HEAP_BYTES))
+                * BORDER_HEAP_FRACTION
+                / nodeCount);
   }
 
   static RoleServices startSites(NodeContext context) throws IOException {

@@ -106,10 +106,19 @@ public final class BorderService {
     if (!closed) {
       SitePosition committed = observeCommittedPosition();
       if (committed != null) {
+        updateBudgetShare();
         runner.maintenance.runMaintenance(committed);
       }
       scheduleMaintenance(MAINTENANCE_INTERVAL);
     }
+  }
+
+  private void updateBudgetShare() {
+    runner.budget.setShare(
+        settings
+            .shared()
+            .budgetShares
+            .updateShare(settings.site(), observedPosition.getBasketCount()));
   }
 
   private void handleLogChange() {
@@ -140,6 +149,7 @@ public final class BorderService {
         runner = createRunner();
       }
       observedPosition = committed;
+      updateBudgetShare();
     }
     return committed;
   }

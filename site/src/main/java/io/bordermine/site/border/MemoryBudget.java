@@ -7,6 +7,12 @@ final class MemoryBudget {
   /** An entry takes up to 4 bytes, and one plan may take half of the free budget. */
   private static final int BUDGET_BYTES_PER_ENTRY = 8;
 
+  /**
+   * Under a small quota, bounds need a scan in most refreshes, so a plan may take the whole free
+   * budget to avoid them. Its counts take one byte. See journal/scaling.md.
+   */
+  private static final int SMALL_QUOTA_BYTES_PER_ENTRY = 3;
+
   /** Candidates above the quota are explicit whatever the budget, up to this number. */
   private static final long MAX_ENTRIES = 32_000_000;
 
@@ -21,11 +27,18 @@ final class MemoryBudget {
   /** A low estimate of the distinct candidates in a basket, for a large plan. */
   private static final int CANDIDATES_PER_BASKET = 32;
 
-  private final long budgetBytes;
+  private final long equalShareBytes;
+  private volatile long budgetBytes;
   private volatile long usedBytes;
 
-  MemoryBudget(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  MemoryBudget(long equalShareBytes) {
+    this.equalShareBytes = equalShareBytes;
+    this.budgetBytes = equalShareBytes;
+  }
+
+  /** Sets the budget to a multiple of an equal share of the process's memory. */
+  void setShare(double share) {
+    budgetBytes = (long) (share * equalShareBytes);
   }
 
   long getUsedBytes() {
@@ -81,9 +94,12 @@ final class MemoryBudget {
   private long getEntryLimit(BorderCounts counts, long chargedBytes) {
     long freeBytes =
         Math.clamp(budgetBytes - usedBytes + chargedBytes, budgetBytes / 8, budgetBytes);
-    boolean prefersBounds = counts.getWatermark() == 0 && counts.getQuota() >= MIN_QUOTA_FOR_BOUNDS;
+    if (counts.getWatermark() == 0 && counts.getQuota() < MIN_QUOTA_FOR_BOUNDS) {
+      return Math.min(freeBytes / SMALL_QUOTA_BYTES_PER_ENTRY, MAX_ENTRIES);
+    }
     return Math.min(
-        freeBytes / BUDGET_BYTES_PER_ENTRY, prefersBounds ? PREFERRED_ENTRIES : MAX_ENTRIES);
+        freeBytes / BUDGET_BYTES_PER_ENTRY,
+        counts.getWatermark() == 0 ? PREFERRED_ENTRIES : MAX_ENTRIES);
   }
 
   /** Returns the lowest of 1/2, 3/4 and all of the quota that is above the watermark. */

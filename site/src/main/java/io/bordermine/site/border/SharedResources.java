@@ -10,6 +10,7 @@ public final class SharedResources {
   final ItemDictionary dictionary = new ItemDictionary();
   final PlanCache plans = new PlanCache(dictionary);
   final ScanScheduler scheduler = new ScanScheduler();
+  final BudgetShares budgetShares = new BudgetShares();
   final long minCheckpointBaskets;
 
   public SharedResources() {
