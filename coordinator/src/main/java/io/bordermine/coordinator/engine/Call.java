@@ -36,6 +36,11 @@ final class Call {
   private static final int MAX_BACKOFF_EXPONENT = 3;
   private static final int MAX_ATTEMPTS_PER_COPY = 6;
 
+  /** More pending sites than this, while replies keep arriving, indicate a queue and not a loss. */
+  private static final int MIN_BACKLOG = 64;
+
+  private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(1);
+
   private final SessionContext context;
   private final Request request;
   private OutgoingRequest outgoing;
@@ -47,6 +52,7 @@ final class Call {
   private final Set<ChildLink> abandonedLinks = new LinkedHashSet<>();
 
   private final long startNanos;
+  private long lastProgressNanos;
 
   /**
    * Which copy to ask, and when to ask again.
@@ -85,6 +91,7 @@ final class Call {
     this.routing = routing;
     this.handler = handler;
     this.startNanos = context.nanoTime();
+    this.lastProgressNanos = startNanos;
   }
 
   void addSite(int site, SitePosition from, SitePosition to) {
@@ -135,7 +142,10 @@ final class Call {
         abandonedLinks.add(pending.askedCopy.link());
       }
     }
-    abandonedLinks.forEach(link -> link.sendCancellation(request.getId()));
+    // A site answers a probe at once, so there is nothing to cancel.
+    if (!request.hasProbe()) {
+      abandonedLinks.forEach(link -> link.sendCancellation(request.getId()));
+    }
     abandonedLinks.clear();
     pendingSites.clear();
     context.dispatcher().unregister(request.getId());
@@ -186,7 +196,7 @@ final class Call {
       if (asked == null || asked.link() != copy.link()) {
         return copy;
       }
-      if (now < pending.retryNanos) {
+      if (now < pending.retryNanos || (request.hasProbe() && countQueuedSites(now) > 0)) {
         return null;
       }
       return shouldAskOtherCopy(site, pending, copy)
@@ -207,6 +217,14 @@ final class Call {
     return routing.hedgesEarly()
         && (!asked.getNode().equals(context.sites().getResponsiveNodes()[site])
             || context.dispatcher().getLateRequestCount() <= 2 + context.sites().size() / 20);
+  }
+
+  /** Returns the number of sites whose replies are presumed to be in a queue. */
+  int countQueuedSites(long nowNanos) {
+    return pendingSites.size() > MIN_BACKLOG
+            && nowNanos - lastProgressNanos < BACKLOG_TIMEOUT.toNanos()
+        ? pendingSites.size()
+        : 0;
   }
 
   int countLateSites() {
@@ -236,6 +254,7 @@ final class Call {
       pendingSites.remove(site);
       routing.preferredNodes()[site] = range.getNode();
     });
+    lastProgressNanos = context.nanoTime();
     if (isComplete()) {
       cancel();
     }

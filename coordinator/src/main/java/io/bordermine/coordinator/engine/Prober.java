@@ -27,6 +27,12 @@ final class Prober {
    */
   private static final long ROUND_INTERVAL_NANOS_PER_SITE = 50_000;
 
+  /**
+   * The probes of one round trip at that rate. With more outstanding, another round would only
+   * lengthen the queues; see journal/scaling.md.
+   */
+  private static final int MAX_QUEUED_PROBES = 1500;
+
   private final SessionContext context;
   private final Call.Routing routing;
   private final IntConsumer onSiteAdvanced;
@@ -83,6 +89,11 @@ final class Prober {
 
   void startRequestedRound() {
     if (!roundRequested || context.nanoTime() < nextRoundNanos) {
+      return;
+    }
+    long now = context.nanoTime();
+    if (openRounds.values().stream().mapToInt(call -> call.countQueuedSites(now)).sum()
+        > MAX_QUEUED_PROBES) {
       return;
     }
     roundRequested = false;

@@ -1,6 +1,8 @@
 package io.bordermine.coordinator.engine;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.plan.SparseVector;
 import java.util.Arrays;
@@ -28,16 +30,19 @@ class ExcessTableTest {
         int removedKey = random.nextInt(KEY_COUNT);
         table.removeKeys(new long[] {removedKey});
         expected[removedKey] = 0;
-        assertThat(table.getUpperBound()).isGreaterThanOrEqualTo(findMax(expected));
+        assertTrue(table.getUpperBound() >= findMax(expected));
       }
       long minSum = random.nextLong(-5, 100);
       long[] selected = Arrays.stream(expected).map(sum -> sum < minSum ? 0 : sum).toArray();
-      assertThat(table.selectAtLeast(minSum))
-          .usingRecursiveComparison()
-          .isEqualTo(SparseVector.fromDense(selected, 0));
-      assertThat(table.getUpperBound()).isEqualTo(findMax(expected));
-      assertThat(copy.compact()).usingRecursiveComparison().isEqualTo(expectedCopy);
+      assertVectorEquals(SparseVector.fromDense(selected, 0), table.selectAtLeast(minSum));
+      assertEquals(findMax(expected), table.getUpperBound());
+      assertVectorEquals(expectedCopy, copy.compact());
     }
+  }
+
+  private static void assertVectorEquals(SparseVector expected, SparseVector actual) {
+    assertArrayEquals(expected.keys(), actual.keys());
+    assertArrayEquals(expected.values(), actual.values());
   }
 
   private static long findMax(long[] values) {
