@@ -80,7 +80,11 @@ final class PrometheusTest {
   }
 
   private Process startPrometheus() throws IOException {
-    return new ProcessBuilder("prometheus", "--web.listen-address=127.0.0.1:" + ports.getBasePort())
+    return new ProcessBuilder(
+            "prometheus",
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=series",
+            "--web.listen-address=127.0.0.1:" + ports.getBasePort())
         .directory(directory.toFile())
         .redirectError(directory.resolve("prometheus.log").toFile())
         .start();

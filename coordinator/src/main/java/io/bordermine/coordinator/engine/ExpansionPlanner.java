@@ -23,6 +23,10 @@ final class ExpansionPlanner {
   private final TierCounts counts;
   private final long minCount;
   private final EngineSettings settings;
+
+  /** The itemsets below {@code minCount} that a growing tier already holds for other queries. */
+  private final int retainedCount;
+
   private Floor floor;
   private int chunkSize = 1_000_000;
   private double targetFactor = 1;
@@ -36,6 +40,7 @@ final class ExpansionPlanner {
     this.floor = floor;
     this.minCount = minCount;
     this.settings = settings;
+    this.retainedCount = counts.countFrequent(getTargetCount()) - counts.countFrequent(minCount);
   }
 
   Floor getFloor() {
@@ -98,7 +103,7 @@ final class ExpansionPlanner {
 
   /** On dense data a small margin can hold far more itemsets than the result itself. */
   private boolean isMarginTooLarge(SparseVector excesses) {
-    long required = predictSize(excesses, minCount);
+    long required = predictSize(excesses, minCount) + retainedCount;
     long withMargin = predictSize(excesses, getTargetCount());
     return getTargetCount() < minCount
         && (withMargin - required > Math.max(MIN_MARGIN_BUDGET, required)

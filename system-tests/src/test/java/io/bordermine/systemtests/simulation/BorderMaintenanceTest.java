@@ -126,6 +126,18 @@ class BorderMaintenanceTest extends SimulatedClusterTest {
   }
 
   @Test
+  void growthForAHighThresholdKeepsALowFloor() {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(1)
+            .withEngine(EngineSettings.create(false, 1_000_000, 0.75)));
+    client.insertBatch(0, "10x " + joinItems(18) + " / 40x rye");
+    assertEquals(1 << 18, client.queryCounts("0.1").size());
+    client.insertBatch(0, "40x tea");
+    assertEquals(Map.of("rye", 40L, "tea", 40L), client.queryCounts("0.4"));
+    assertTrue(getStatus().tiers().stream().allMatch(tier -> tier.floorSupport() < 0.1));
+  }
+
+  @Test
   void planShrinksAfterItsItemsetsExpire() {
     startCluster(2);
     insertAtEverySite("50x rye");
