@@ -6,6 +6,7 @@ import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.system.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -59,6 +60,11 @@ final class RaftNode implements Closeable {
         settings.directory().resolve(RaftSettings.GROUP_ID.getUuid().toString(), "current");
     // The stored copy of the group has no checksum, and the group never changes.
     Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
+    // Ratis empties this file when a write of it fails. The gate makes a lost term harmless.
+    Path termFile = logDirectory.resolve("raft-meta");
+    if (Files.exists(termFile) && Files.size(termFile) == 0) {
+      writeTerm(termFile, 0);
+    }
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(settings.id()))
@@ -85,7 +91,16 @@ final class RaftNode implements Closeable {
       // Ratis cannot append to such a log. The next instance starts from the snapshot alone.
       server.close();
       deleteLogSegments(logDirectory);
+    } else if (division.getInfo().getCurrentTerm() < getLastEntry().getTerm()) {
+      // No candidate could pass the fence from such a term. The next instance has its log's term.
+      long term = getLastEntry().getTerm();
+      server.close();
+      writeTerm(termFile, term);
     }
+  }
+
+  private static void writeTerm(Path termFile, long term) throws IOException {
+    FileDisk.replaceFile(termFile, "term=" + term + "\nvotedFor=\n");
   }
 
   private static void deleteLogSegments(Path logDirectory) throws IOException {

@@ -79,7 +79,10 @@ final class RaftStateMachine extends BaseStateMachine {
             Frames.readFrame(file, 0)
                 .orElseThrow(() -> new IOException("snapshot " + path + " is corrupt"));
         state = ClusterState.EMPTY.applyChange(StateChange.parseFrom(payload));
+        // Ratis does not sync a snapshot that it has received from the leader.
+        file.sync();
       }
+      openDirectory(path).syncDirectory();
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
     paused = false;

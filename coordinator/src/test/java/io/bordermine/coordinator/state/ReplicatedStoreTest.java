@@ -93,8 +93,7 @@ class ReplicatedStoreTest {
       // A directory with the name of the temporary file makes each write of the term fail.
       List<Path> blockers = new ArrayList<>();
       for (Member member : group.members) {
-        String groupId = RaftSettings.GROUP_ID.getUuid().toString();
-        blockers.add(member.dataDirectory.resolve("raft", groupId, "current", "raft-meta.tmp"));
+        blockers.add(getLogDirectory(member).resolve("raft-meta.tmp"));
         Files.createDirectories(blockers.getLast().resolve("child"));
         member.isolated = true;
       }
@@ -108,6 +107,29 @@ class ReplicatedStoreTest {
       }
       assertEquals(cut, waitForState(group).published());
     }
+  }
+
+  /** Ratis leaves such files when the disks are full during an election. */
+  @Test
+  void emptyTermFilesLoseNoState() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      byte[] catalog = {1, 2, 3};
+      group.waitForLeader().getStore().saveCatalog(catalog).join();
+      Cut cut = group.publishNextCut();
+      group.members.forEach(Member::stop);
+      for (Member member : group.members) {
+        Files.write(getLogDirectory(member).resolve("raft-meta"), new byte[0]);
+        member.start();
+      }
+      assertEquals(cut, waitForState(group).published());
+      assertArrayEquals(catalog, group.waitForLeader().getStore().getCatalog());
+    }
+  }
+
+  private static Path getLogDirectory(Member member) {
+    return member.dataDirectory.resolve(
+        "raft", RaftSettings.GROUP_ID.getUuid().toString(), "current");
   }
 
   @Test
