@@ -1,0 +1,118 @@
+# The independent fault check
+
+The check was made by a model that wrote none of the product. It listed the promises, recorded what plain HTTP clients
+send and receive while real processes fail, and compared the two. It found no wrong answer and no lost acknowledged
+write. It found eight other faults, which are fixed.
+
+## What is promised
+
+| Promise | Check |
+|---|---|
+| Durability, exactly once, exactness, monotonic cuts, sound bounds, no omitted site | `FaultHistoryTest` |
+| An exact cut includes earlier acknowledgements; `allowLag` limits which sites are held | `FaultHistoryTest`, `ApiContractTest` |
+| `/v1/counts` and `/v1/watch` are right at their cuts; a whole result agrees with its line | `FaultHistoryTest` |
+| The log of either copy lists only committed operations, without gaps | `FaultHistoryTest` |
+| A stream ends with one exact or error line; 503 has `Retry-After`; every query URL serves or redirects | Asserted on every reply |
+| Recovery from any kill, pause, partition and old, empty, full or corrupt disk needs no operator | After each round, every process is ready and every client succeeds |
+| A restarted node catches up before it answers or reports readiness; either running copy answers alone | `ApiContractTest` |
+| Repeats, conflicts, decimal thresholds, code point order, paging, 410, the fields of `cluster.json` | `ApiContractTest` |
+| No basket leaves a site; the byte counter has all bytes that do | `LocalityTest` |
+| A huge query or a stalled client harms nobody; excess queries get `OVERLOADED`; a disconnect cancels | `ClusterOverloadTest` |
+
+Membership changes, spares, backups, the automatic window and credentials have their authors' tests only. Windows here
+have under 20,000 baskets (60,000 in `LocalityTest`), so the check does not reach mechanisms that start at larger sizes.
+
+## Design
+
+| Need | Choice | Rejected |
+|---|---|---|
+| Partitions, one way too | A TCP proxy for each pair of processes. It holds bytes and delivers them after healing, which also replays a dead process's messages. It doubles as the capture. | Network namespaces need privileges. |
+| A full disk | `prlimit --fsize=0` on the running process | A small tmpfs needs a mount, so it ran only by hand. |
+| Clients | Plain HTTP, with every attempt recorded | The product's client hides replies behind retries. |
+
+The file size limit also stops the process's log file. Finding 4 left no trace until the log went through a pipe.
+
+`HistoryChecker`'s rules agree with the API on review, and the planted bugs below exercise them. It sees only answers and
+acknowledgements, so a cluster that refuses everything passes it. The new clients add what it lacks: permitted statuses
+and error codes, the last line of a stream, log reads, equal final logs on both copies, and progress after each fault.
+
+## Findings
+
+| | Fault | Found by | Fix |
+|---|---|---|---|
+| 1 | A site with quota 0 listed its item excesses in dictionary order, the order of first occurrence. Baskets of new items crossed the wire item by item, in their original order. | Reading; the capture confirmed it | Sort by name |
+| 2 | One flipped bit in `identity.json` made a node refuse its own directory. | The first `CORRUPT_DISK` round | A checksum file |
+| 3 | A restarted single coordinator reported readiness while it could answer nothing. | Reading | Readiness waits for the published cut |
+| 4 | With a full disk, Ratis's leader thread throws on the closed log, and the process halted. | Four of five longer runs; not the default seed | A thread group that restarts the Raft server |
+| 5 | A candidate that cannot persist its term never starts another election. The three coordinators stayed without a leader after space had returned. | Short full-disk periods on each coordinator in turn | Detect the missing election thread, and restart the server |
+| 6 | A write error that free space does not show was taken for corruption. | A maintainer's reading; the same run moved three logs away | Probe a write first |
+| 7 | When the write of its term file fails, Ratis renames the empty file into place. The log was then discarded as corrupt. With all three files empty, a test lost the whole coordinator state. | That run still discarded nine logs after fix 6, which was wrongly taken for the whole cause | Restore the term from the log; then none |
+| 8 | Ratis does not sync a snapshot that it receives. After a power loss, that coordinator discarded its log and recovered from its peers. | The run on separate machines | Sync it when it is loaded |
+
+Findings 1, 2, 3, 5 and 7 have regression tests. For 4 and 6, use `-Dfaults.pattern='FULL_DISK|PAUSE' -Dfaults.cycles=12`.
+Fix 8 has not been under a real power loss. Left open: Javalin logs an `IllegalStateException` for some aborted responses,
+with no effect seen on any client.
+
+## Planted bugs
+
+Each was compiled into a temporary copy of the product. `FaultHistoryTest` ran with its defaults and one coordinator.
+
+| Bug | Patch | Detection |
+|---|---|---|
+| Double count | One refresh in 500 is added twice | 5,849 `EXACTNESS` and 7,353 `SOUND_BOUNDS` violations |
+| Double count | One insert in 20 skips the duplicate check | 56 `EXACTLY_ONCE`, 43 `DURABILITY` |
+| Early acknowledgement | The primary acknowledges after its own sync | The expiry of an acknowledged batch got 404 |
+| Early acknowledgement | Appends are not synced | `SiteSimulationTest` and `ClusterSimulationTest` fail. Killing a process cannot show this: the page cache survives. |
+| Omitted site | Cuts drop unreachable sites | 829 `EXACTNESS`, 1,208 `SOUND_BOUNDS`, 11 `MONOTONIC_CUTS`. The answer showed the site at sequence 0, so `NO_OMITTED_SITE` did not apply. |
+| Omitted site | An unreachable site is held and not listed | 1 `FRESHNESS` |
+| Cut goes backwards | Approximate answers ignore the published cut | 93 `MONOTONIC_CUTS` |
+| Cut goes backwards | A restarted coordinator trusts its disk | `ApiContractTest` received an answer instead of a refusal |
+| Unsound bound | Bounds widen by an eighth of the inserted baskets | 14 `SOUND_BOUNDS` |
+| Unsound bound | `unlistedUpperBound = minCount - 1` | 139 `SOUND_BOUNDS` |
+| Leak | Replies carry 40 compressed item names | `LocalityTest` found them |
+
+## Runs
+
+No history had a violation. Runs that ended at a finding are not listed. The local runs shared a heavily loaded machine.
+
+| Run | Operations | Exact answers | Approximate answers, counts and watch states |
+|---|---|---|---|
+| Default, 3 sites and 1 coordinator | 3,310 | 628 | 801 |
+| Default, 2 sites, 2 aggregators and 3 coordinators | 2,094 | 1,559 | 961 |
+| Seed 4: 30 rounds of corrupt disks, 30 restarts of everything | 10,874 | 5,443 | 4,596 |
+| Seed 5: 24 rounds of full disks and pauses, 12 restarts of everything | 4,932 | 1,493 | 1,853 |
+| 36 short full-disk periods on the coordinators, after all fixes | 3,393 | 4,285 | 1,221 |
+| A full tmpfs and a restart on it, for each process; 1 and 3 coordinators | 1,400 | 3,486 | 1,555 |
+| 12 separate machines, before fixes 6 to 8 | 10,386 | 1,517 | 1,985 |
+
+The machines ran 3 coordinators, 2 aggregators, 3 sites and `RecordedLoad`, with TLS and tokens, for 195 s. Seven power
+losses dropped unsynced writes: of one copy, one coordinator, a whole site (twice), all coordinators, and all 11 servers
+(twice). After three of them, one node returned with an empty disk. Three partitions lasted 12 to 14 s, and one was one-way.
+After the two total power losses, every client had succeeded again within 17 and 19 s, of which 3 s were the outage.
+
+In `LocalityTest` the site sent 16 to 18 KB for 60,000 baskets, half of them planted. Its counter equalled the capture.
+
+## The counterexamples
+
+| Refuted rule | Test |
+|---|---|
+| Report a cap once | `MiningCounterexampleTest.capIsReportedAgainAfterItsReplyIsLost` |
+| Plan versions count up | `MiningCounterexampleTest.coordinatorWithAnOldCheckpointDoesNotConfusePlans` |
+| Apply a reply when its start equals the counted sequence | `MiningCounterexampleTest.repeatedPollRepliesApplyOnce` |
+| One counted sequence per site | `MiningCounterexampleTest.queryAtAHighThresholdDoesNotSkipChangesOfALowerTier` |
+| `unlistedUpperBound = minCount - 1` | `MiningCounterexampleTest.unlistedUpperBoundCoversItemsetsBelowTheFloor` |
+| On recovery the primary wins | `RecoveryTest.emptyPrimaryErasesNothing` |
+| The longer log wins | `RecoveryTest.oldPrimaryDiskWithLongerLogErasesNothing` |
+| Truncate to the last acknowledgement | `RecoveryTest.unacknowledgedRecordThatReplicaServedKeepsItsSequence` |
+| The incarnation is a stored counter | `ReplicationTest.delayedAppendFromEarlierIncarnationIsIgnored` |
+| No sync on recovery | `RecoveryTest.recordInPageCacheIsSyncedBeforeItsAcknowledgement` |
+
+## Reviews of changed tests
+
+"Require a write at every site after healing" had a valid reason: only a successful write clears the report of a failed
+one. It was stricter in one way, since every site had to accept a write. It was weaker in another: the old test required
+reconciliation and repair without any client write. `ClusterScenario` now requires both. Before the writes, the failed write
+is the only problem that a copy may report.
+
+`CoordinatorGroupTest.administratorAddsSiteToDeploymentWithTls` now awaits the new site's readiness after `add-site`,
+because a copy needs its assignment first. It keeps every assertion and adds one.
