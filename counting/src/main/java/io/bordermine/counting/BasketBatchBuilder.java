@@ -145,8 +145,7 @@ public final class BasketBatchBuilder {
       nameBytes[start + index] = bytes[offset + index];
       usedBits |= bytes[offset + index];
     }
-    // A byte outside ASCII is negative. Malformed bytes decode to U+FFFD, which encodes
-    // differently.
+    // A byte outside ASCII is negative. Malformed bytes do not survive a round trip.
     if (usedBits < 0
         && !UTF_8
             .encode(new String(bytes, offset, length, UTF_8))

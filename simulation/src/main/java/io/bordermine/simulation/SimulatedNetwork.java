@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The connections between all nodes. Without faults, each is reliable and ordered. */
 public final class SimulatedNetwork {
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
   private static final Connection.Peer UNRESTRICTED_PEER =
       new Connection.Peer() {
@@ -43,7 +44,6 @@ public final class SimulatedNetwork {
   private Predicate<Message> dropFilter = _ -> false;
   private Duration minDelay = Duration.ofMillis(1);
   private Duration jitter = Duration.ofMillis(9);
-  private Duration silenceTimeout = Duration.ofSeconds(10);
   private double lossRate;
   private double repeatRate;
   private double reorderRate;
@@ -71,11 +71,6 @@ public final class SimulatedNetwork {
     reorderRate = reorder;
   }
 
-  /** Sets how long a connection stays open while its peer is cut off, paused or without power. */
-  public void setSilenceTimeout(Duration timeout) {
-    silenceTimeout = timeout;
-  }
-
   /** Loses every message that matches {@code filter}. */
   public void setDropFilter(Predicate<Message> filter) {
     dropFilter = filter;
@@ -94,10 +89,6 @@ public final class SimulatedNetwork {
   /** Loses everything from {@code source} to {@code target}. The other direction is unaffected. */
   public void cutLink(String source, String target) {
     cutLinks.add(new Link(source, target));
-  }
-
-  public void restoreLink(String source, String target) {
-    cutLinks.remove(new Link(source, target));
   }
 
   /** Cuts both directions between {@code host} and every other existing node. */
@@ -175,9 +166,9 @@ public final class SimulatedNetwork {
     for (Endpoint endpoint : openEndpoints) {
       if (endpoint.receivesKeepalives()) {
         endpoint.lastKeepaliveTime = now;
-      } else if (now - endpoint.lastKeepaliveTime >= silenceTimeout.toNanos()
+      } else if (now - endpoint.lastKeepaliveTime >= SILENCE_TIMEOUT.toNanos()
           && endpoint.process.isResponsive()) {
-        endpoint.receiveClose("peer silent for " + silenceTimeout);
+        endpoint.receiveClose("peer silent for " + SILENCE_TIMEOUT);
       }
     }
     simulation.schedule(KEEPALIVE_INTERVAL, this::closeSilentConnections);

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, a wall clock and at most one running process. */
 public final class SimulatedNode {
+  private static final Duration MAX_DISK_DELAY = Duration.ofMillis(10);
+
   /** The wall-clock time at the start of every run, on a node without clock skew. */
   public static final Instant START_TIME = Instant.parse("2027-01-01T00:00:00Z");
 
@@ -17,7 +19,6 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
   private Duration clockSkew = Duration.ZERO;
-  private Duration maxDiskDelay = Duration.ofMillis(10);
   private Duration maxWorkerDelay = Duration.ofMillis(10);
 
   SimulatedNode(Simulation simulation, String host) {
@@ -46,7 +47,7 @@ public final class SimulatedNode {
         started,
         simulation.getNetwork().attachProcess(started),
         disk.mount(started::isRunning),
-        task -> started.executeWithin(maxDiskDelay, task),
+        task -> started.executeWithin(MAX_DISK_DELAY, task),
         workers,
         workers,
         1,
@@ -95,11 +96,6 @@ public final class SimulatedNode {
   /** Sets the offset of the wall clock. Monotonic time is not affected. */
   public void setClockSkew(Duration skew) {
     clockSkew = skew;
-  }
-
-  /** Sets the longest delay before a task on the disk executor runs. */
-  public void setMaxDiskDelay(Duration delay) {
-    maxDiskDelay = delay;
   }
 
   /** Sets the longest delay before a task on either worker pool runs. */

@@ -214,8 +214,7 @@ sealed class QueryExecution extends Execution permits WatchExecution {
     if (basis.equals(lastBasis)) {
       return;
     }
-    // A newer snapshot of the same tier would pass the expansion's cut and so delay the exact
-    // answer.
+    // A newer snapshot of this tier would pass the expansion's cut and delay the exact answer.
     if (lastSnapshot == null
         || lastBasis == null
         || lastBasis.floorSupport() != basis.floorSupport()) {

@@ -91,8 +91,7 @@ final class Reconciler {
   }
 
   private boolean mustResendLog(ReplicationReply reply) {
-    // Records of an old replica that remain after the whole log was sent extend it, and are
-    // fetched.
+    // An old replica's records beyond the end of the sent log extend that log, so they are fetched.
     boolean replicaIsOld =
         reply.getGeneration() < store.getGeneration()
             && index.isComplete()

@@ -80,10 +80,6 @@ final class SimulatedCluster {
       return new Shape(siteCount, count, coordinatorCount, borderBytes, engine);
     }
 
-    Shape withCoordinators(int count) {
-      return new Shape(siteCount, aggregatorCount, count, borderBytes, engine);
-    }
-
     Shape withEngine(EngineSettings settings) {
       return new Shape(siteCount, aggregatorCount, coordinatorCount, borderBytes, settings);
     }

@@ -79,11 +79,6 @@ public final class Chain {
     return siteSizes.length;
   }
 
-  /** Returns the number of regular baskets in any full window of a site. */
-  public long getSiteSize(int siteIndex) {
-    return siteSizes[siteIndex];
-  }
-
   /** Divides the history from {@code firstInterval} on into batches for bulk loading. */
   public List<BatchKey> splitHistory(int siteIndex, int firstInterval) {
     long intervals =
