@@ -18,12 +18,15 @@ import io.bordermine.cli.workload.GenerateCommand;
 import io.bordermine.cli.workload.ReplayCommand;
 import io.bordermine.core.BordermineException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of {@code bin/bordermine}. */
 @Command(
@@ -62,6 +65,7 @@ public final class Main {
   public static int runCommand(String... arguments) {
     return createCommandLine(arguments.length == 0 ? "" : arguments[0])
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler(Main::reportFailure)
         .execute(arguments);
   }
@@ -76,6 +80,16 @@ public final class Main {
     }
     COMMANDS.forEach(commandLine::addSubcommand);
     return commandLine.addSubcommand(CommandLine.HelpCommand.class);
+  }
+
+  /** Omits the usage text, which would scroll the message off the screen. */
+  private static int reportUsageError(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    PrintWriter errors = command.getErr();
+    errors.println("error: " + failure.getMessage());
+    UnmatchedArgumentException.printSuggestions(failure, errors);
+    errors.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return CommandLine.ExitCode.USAGE;
   }
 
   private static int reportFailure(

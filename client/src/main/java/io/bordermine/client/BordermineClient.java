@@ -149,7 +149,10 @@ public final class BordermineClient implements AutoCloseable {
   public <T> T callSite(String site, ApiRequest request, ResponseReader<T> reader) {
     List<URI> urls = settings.siteUrls().get(site);
     if (urls == null) {
-      throw new BordermineException(ErrorCode.NOT_FOUND, "the cluster has no site '" + site + "'");
+      throw new BordermineException(
+          ErrorCode.NOT_FOUND,
+          "the cluster has no site '%s'; its sites include %s"
+              .formatted(site, settings.siteUrls().keySet().stream().sorted().limit(5).toList()));
     }
     return siteNodes
         .computeIfAbsent(site, _ -> new NodeGroup(transport, urls, settings.retryTimeout()))

@@ -2,7 +2,9 @@ package io.bordermine.client;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,8 @@ public record ClusterFile(
 
   /** Reads {@code file} and resolves a relative {@code caFile} against its directory. */
   public static ClusterFile read(Path file) {
+    Validation.checkArgument(
+        !Files.notExists(file), file + " does not exist; `cluster start` creates a cluster");
     try {
       ClusterFile cluster = Json.MAPPER.readValue(file.toFile(), ClusterFile.class);
       return new ClusterFile(

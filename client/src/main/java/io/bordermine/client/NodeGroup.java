@@ -10,16 +10,22 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** Nodes that serve the same requests. A failed request is repeated at the next node. */
 final class NodeGroup {
   private static final long MIN_BACKOFF_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 400;
 
+  /** The attempt, after about 3 seconds of backoff, whose failure is logged. */
+  private static final int LOGGED_ATTEMPT = 14;
+
   private final HttpTransport transport;
   private final List<URI> urls;
   private final Duration retryTimeout;
+  private final AtomicBoolean failureLogged = new AtomicBoolean();
 
   /** The node that last accepted a request, which saves the redirect to the leader. */
   private volatile int preferredIndex;
@@ -76,6 +82,11 @@ final class NodeGroup {
               .filter(error -> error.getCode() != ErrorCode.UNAVAILABLE)
               .findFirst()
               .orElse(failures[0]);
+        }
+        if (attempt == LOGGED_ATTEMPT && !failureLogged.getAndSet(true)) {
+          // A static logger would add the initialization of logging to every command.
+          LoggerFactory.getLogger(NodeGroup.class)
+              .warn("{}; retrying for up to {} s", failure.getMessage(), retryTimeout.toSeconds());
         }
         Thread.sleep(Math.min(delayMillis, remainingMillis));
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);

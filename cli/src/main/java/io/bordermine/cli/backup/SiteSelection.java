@@ -19,8 +19,13 @@ final class SiteSelection {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
 
-  @Option(names = "--cluster", paramLabel = "FILE", required = true, description = "cluster.json.")
-  private Path clusterFile;
+  @Option(
+      names = "--cluster",
+      paramLabel = "PATH",
+      required = true,
+      defaultValue = "${env:BORDERMINE_CLUSTER}",
+      description = "cluster.json or its directory. Default: BORDERMINE_CLUSTER.")
+  private Path clusterPath;
 
   @Option(names = "--id", paramLabel = "ID", required = true, description = "The site process.")
   private String processId;
@@ -29,6 +34,7 @@ final class SiteSelection {
   private @Nullable String site;
 
   Path resolveLogDirectory() {
+    Path clusterFile = ClusterConfiguration.resolveFile(clusterPath);
     var process = ClusterConfiguration.readFile(clusterFile).getProcess(processId);
     return clusterFile
         .toAbsolutePath()
@@ -49,7 +55,9 @@ final class SiteSelection {
 
   private String resolveSite() {
     List<String> hosted =
-        ClusterConfiguration.readFile(clusterFile).listHostedSites(processId).stream()
+        ClusterConfiguration.readFile(ClusterConfiguration.resolveFile(clusterPath))
+            .listHostedSites(processId)
+            .stream()
             .map(SiteConfiguration::id)
             .toList();
     if (site == null ? hosted.size() != 1 : !hosted.contains(site)) {

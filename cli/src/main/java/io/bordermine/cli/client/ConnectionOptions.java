@@ -1,10 +1,11 @@
 package io.bordermine.cli.client;
 
-import io.bordermine.cli.options.UsageException;
+import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile;
+import io.bordermine.core.Validation;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -61,7 +62,8 @@ public final class ConnectionOptions {
     ClientSettings settings = getSettings();
     if (!urls.isEmpty()) {
       if (site == null) {
-        throw new UsageException("a write needs --cluster, or --site and the --url of that site");
+        throw Validation.createError(
+            "a write needs --cluster, or --site and the --url of that site");
       }
       settings = settings.withSiteUrls(Map.of(site, urls));
     } else if (site != null && settings.token() != null && settings.siteUrls().containsKey(site)) {
@@ -81,7 +83,7 @@ public final class ConnectionOptions {
   public ClientSettings getSettings() {
     for (URI url : urls) {
       if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
-        throw new UsageException("--url must have the form http(s)://HOST:PORT, but is " + url);
+        throw Validation.createError("--url must have the form http(s)://HOST:PORT, but is " + url);
       }
     }
     ClientSettings base =
@@ -98,9 +100,9 @@ public final class ConnectionOptions {
   /** Returns the path of {@code cluster.json}. */
   public Path getClusterPath() {
     if (clusterPath == null) {
-      throw new UsageException("pass --cluster DIR/cluster.json or set BORDERMINE_CLUSTER");
+      throw Validation.createError("pass --cluster DIR/cluster.json or set BORDERMINE_CLUSTER");
     }
-    return Files.isDirectory(clusterPath) ? clusterPath.resolve("cluster.json") : clusterPath;
+    return ClusterConfiguration.resolveFile(clusterPath);
   }
 
   public ClusterFile readClusterFile() {
@@ -112,14 +114,14 @@ public final class ConnectionOptions {
     try {
       token = tokenFile == null ? System.getenv("BORDERMINE_TOKEN") : Files.readString(tokenFile);
     } catch (IOException e) {
-      throw new UsageException("cannot read --token-file: " + e);
+      throw Validation.createError("cannot read --token-file: " + e);
     }
     if (token == null || token.isBlank()) {
       return null;
     }
     // The JDK's error for an invalid header value would print the token.
     if (!token.strip().matches("\\p{Graph}+")) {
-      throw new UsageException("--token-file or BORDERMINE_TOKEN must hold exactly one token");
+      throw Validation.createError("--token-file or BORDERMINE_TOKEN must hold exactly one token");
     }
     return token.strip();
   }

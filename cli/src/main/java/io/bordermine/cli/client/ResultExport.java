@@ -1,12 +1,12 @@
 package io.bordermine.cli.client;
 
 import io.bordermine.cli.options.OutputOptions;
-import io.bordermine.cli.options.UsageException;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.QueryAnswer;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ final class ResultExport {
       Map<String, Object> parameters,
       boolean approximateAllowed) {
     if (limit != null && limit < 0) {
-      throw new UsageException("--limit must be at least 0, but is " + limit);
+      throw Validation.createError("--limit must be at least 0, but is " + limit);
     }
     Map<String, Object> fields = new HashMap<>(query);
     fields.put("limit", 0);

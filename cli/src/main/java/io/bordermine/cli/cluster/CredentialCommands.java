@@ -1,9 +1,9 @@
 package io.bordermine.cli.cluster;
 
-import static io.bordermine.cli.configuration.Validation.checkArgument;
+import static io.bordermine.core.Validation.checkArgument;
 
 import io.bordermine.cli.configuration.ProcessConfiguration;
-import io.bordermine.cli.configuration.Validation;
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Token;
 import java.io.IOException;
@@ -40,10 +40,18 @@ abstract class CredentialCommands implements Callable<Integer> {
     @Parameters(paramLabel = "NAME", description = "The holder, by which it can be revoked.")
     private String name;
 
-    @Option(names = "--role", required = true, description = "${COMPLETION-CANDIDATES}.")
+    @Option(
+        names = "--role",
+        paramLabel = "ROLE",
+        required = true,
+        description = "${COMPLETION-CANDIDATES}.")
     private Token.Role role;
 
-    @Option(names = "--site", defaultValue = "", description = "The site of an ingestion token.")
+    @Option(
+        names = "--site",
+        paramLabel = "SITE",
+        defaultValue = "",
+        description = "The site of an ingestion token.")
     private String site;
 
     @Override

@@ -3,7 +3,7 @@ package io.bordermine.cli.cluster;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
 import io.bordermine.cli.configuration.SiteConfiguration;
-import io.bordermine.cli.configuration.Validation;
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.security.Loopback;
 import java.net.URI;
 import java.nio.file.Path;

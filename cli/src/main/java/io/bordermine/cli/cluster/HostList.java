@@ -1,9 +1,9 @@
 package io.bordermine.cli.cluster;
 
-import static io.bordermine.cli.configuration.Validation.checkArgument;
+import static io.bordermine.core.Validation.checkArgument;
 
-import io.bordermine.cli.configuration.Validation;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Validation;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;

@@ -1,13 +1,14 @@
 package io.bordermine.cli.cluster;
 
-import static io.bordermine.cli.configuration.Validation.checkRange;
+import static io.bordermine.core.Validation.checkArgument;
+import static io.bordermine.core.Validation.checkRange;
 
 import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.cli.configuration.ClusterSettings;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
 import io.bordermine.cli.configuration.SiteConfiguration;
-import io.bordermine.cli.configuration.Validation;
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.transport.LinkLimit;
 import java.net.URI;
 import java.nio.file.Path;
@@ -60,6 +61,7 @@ final class LocalLayout {
 
   ClusterConfiguration createConfiguration(Path directory) {
     int nodesPerSite = spares ? 3 : 2;
+    checkArgument(siteCount != 0, directory + " has no cluster; pass --sites N to create one");
     checkRange("--sites", siteCount, 1, 100_000);
     checkRange("--coordinators", coordinatorCount, 1, 3);
     checkRange("--aggregators", aggregatorCount, 0, 10_000);

@@ -23,6 +23,7 @@ final class SettingsOptions {
 
   @Option(
       names = "--alpha",
+      paramLabel = "X",
       description = "The sum of the sites' quotas, as a fraction of the floor count.")
   private @Nullable Double alpha;
 

@@ -1,13 +1,13 @@
 package io.bordermine.cli.cluster;
 
-import static io.bordermine.cli.configuration.Validation.checkArgument;
+import static io.bordermine.core.Validation.checkArgument;
 
 import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
 import io.bordermine.cli.configuration.SiteConfiguration;
 import io.bordermine.cli.configuration.StrictJson;
-import io.bordermine.cli.configuration.Validation;
+import io.bordermine.core.Validation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,10 +1,12 @@
 package io.bordermine.cli.configuration;
 
-import static io.bordermine.cli.configuration.Validation.checkArgument;
-import static io.bordermine.cli.configuration.Validation.checkUnique;
+import static io.bordermine.core.Validation.checkArgument;
+import static io.bordermine.core.Validation.checkUnique;
 
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.security.Loopback;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -62,11 +64,22 @@ public record ClusterConfiguration(
     return create(clusterId, caFile, newSettings, processes, sites);
   }
 
+  /** Returns the cluster file for a value of {@code --cluster}, which may be its directory. */
+  public static Path resolveFile(Path path) {
+    return Files.isDirectory(path) ? path.resolve(FILE_NAME) : path;
+  }
+
   public ProcessConfiguration getProcess(String id) {
     return processes.stream()
         .filter(process -> process.id().equals(id))
         .findFirst()
-        .orElseThrow(() -> Validation.createError(FILE_NAME + " has no process with id " + id));
+        .orElseThrow(() ->
+            Validation.createError(
+                "%s has no process with id %s; its processes include %s"
+                    .formatted(
+                        FILE_NAME,
+                        id,
+                        processes.stream().map(ProcessConfiguration::id).limit(5).toList())));
   }
 
   public List<ProcessConfiguration> listProcesses(Role role) {

@@ -1,6 +1,7 @@
 package io.bordermine.cli.configuration;
 
 import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.core.Validation;
 import org.jspecify.annotations.Nullable;
 
 /**

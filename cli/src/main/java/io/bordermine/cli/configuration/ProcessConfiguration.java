@@ -1,5 +1,6 @@
 package io.bordermine.cli.configuration;
 
+import io.bordermine.core.Validation;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 

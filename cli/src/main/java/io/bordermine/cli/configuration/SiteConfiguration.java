@@ -1,5 +1,6 @@
 package io.bordermine.cli.configuration;
 
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.transport.LinkLimit;
 import java.util.List;
 import java.util.stream.Stream;

@@ -3,6 +3,7 @@ package io.bordermine.cli.configuration;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
@@ -12,6 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SerializationFeature;
@@ -46,6 +48,8 @@ public final class StrictJson {
   public static <T> T readFile(Path file, Class<T> type) {
     try {
       return MAPPER.readValue(file.toFile(), type);
+    } catch (JacksonIOException e) {
+      throw Validation.createError("cannot read " + e.getOriginalMessage());
     } catch (JacksonException e) {
       String path =
           e.getPath().stream()

@@ -2,11 +2,11 @@ package io.bordermine.cli.ingest;
 
 import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.cli.ingest.LoggedBatches.LoggedBatch;
-import io.bordermine.cli.options.UsageException;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,7 +48,7 @@ public final class ExpireCommand implements Runnable {
       } else if (source == null && statedSite != null && !batchIds.isEmpty()) {
         pool.runForEach(batchIds, batchId -> countReply(client.expireBatch(statedSite, batchId)));
       } else {
-        throw new UsageException("pass either --source NAME, or --site SITE and batch ids");
+        throw Validation.createError("pass either --source NAME, or --site SITE and batch ids");
       }
     }
     System.out.printf("%d baskets in %d batches expired%n", basketCount.get(), batchCount.get());

@@ -2,9 +2,9 @@ package io.bordermine.cli.ingest;
 
 import io.bordermine.cli.ingest.BatchId.Partition;
 import io.bordermine.cli.ingest.Destination.Routing;
-import io.bordermine.cli.options.UsageException;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Validation;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.BasketReader;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ final class FileIngester {
 
   private BatchPlanner createPlanner(Path file, BasketChunk firstChunk) {
     if (settings.date != null && firstChunk.date() != null) {
-      throw new UsageException(
+      throw Validation.createError(
           "the input has a date column; omit --date or pass --date-column none");
     }
     Destination destination = selectDestination(firstChunk);
@@ -81,7 +81,7 @@ final class FileIngester {
     if (sites.size() == 1) {
       return new Destination(Routing.SITE, client.getSites().getFirst(), settings.date);
     }
-    throw new UsageException(
+    throw Validation.createError(
         "the input has no site column; pass --site SITE, --site-column NAME, or --spread to divide it among all sites");
   }
 
@@ -109,7 +109,7 @@ final class FileIngester {
     }
     if (settings.site != null) {
       if (sites.contains(site) && !site.equals(settings.site)) {
-        throw new UsageException(
+        throw Validation.createError(
             "the site column has %s, but --site is %s; omit --site".formatted(site, settings.site));
       }
       return new Partition(null, chunk.date());
@@ -117,7 +117,7 @@ final class FileIngester {
     if (!log.hasLog(site)) {
       throw logFailures.getOrDefault(
           site,
-          new UsageException(
+          Validation.createError(
               "the site column has '%s', which is not a site of the cluster; correct it, or pass --site or --spread"
                   .formatted(site)));
     }

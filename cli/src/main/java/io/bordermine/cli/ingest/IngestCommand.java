@@ -2,25 +2,28 @@ package io.bordermine.cli.ingest;
 
 import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.cli.options.InputOptions;
-import io.bordermine.cli.options.UsageException;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 /** The command {@code ingest}. */
 @Command(
@@ -45,6 +48,7 @@ public final class IngestCommand implements Runnable {
 
   @Option(
       names = "--date",
+      converter = DateConverter.class,
       paramLabel = "YYYY-MM-DD",
       description = "Date of the baskets. Default: the date column, or the day of arrival.")
   private @Nullable LocalDate date;
@@ -104,22 +108,22 @@ public final class IngestCommand implements Runnable {
 
   private void validateOptions() {
     if (site != null && spread) {
-      throw new UsageException("pass only one of --site and --spread");
+      throw Validation.createError("pass only one of --site and --spread");
     }
     if (batchId != null && (site == null || source != null)) {
-      throw new UsageException("--batch-id needs --site and excludes --source");
+      throw Validation.createError("--batch-id needs --site and excludes --source");
     }
     if ((batchId != null || source != null) && files.size() > 1) {
-      throw new UsageException("--batch-id and --source need exactly one FILE");
+      throw Validation.createError("--batch-id and --source need exactly one FILE");
     }
     if (source != null && !source.matches("[\\w.-]{1,64}")) {
-      throw new UsageException(
+      throw Validation.createError(
           "--source must have 1 to 64 ASCII letters, digits, '.', '_' or '-', but is '"
               + source
               + "'");
     }
     if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
-      throw new UsageException(
+      throw Validation.createError(
           "--parallelism must be from 1 to %d, but is %d".formatted(MAX_PARALLELISM, parallelism));
     }
   }
@@ -173,5 +177,16 @@ public final class IngestCommand implements Runnable {
       throw e;
     }
     System.out.println(file + ": " + counts.get() + " (" + reference + ")");
+  }
+
+  static final class DateConverter implements ITypeConverter<LocalDate> {
+    @Override
+    public LocalDate convert(String text) {
+      try {
+        return LocalDate.parse(text);
+      } catch (DateTimeParseException malformed) {
+        throw new TypeConversionException("'" + text + "' is not a date of the form YYYY-MM-DD");
+      }
+    }
   }
 }

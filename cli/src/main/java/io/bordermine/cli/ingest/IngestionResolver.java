@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.cli.ingest.BatchId.Partition;
 import io.bordermine.cli.ingest.LoggedBatches.LoggedBatch;
-import io.bordermine.cli.options.UsageException;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Digests;
+import io.bordermine.core.Validation;
 import io.bordermine.formats.InputFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ final class IngestionResolver {
                 .thenComparing(Ingestion::source))
         .forEachOrdered(
             other -> matchCounts.put(other, countEqualBaskets(other, partition, baskets)));
-    UsageException conflict = null;
+    BordermineException conflict = null;
     for (Map.Entry<Ingestion, Long> entry : matchCounts.entrySet()) {
       Ingestion other = entry.getKey();
       long matchCount = entry.getValue();
@@ -78,8 +79,8 @@ final class IngestionResolver {
     return new Ingestion(source, generation, destination);
   }
 
-  static UsageException createConflictError(Ingestion other, String relation) {
-    return new UsageException(
+  static BordermineException createConflictError(Ingestion other, String relation) {
+    return Validation.createError(
         """
         %1$s the source %2$s, which was ingested with %3$s.
           To continue that ingestion, use its input and options, and pass --source %2$s

@@ -1,11 +1,12 @@
 package io.bordermine.cli.mine;
 
+import static io.bordermine.core.Validation.checkRange;
+
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.RuleOptions;
 import io.bordermine.cli.options.ThresholdOptions;
-import io.bordermine.cli.options.UsageException;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.ItemsetFilter;
@@ -72,10 +73,10 @@ public final class MineCommand implements Runnable {
 
   @Override
   public void run() {
-    checkRange("--threads", threadCount, MAX_THREAD_COUNT);
-    checkRange("--max-itemsets", maxItemsets, MAX_ITEMSET_LIMIT);
+    checkRange("--threads", threadCount, 1, MAX_THREAD_COUNT);
+    checkRange("--max-itemsets", maxItemsets, 1, MAX_ITEMSET_LIMIT);
     if (topK != null) {
-      checkRange("--top-k", topK, maxItemsets);
+      checkRange("--top-k", topK, 1, maxItemsets);
     }
     rules |= ruleOptions.isPresent();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
@@ -131,12 +132,5 @@ public final class MineCommand implements Runnable {
             ? TopKSearch.findCandidates(topK, INITIAL_TOP_K_SUPPORT, select)
             : select.apply(threshold))
         .keepTop(topK);
-  }
-
-  private static void checkRange(String option, int value, int maximum) {
-    if (value < 1 || value > maximum) {
-      throw new UsageException(
-          "%s must be from 1 to %d, but is %d".formatted(option, maximum, value));
-    }
   }
 }

@@ -3,7 +3,7 @@ package io.bordermine.cli.node;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.bordermine.cli.configuration.StrictJson;
-import io.bordermine.cli.configuration.Validation;
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;

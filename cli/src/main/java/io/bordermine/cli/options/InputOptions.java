@@ -1,5 +1,6 @@
 package io.bordermine.cli.options;
 
+import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.ColumnRole;
@@ -87,7 +88,7 @@ public final class InputOptions {
       return '\t';
     }
     if (separator.length() != 1) {
-      throw new UsageException(
+      throw Validation.createError(
           "--separator must be one character or 'tab', but is '" + separator + "'");
     }
     return separator.charAt(0);

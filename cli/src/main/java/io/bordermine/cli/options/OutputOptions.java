@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.export.OutputFormat;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -45,6 +46,9 @@ public final class OutputOptions {
       case "csv" -> OutputFormat.CSV;
       case "ndjson", "jsonl" -> OutputFormat.NDJSON;
       case "parquet" -> OutputFormat.PARQUET;
+      case "json", "ods", "xls", "xlsx" ->
+          throw Validation.createError(
+              "--output " + file + " names an unsupported format; use .csv, .ndjson or .parquet");
       default -> OutputFormat.TABLE;
     };
   }
@@ -85,7 +89,7 @@ public final class OutputOptions {
         }
       }
     } catch (IOException e) {
-      throw new UsageException("cannot write --output " + file + ": " + e.getMessage());
+      throw Validation.createError("cannot write --output " + file + ": " + e.getMessage());
     }
   }
 

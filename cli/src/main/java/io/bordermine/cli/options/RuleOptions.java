@@ -1,5 +1,6 @@
 package io.bordermine.cli.options;
 
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleQuery;
 import java.math.BigDecimal;
@@ -103,7 +104,7 @@ public final class RuleOptions {
     try {
       minimums.put(measure, RuleQuery.parseMinimum(text));
     } catch (NumberFormatException e) {
-      throw new UsageException(
+      throw Validation.createError(
           "--min-%s must be a number or a percentage, but is '%s'"
               .formatted(measure.name().toLowerCase(Locale.ROOT), text));
     }

@@ -1,6 +1,7 @@
 package io.bordermine.cli.options;
 
 import io.bordermine.core.Threshold;
+import io.bordermine.core.Validation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -28,7 +29,7 @@ public final class ThresholdOptions {
     if (minCount != null && minSupport == null) {
       return new Threshold.MinCount(minCount);
     }
-    throw new UsageException("pass exactly one of --min-support and --min-count");
+    throw Validation.createError("pass exactly one of --min-support and --min-count");
   }
 
   /** Returns the threshold as a field of an API request. */

@@ -4,9 +4,9 @@ import static io.bordermine.cli.workload.ScenarioOptions.checkMinimum;
 
 import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.cli.cluster.LocalCluster;
-import io.bordermine.cli.options.UsageException;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClusterFile;
+import io.bordermine.core.Validation;
 import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.replay.LocalSites;
 import io.bordermine.workload.replay.RemoteSites;
@@ -55,6 +55,7 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Option(
       names = "--role",
+      paramLabel = "ROLE",
       description =
           "all (default), or one part of a replay on several machines: load, sites or analysts.")
   private Role role = Role.ALL;
@@ -133,7 +134,7 @@ public final class ReplayCommand implements Callable<Integer> {
     List<String> expectedSites =
         IntStream.range(0, scenario.siteCount()).mapToObj(Chain::formatSiteId).toList();
     if (!cluster.getSiteUrls().keySet().equals(Set.copyOf(expectedSites))) {
-      throw new UsageException(
+      throw Validation.createError(
           "the workload needs the sites site-000 to %s, but the cluster has %d sites; pass --sites or --scale"
               .formatted(expectedSites.getLast(), cluster.sites().size()));
     }
@@ -182,7 +183,7 @@ public final class ReplayCommand implements Callable<Integer> {
     if (exchangeUrl == null
         || !"http".equals(exchangeUrl.getScheme())
         || exchangeUrl.getPort() < 0) {
-      throw new UsageException(
+      throw Validation.createError(
           "--exchange must have the form http://HOST:PORT, but is " + exchangeUrl);
     }
     return exchangeUrl;

@@ -2,8 +2,8 @@ package io.bordermine.cli.workload;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.bordermine.cli.options.UsageException;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.Validation;
 import io.bordermine.workload.replay.Scenario;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -38,15 +38,22 @@ final class ScenarioOptions {
   /** With this many median think times in a run, 40 analysts send a little over 1,000 queries. */
   private static final int THINK_TIMES_PER_RUN = 40;
 
-  @Option(names = "--workload", description = "ordinary (default), sale, growth or faults.")
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "ordinary (default), sale, growth or faults.")
   private Scenario.Workload workload = Scenario.Workload.ORDINARY;
 
   @Option(
       names = "--scale",
+      paramLabel = "NAME",
       description = "small (default; 16 sites, 1M baskets), medium (600, 20M) or full (600, 4.5B).")
   private Scale scale = Scale.SMALL;
 
-  @Option(names = "--seed", description = "Seed of the data and the analysts. Default: 1.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed of the data and the analysts. Default: 1.")
   private long seed = 1;
 
   @Option(names = "--sites", paramLabel = "N", description = "Sites of the whole cluster.")
@@ -100,6 +107,7 @@ final class ScenarioOptions {
 
   @Option(
       names = "--allow-lag",
+      paramLabel = "SITES",
       description = "none, slow or unreachable. Default: slow for faults, else none.")
   private @Nullable AllowLag allowLag;
 
@@ -125,7 +133,7 @@ final class ScenarioOptions {
 
   static <T extends Number> T checkMinimum(String option, T value, int minimum) {
     if (!Double.isFinite(value.doubleValue()) || value.doubleValue() < minimum) {
-      throw new UsageException(
+      throw Validation.createError(
           option + " must be a number of at least " + minimum + ", but is " + value);
     }
     return value;

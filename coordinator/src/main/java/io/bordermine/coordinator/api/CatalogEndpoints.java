@@ -1,8 +1,8 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.CatalogStore;
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
-import io.bordermine.core.analysis.Parameters;
 import io.javalin.http.Context;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -70,7 +70,7 @@ final class CatalogEndpoints {
     fields.rejectUnknownNames();
     // A numeric code may have lost leading zeros.
     if (item.code().isEmpty() || !json.path("code").isString()) {
-      throw Parameters.createError(description + ".code must be a non-empty string");
+      throw Validation.createError(description + ".code must be a non-empty string");
     }
     return item;
   }

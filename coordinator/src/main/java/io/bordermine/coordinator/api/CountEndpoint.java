@@ -2,7 +2,7 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.ItemsetTable;
-import io.bordermine.core.analysis.Parameters;
+import io.bordermine.core.Validation;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,12 +46,12 @@ record CountEndpoint(QueryEngine engine) {
   }
 
   private static List<List<String>> readItemsets(List<JsonNode> arrays) {
-    Parameters.checkRange("the length of itemsets", arrays.size(), 1, MAX_ITEMSET_COUNT);
+    Validation.checkRange("the length of itemsets", arrays.size(), 1, MAX_ITEMSET_COUNT);
     List<List<String>> itemsets = new ArrayList<>();
     for (JsonNode array : arrays) {
       String name = "itemsets[" + itemsets.size() + "]";
       List<String> items = RequestParameters.toStrings(name, array);
-      Parameters.checkRange("the length of " + name, items.size(), 1, MAX_ITEMSET_LENGTH);
+      Validation.checkRange("the length of " + name, items.size(), 1, MAX_ITEMSET_LENGTH);
       itemsets.add(items.stream().distinct().sorted(ItemsetTable.ITEM_ORDER).toList());
     }
     return itemsets;

@@ -1,10 +1,12 @@
 package io.bordermine.coordinator.api;
 
+import static io.bordermine.core.Validation.checkIdentifier;
+
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
-import io.bordermine.core.analysis.Parameters;
+import io.bordermine.core.Validation;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.server.Access;
@@ -31,7 +33,6 @@ import tools.jackson.databind.JsonNode;
 public record MembershipApi(
     MembershipService membership, LeaderRouter router, BiPredicate<String, String> isConfigured) {
   private static final String SITE_PATH = "/v1/membership/sites/{site}";
-  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,99}");
 
   private record MembershipJson(long version, List<SiteJson> sites, List<ChangeJson> changes) {}
 
@@ -86,7 +87,7 @@ public record MembershipApi(
       nodes.add(readNode("nodes[" + nodes.size() + "]", node));
     }
     parameters.rejectUnknownNames();
-    Parameters.checkRange("the length of nodes", nodes.size(), 2, 16);
+    Validation.checkRange("the length of nodes", nodes.size(), 2, 16);
     nodes.forEach(node -> requireConfigured(getSite(context), node));
     return membership.addSite(
         new SiteNodes(
@@ -108,7 +109,7 @@ public record MembershipApi(
 
   private void requireConfigured(String site, NodeEndpoint node) {
     if (!isConfigured.test(site, node.getId())) {
-      throw Parameters.createError(
+      throw Validation.createError(
           "the coordinator's cluster.json has no node %s of site %s; copy its new bundle first"
               .formatted(node.getId(), site));
     }
@@ -121,7 +122,7 @@ public record MembershipApi(
     long nodePort =
         fields
             .findLong("nodePort", 1, 65535)
-            .orElseThrow(() -> Parameters.createError(name + ".nodePort is required"));
+            .orElseThrow(() -> Validation.createError(name + ".nodePort is required"));
     fields.rejectUnknownNames();
     return NodeEndpoint.newBuilder()
         .setId(id)
@@ -141,19 +142,11 @@ public record MembershipApi(
     } catch (URISyntaxException malformed) {
       // Reported below.
     }
-    throw Parameters.createError(name + " must have the form http(s)://HOST:PORT");
+    throw Validation.createError(name + " must have the form http(s)://HOST:PORT");
   }
 
   private static String getSite(Context context) {
     return checkIdentifier("site", context.pathParam("site"));
-  }
-
-  private static String checkIdentifier(String name, String value) {
-    if (!IDENTIFIER.matcher(value).matches()) {
-      throw Parameters.createError(
-          "%s is '%.100s', expected 1 to 100 letters, digits, '-' and '_'".formatted(name, value));
-    }
-    return value;
   }
 
   private static SiteJson describeSite(SiteRecord site) {

@@ -5,11 +5,11 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
-import io.bordermine.core.analysis.Parameters;
 import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.runtime.Cancellable;
@@ -110,10 +110,10 @@ final class QueryEndpoint {
 
     void searchTopK() {
       if (view.topK() == ResultView.NO_TOP_K) {
-        throw Parameters.createError("one of minSupport, minCount and topK is required");
+        throw Validation.createError("one of minSupport, minCount and topK is required");
       }
       if (view.filter().kind() == ItemsetKind.MAXIMAL) {
-        throw Parameters.createError("kind 'maximal' requires minSupport or minCount");
+        throw Validation.createError("kind 'maximal' requires minSupport or minCount");
       }
       TopKSearch.findCandidates(
           view.topK(),

@@ -1,9 +1,9 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.core.Threshold;
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
-import io.bordermine.core.analysis.Parameters;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleQuery;
 import java.math.BigDecimal;
@@ -26,7 +26,7 @@ final class QueryParameters {
             .findLong("minCount", Long.MIN_VALUE, Long.MAX_VALUE)
             .map(Threshold.MinCount::new);
     if (minSupport.isPresent() && minCount.isPresent()) {
-      throw Parameters.createError("pass either minSupport or minCount, not both");
+      throw Validation.createError("pass either minSupport or minCount, not both");
     }
     return minSupport.or(() -> minCount);
   }

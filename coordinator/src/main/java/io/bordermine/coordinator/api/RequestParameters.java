@@ -1,10 +1,10 @@
 package io.bordermine.coordinator.api;
 
-import static io.bordermine.core.analysis.Parameters.createError;
+import static io.bordermine.core.Validation.createError;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.core.analysis.Parameters;
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.RuleQuery;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -109,7 +109,7 @@ final class RequestParameters {
         .map(text -> {
           try {
             long value = new BigDecimal(text).longValueExact();
-            return Parameters.checkRange(name, value, minimum, maximum);
+            return Validation.checkRange(name, value, minimum, maximum);
           } catch (NumberFormatException | ArithmeticException e) {
             throw createTypeError(name, "a 64-bit integer", fields.get(name));
           }

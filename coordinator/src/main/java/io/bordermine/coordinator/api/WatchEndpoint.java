@@ -4,11 +4,11 @@ import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetDifference;
 import io.bordermine.core.analysis.ItemsetSelection;
-import io.bordermine.core.analysis.Parameters;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
@@ -35,10 +35,10 @@ record WatchEndpoint(QueryEngine engine, ResultStore results, Supplier<ItemCatal
     String resumeToken = parameters.findText("resumeToken").orElse("");
     parameters.rejectUnknownNames();
     if (threshold.isEmpty()) {
-      throw Parameters.createError("one of minSupport and minCount is required");
+      throw Validation.createError("one of minSupport and minCount is required");
     }
     if (!resumeToken.matches("([0-9a-f]{32})?")) {
-      throw Parameters.createError(
+      throw Validation.createError(
           "resumeToken must be copied from a watch line, but is '" + resumeToken + "'");
     }
     results.checkCapacity();

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.state;
 
+import static io.bordermine.core.Validation.checkArgument;
+
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
@@ -139,12 +141,6 @@ record MembershipEditor(ClusterState state, long timeMillis) {
     if (!state.getSite(site).equals(observed)) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE, "the nodes of site " + site + " changed concurrently");
-    }
-  }
-
-  static void checkArgument(boolean condition, String message) {
-    if (!condition) {
-      throw new BordermineException(ErrorCode.INVALID_ARGUMENT, message);
     }
   }
 

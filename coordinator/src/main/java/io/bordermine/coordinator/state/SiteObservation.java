@@ -4,6 +4,7 @@ import io.bordermine.coordinator.EngineStatus.NodeStatus;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.Comparator;
@@ -58,7 +59,7 @@ record SiteObservation(
     if (known && (sameId || (peer.isEmpty() && !nodes.spares().contains(requested)))) {
       return Optional.empty();
     }
-    MembershipEditor.checkArgument(
+    Validation.checkArgument(
         nodes.findNode(nodeId).isPresent(), "site " + nodes.site() + " has no node " + nodeId);
     if (requested == null && peer.isEmpty()) {
       return Optional.empty();
@@ -74,7 +75,7 @@ record SiteObservation(
     String summary =
         "node " + nodeId + " by " + replacement.getId() + " at " + replacement.getUrl();
     boolean isSpare = peer.isPresent() && nodes.spares().contains(replacement);
-    MembershipEditor.checkArgument(
+    Validation.checkArgument(
         sameId || isSpare || nodes.findNode(replacement.getId()).isEmpty(),
         "site " + nodes.site() + " already has a node " + replacement.getId());
     SiteNodes changed = isSpare ? nodes : nodes.substituteNode(nodeId, replacement);

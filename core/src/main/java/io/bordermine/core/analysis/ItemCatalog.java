@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.Validation;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ public final class ItemCatalog {
     for (Item item : items) {
       Item previous = itemsByCode.put(item.code(), item);
       if (previous != null && !previous.equals(item)) {
-        throw Parameters.createError(
+        throw Validation.createError(
             "the catalog has two different entries for code '" + item.code() + "'");
       }
     }

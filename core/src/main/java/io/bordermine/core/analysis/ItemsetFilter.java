@@ -1,6 +1,7 @@
 package io.bordermine.core.analysis;
 
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Validation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -32,9 +33,9 @@ public record ItemsetFilter(
   public static final ItemsetFilter NONE = ofKind(ItemsetKind.ALL);
 
   public ItemsetFilter {
-    Parameters.checkRange("minLength", minLength, 1, Integer.MAX_VALUE);
-    Parameters.checkRange("maxLength", maxLength, minLength, Integer.MAX_VALUE);
-    Parameters.checkRange(
+    Validation.checkRange("minLength", minLength, 1, Integer.MAX_VALUE);
+    Validation.checkRange("maxLength", maxLength, minLength, Integer.MAX_VALUE);
+    Validation.checkRange(
         "the total number of include items, includeCategory values and search words",
         (long) include.size() + includeCategories.size() + splitWords(search).size(),
         0,

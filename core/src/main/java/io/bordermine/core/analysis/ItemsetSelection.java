@@ -1,6 +1,7 @@
 package io.bordermine.core.analysis;
 
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Validation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -58,7 +59,7 @@ public final class ItemsetSelection {
 
   /** Keeps the {@code topK} highest counts. Ties go to the shorter itemset, then by item order. */
   public ItemsetSelection keepTop(int topK) {
-    Parameters.checkRange("topK", topK, 1, Integer.MAX_VALUE);
+    Validation.checkRange("topK", topK, 1, Integer.MAX_VALUE);
     int end = Math.min(topK, getRowCount());
     while (end < getRowCount() && table.counts()[getRow(end)] == table.counts()[getRow(end - 1)]) {
       end++;

@@ -1,6 +1,7 @@
 package io.bordermine.core.analysis;
 
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Validation;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -61,7 +62,7 @@ public final class RuleGenerator {
       ItemsetSelection itemsets, RuleQuery query, IntConsumer onProgress) {
     FrequentItemsets source = itemsets.getSource();
     if (source.getTable().bounds() != null) {
-      throw Parameters.createError("rules need an exact result, but this result is approximate");
+      throw Validation.createError("rules need an exact result, but this result is approximate");
     }
     RuleGenerator generator = new RuleGenerator(source, query, onProgress);
     // The highest lifts come last, with the lowest counts. A sample gives a cutoff from the start.

@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.Validation;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +23,11 @@ public record RuleQuery(
     int offset,
     int limit) {
   public RuleQuery {
-    Parameters.checkRange("maxAntecedentLength", maxAntecedentLength, 1, Integer.MAX_VALUE);
-    Parameters.checkRange("maxConsequentLength", maxConsequentLength, 1, Integer.MAX_VALUE);
+    Validation.checkRange("maxAntecedentLength", maxAntecedentLength, 1, Integer.MAX_VALUE);
+    Validation.checkRange("maxConsequentLength", maxConsequentLength, 1, Integer.MAX_VALUE);
     BigDecimal minConfidence = minimums.getOrDefault(RuleMeasure.CONFIDENCE, BigDecimal.ZERO);
     if (minConfidence.signum() < 0 || minConfidence.compareTo(BigDecimal.ONE) > 0) {
-      throw Parameters.createError(
+      throw Validation.createError(
           "minConfidence must be a fraction from 0 to 1 (such as 0.6) or a percentage (such as"
               + " 60%), but is "
               + minConfidence);

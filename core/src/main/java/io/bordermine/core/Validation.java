@@ -1,13 +1,11 @@
-package io.bordermine.cli.configuration;
+package io.bordermine.core;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Checks of settings and options, which fail with {@code INVALID_ARGUMENT}. */
+/** Checks of request parameters, options and settings, which fail with {@code INVALID_ARGUMENT}. */
 public final class Validation {
   /** Ids appear in file names, URLs, certificates and tokens. */
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,99}");
@@ -24,15 +22,22 @@ public final class Validation {
     }
   }
 
-  public static void checkRange(String name, long value, long min, long max) {
-    checkArgument(
-        value >= min && value <= max, name + " is " + value + ", expected " + min + " to " + max);
+  /** Returns {@code value} if it is from {@code minimum} to {@code maximum}, inclusive. */
+  public static long checkRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw createError(
+          "%s must be from %d to %d, but %s is %d".formatted(name, minimum, maximum, name, value));
+    }
+    return value;
   }
 
-  public static void checkIdentifier(String name, String value) {
-    checkArgument(
-        IDENTIFIER.matcher(value).matches(),
-        name + " is '" + value + "', expected up to 100 letters, digits, '-' and '_'");
+  /** Returns {@code value} if it is a valid id. */
+  public static String checkIdentifier(String name, String value) {
+    if (!IDENTIFIER.matcher(value).matches()) {
+      throw createError(
+          "%s is '%.100s', expected 1 to 100 letters, digits, '-' and '_'".formatted(name, value));
+    }
+    return value;
   }
 
   public static void checkUnique(String name, Stream<String> values) {
