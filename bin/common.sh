@@ -93,6 +93,12 @@ delete_unused_builds() {
   done
 }
 
+# Appends the Vector API to $options. The JVM's warning about an incubator module cannot be
+# disabled, so only the commands that use the SIMD kernel call this.
+add_vector_module() {
+  options+=(--add-modules=jdk.incubator.vector)
+}
+
 # Appends to $options the JVM options that suit the arguments of `mine`. Compiling takes much of a
 # short run; see journal/mine-command.md.
 add_mine_options() {
@@ -112,10 +118,10 @@ add_mine_options() {
   done
   core_count=$(nproc 2>/dev/null || echo 2)
   if ((byte_count < small_input_bytes)); then
-    options+=(-Dbordermine.scalar=true)
     ((core_count > 1)) || options+=(-XX:InlineSmallCode=600 -XX:Tier4InvocationThreshold=100000
       -XX:Tier4CompileThreshold=1000000 -XX:Tier4BackEdgeThreshold=3000000)
   else
+    add_vector_module
     options+=(-XX:CompileCommand=quiet -XX:InlineSmallCode=600
       '-XX:CompileCommand=CompileThresholdScaling,io.bordermine.counting.VectorPrimitives::*,0.02')
     ((core_count > 1)) || options+=(-XX:-TieredCompilation -Xbatch -XX:CompileThreshold=40000)
