@@ -1,6 +1,6 @@
 # The whole `mine` command
 
-T11 is wall time on one core, so JVM startup, compilation and parsing count as much as the
+The target for `mine` is wall time on one core, so JVM startup, compilation and parsing count as much as the
 [kernel](counting-kernel.md). The first version took 23 s at 0.05% and 41 s at 0.005% on 7.5M baskets, under load. Once
 the kernel was fast, compiling and interpreting took a quarter of a run.
 
@@ -82,5 +82,5 @@ Three runs, one for SPMF and Spark. `mine` still used C1 alone here.
 | mushroom, 10% | 1.98 | 0.26 | 0.07 | 0.05 | 0.12 | 1.79 | 26.5 |
 
 All finished results were equal, except that Borgelt's programs list one itemset fewer on mushroom, which has an item in
-every basket. **We lose on every small file, and T11 is missed on kosarak**, where we need half of Eclat's time and only
+every basket. **We lose on every small file, and the target is missed on kosarak**, where we need half of Eclat's time and only
 tie or lose. Startup alone takes half a second.

@@ -47,7 +47,7 @@ A collision could only spoil a guess: the builder admits only joins, and the cap
 ## Estimates during the wait
 
 The prediction also fills `estimate` in an approximate answer. At 600 sites it was ready after 6.3 s: 3.3 s for 42
-samples, 1.9 s to add them, 1.1 s to arrange the plan. That misses the 5 s of T5, so the first 16 samples now give a
+samples, 1.9 s to add them, 1.1 s to arrange the plan. That misses the target of 5 s, so the first 16 samples now give a
 preview. `full-scale.md` has the result.
 
 ## Not built: pipelined steps
