@@ -1,0 +1,65 @@
+# Many sites on one machine
+
+The questions: does the medium scale work at 0.005%, where a quota is 0 to 3 baskets, and how do the costs grow with the
+number of sites? Raw figures are in [data/scaling.tsv](data/scaling.tsv). Every answer of every run was checked, with no
+violation.
+
+**The timings are weak evidence.** Each is one run of `replay`, of 20 to 40 s and with 27 to 593 warm queries, so a "p99"
+is close to the maximum. Up to three clusters and their drivers shared 14 of 32 cores with unrelated work. "Before" and
+"after" differ in load, in all three changes below and in other commits, so no change's own gain was isolated.
+
+## Down to 0.005%
+
+Default settings and no link limits. Heaps are the defaults for a machine of the given memory (`-XX:MaxRAM`).
+
+| Run | Memory | Load | Cold, s | Cold, MB | Warm p50, ms | Warm p99, ms |
+|---|---|---|---|---|---|---|
+| Medium, ordinary, before | 64 GiB | 58-60 | 232 | 1,591 | 3,581 | 8,970 |
+| Medium, ordinary, after | 76 GiB | 29-57 | 127 | 1,260 | 581 | 5,670 |
+| Small, sale, before | 16 GiB | 56-120 | 56 | 44 | 575 | 5,338 |
+| Small, sale, after | 16 GiB | 58-35 | 19 | 40 | 66 | 2,993 |
+
+The medium scale works, but misses T1 and T2. Sites below 30,000 baskets have a quota of 0 and report every candidate
+that occurs, and all are too small to be sampled, so the plan grows level by level. The coordinator filled its heap (16
+and 19 GiB).
+
+**Site memory.** With a quota of 1 a bound has no margin, and nearly every refresh scans for suspects. Watermark 0
+avoids that at about 450 bytes a basket. Packed copies had equal budgets although they differ 20-fold in size, and a plan
+could use only three eighths of one. Now budgets follow window size, a plan with a small quota may use all of its
+budget, and large heaps give more to counts. At the small scale the baskets scanned for suspects only went from 20.8 million
+to 16.7 million, with heaps of 1.6 GiB. That was expected to suffice, and the cause was not found. At the medium scale they only went from 104 to 81 million: both copies need about 18 GB, and the budget
+was 13 GiB. A machine of 128 GiB should suffice, which was not run. An inverted index for small windows would count
+suspects without a scan or that memory; it was not built.
+
+**The excess table** copied its recent changes for each snapshot, and all sums several times in each growth step. It is
+now log-structured, and a growth step only reads it. This came from reading the code, not from a profile.
+
+## From 16 to 6,000 sites
+
+20 million baskets, thresholds down to 0.05%, `--limit-links --no-count-ahead`, 40 analysts. The real rate has a think
+time of 30 s. The compressed one has 3 s and ten times the batches, and starts just after the cold query. Latencies are
+p50 / p99 in ms, and the slowest link's round trip is 120 ms. Coordinator cores are for the real rate.
+
+| Sites | Version | Load | Real rate | Compressed | Burst | Cold, s | Cold, MB | Coordinator cores | Peak MiB |
+|---|---|---|---|---|---|---|---|---|---|
+| 16 | Before | 86-111 | 200 / 317 | 186 / 1,159 | 869 | 17 | 2.5 | 0.06 | 455 |
+| 600 | Before | 69-122 | 223 / 294 | 612 / 5,636 | 753 | 37 | 79 | 0.14 | 1,162 |
+| 600, 24 aggregators | After | 70-81 | 272 / 443 | 279 / 765 | 733 | 37 | 79 | 0.09 | 712 |
+| 6,000 | Before | 86-112 | 3,119 / 5,760 | 27,447 / 28,796 | 8,374 | 113 | 850 | 0.84 | 8,108 |
+| 6,000 | After | 34-81 | 504 / 1,733 | 28,114 / 31,740 | 5,381 | 109 | 907 | 0.89 | 6,615 |
+
+**Probe backpressure.** At 6,000 sites a round outlasted the retry delay of 300 ms. Late probes were repeated and later
+cancelled while new rounds went on starting: 35,614 repeats for 27 queries. Now a round with a backlog that still gets
+replies is not repeated, and no round starts above 1,500 queued probes. The same scenario then made 2 repeats.
+
+**T14 is not shown.** The 27 queries at the real rate were within 2 s, but the burst was not, and backpressure did
+nothing for the compressed run, against expectation. There the standby copies count the new plan (6,000 scans) in the
+processes of the primaries, and the coordinator uses one whole core. Which of the two limits it was not profiled.
+
+**Aggregators stay off by default.** At 600 sites a flat coordinator needs a seventh of a core, and aggregators gained
+no latency at the real rate. Their better compressed figure is confounded with the version and the load.
+
+## Not measured
+
+60 and 200 sites; aggregators at 6,000 sites and larger fan-ins; the medium `sale`, `growth` and `faults` workloads and
+`--no-count-ahead` at 0.005%; the other sites' bytes in a flash sale at 600 sites (T10).
