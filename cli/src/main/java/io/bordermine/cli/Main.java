@@ -82,13 +82,17 @@ public final class Main {
     return commandLine.addSubcommand(CommandLine.HelpCommand.class);
   }
 
-  /** Omits the usage text, which would scroll the message off the screen. */
+  /** Lists subcommands but no options, which would scroll the message off the screen. */
   private static int reportUsageError(ParameterException failure) {
     CommandLine command = failure.getCommandLine();
     PrintWriter errors = command.getErr();
     errors.println("error: " + failure.getMessage());
     UnmatchedArgumentException.printSuggestions(failure, errors);
-    errors.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    if (command.getSubcommands().isEmpty() || failure instanceof UnmatchedArgumentException) {
+      errors.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    } else {
+      command.usage(errors);
+    }
     return CommandLine.ExitCode.USAGE;
   }
 
