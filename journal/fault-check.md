@@ -45,7 +45,7 @@ and error codes, the last line of a stream, log reads, equal final logs on both 
 | 3 | A restarted single coordinator reported readiness while it could answer nothing. | Reading | Readiness waits for the published cut |
 | 4 | With a full disk, Ratis's leader thread throws on the closed log, and the process halted. | Four of five longer runs; not the default seed | A thread group that restarts the Raft server |
 | 5 | A candidate that cannot persist its term never starts another election. The three coordinators stayed without a leader after space had returned. | Short full-disk periods on each coordinator in turn | Detect the missing election thread, and restart the server |
-| 6 | A write error that free space does not show was taken for corruption. | A maintainer's reading; the same run moved three logs away | Probe a write first |
+| 6 | A write error that free space does not show was taken for corruption. | Another model's reading; the same run moved three logs away | Probe a write first |
 | 7 | When the write of its term file fails, Ratis renames the empty file into place. The log was then discarded as corrupt. With all three files empty, a test lost the whole coordinator state. | That run still discarded nine logs after fix 6, which was wrongly taken for the whole cause | Restore the term from the log; then none |
 | 8 | Ratis does not sync a snapshot that it receives. After a power loss, that coordinator discarded its log and recovered from its peers. | The run on separate machines | Sync it when it is loaded |
 

@@ -19,7 +19,8 @@ Default settings and no link limits. Heaps are the defaults for a machine of the
 | Small, sale, before | 16 GiB | 56-120 | 56 | 44 | 575 | 5,338 |
 | Small, sale, after | 16 GiB | 58-35 | 19 | 40 | 66 | 2,993 |
 
-The medium scale works, but misses T1 and T2. Sites below 30,000 baskets have a quota of 0 and report every candidate
+The medium scale works, but misses the latency targets of 2 s for a warm query and 15 s for a cold one.
+Sites below 30,000 baskets have a quota of 0 and report every candidate
 that occurs, and all are too small to be sampled, so the plan grows level by level. The coordinator filled its heap (16
 and 19 GiB).
 
@@ -52,7 +53,8 @@ p50 / p99 in ms, and the slowest link's round trip is 120 ms. Coordinator cores 
 cancelled while new rounds went on starting: 35,614 repeats for 27 queries. Now a round with a backlog that still gets
 replies is not repeated, and no round starts above 1,500 queued probes. The same scenario then made 2 repeats.
 
-**T14 is not shown.** The 27 queries at the real rate were within 2 s, but the burst was not, and backpressure did
+**The target for 6,000 sites, twice the warm latency target, is not shown.**
+The 27 queries at the real rate were within 2 s, but the burst was not, and backpressure did
 nothing for the compressed run, against expectation. There the standby copies count the new plan (6,000 scans) in the
 processes of the primaries, and the coordinator uses one whole core. Which of the two limits it was not profiled.
 
@@ -62,4 +64,4 @@ no latency at the real rate. Their better compressed figure is confounded with t
 ## Not measured
 
 60 and 200 sites; aggregators at 6,000 sites and larger fan-ins; the medium `sale`, `growth` and `faults` workloads and
-`--no-count-ahead` at 0.005%; the other sites' bytes in a flash sale at 600 sites (T10).
+`--no-count-ahead` at 0.005%; the other sites' bytes in a flash sale at 600 sites.
