@@ -89,6 +89,7 @@ final class Checkpointer {
     savedChanges = changes;
     List<TierCheckpoint.Entry> entries =
         tiers.getTiers().stream()
+            .filter(tier -> !tiers.isSuperseded(tier))
             .map(tier -> new TierCheckpoint.Entry(tier.getFloor(), tier.getCounts().copy()))
             .toList();
     context

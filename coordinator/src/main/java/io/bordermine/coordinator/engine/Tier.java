@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.routing.CountChanges;
+import io.bordermine.coordinator.routing.ReplySum;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.Positions;
@@ -8,11 +9,11 @@ import io.bordermine.protocol.wire.RefreshTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class Tier {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(700);
   private static final Duration LARGE_PLAN_RETRY_DELAY = Duration.ofSeconds(3);
+  private static final long MAX_FOREGROUND_REPLY_BYTES = 4 << 20;
   private static final Logger LOGGER = LoggerFactory.getLogger(Tier.class);
 
   private final SessionContext context;
@@ -34,11 +36,13 @@ final class Tier {
   private final BitSet staleSites = new BitSet();
   private final BitSet refreshingSites = new BitSet();
   private final long[] refreshStartNanos;
+  private final List<Reply> queuedReplies = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
   private @Nullable TierSnapshot snapshot;
   private @Nullable Milestone milestone;
   private long currentAtMillis;
   private long lastUseNanos;
+  private boolean decoding;
   private boolean closed;
 
   /** A cut that was current at {@code timeMillis}. */
@@ -172,14 +176,8 @@ final class Tier {
         new Call.Handler() {
           @Override
           public void onReply(Reply reply, int[] sites) {
-            context
-                .runtime()
-                .loop()
-                .whenComplete(
-                    CompletableFuture.supplyAsync(
-                        () -> CountChanges.decode(reply), context.runtime().workers()),
-                    changes -> applyRefresh(changes, reply, sites),
-                    failure -> discard(failure.toString()));
+            queuedReplies.add(reply);
+            decodeQueuedReplies();
           }
 
           @Override
@@ -189,15 +187,49 @@ final class Tier {
         });
   }
 
-  private void applyRefresh(CountChanges changes, Reply reply, int[] sites) {
+  /**
+   * Adds up the queued replies off the event loop, one group at a time. A decoded reply is about
+   * twenty times as large, so a burst from all sites must not wait for the loop in that form.
+   */
+  private void decodeQueuedReplies() {
+    if (decoding || closed || queuedReplies.isEmpty()) {
+      return;
+    }
+    decoding = true;
+    List<Reply> replies = List.copyOf(queuedReplies);
+    queuedReplies.clear();
+    // A burst for a large tier must not occupy the workers that build answers.
+    boolean isBurst =
+        size() > LARGE_PLAN_SIZE
+            && replies.stream().mapToLong(Reply::getSerializedSize).sum()
+                > MAX_FOREGROUND_REPLY_BYTES;
+    context
+        .runtime()
+        .loop()
+        .whenComplete(
+            ReplySum.sumReplies(
+                replies,
+                isBurst ? context.runtime().backgroundWorkers() : context.runtime().workers()),
+            changes -> {
+              applyRefresh(
+                  changes,
+                  replies.stream().flatMap(reply -> reply.getRangesList().stream()).toList());
+              decoding = false;
+              decodeQueuedReplies();
+            },
+            failure -> discard(failure.toString()));
+  }
+
+  private void applyRefresh(CountChanges changes, List<SiteRange> ranges) {
     counts.add(changes);
-    for (int index = 0; index < sites.length; index++) {
-      counts.setPosition(sites[index], Positions.decode(reply.getRanges(index).getTo()));
-      refreshingSites.clear(sites[index]);
-      staleSites.set(sites[index]);
+    for (SiteRange range : ranges) {
+      int site = context.sites().findIndex(range.getSite());
+      counts.setPosition(site, Positions.decode(range.getTo()));
+      refreshingSites.clear(site);
+      staleSites.set(site);
     }
     snapshot = null;
-    context.metrics().siteRefreshes().increment(sites.length);
+    context.metrics().siteRefreshes().increment(ranges.size());
     context.metrics().reportedCandidates().increment(changes.excesses().size());
     context.onProgress().run();
   }

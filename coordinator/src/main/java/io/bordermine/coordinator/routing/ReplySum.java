@@ -27,6 +27,16 @@ public final class ReplySum {
     this.executor = executor;
   }
 
+  /** Returns the sum of one or more replies. */
+  public static CompletableFuture<CountChanges> sumReplies(List<Reply> replies, Executor executor) {
+    if (replies.size() == 1) {
+      return CompletableFuture.supplyAsync(() -> CountChanges.decode(replies.getFirst()), executor);
+    }
+    ReplySum sum = new ReplySum(executor);
+    replies.forEach(sum::add);
+    return sum.computeSum();
+  }
+
   public void add(Reply reply) {
     additions.add(
         CompletableFuture.runAsync(() -> addChanges(CountChanges.decode(reply)), executor));
