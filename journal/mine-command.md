@@ -84,3 +84,25 @@ Three runs, one for SPMF and Spark. `mine` still used C1 alone here.
 All finished results were equal, except that Borgelt's programs list one itemset fewer on mushroom, which has an item in
 every basket. **We lose on every small file, and the target is missed on kosarak**, where we need half of Eclat's time and only
 tie or lose. Startup alone takes half a second.
+
+### Repeated at a lower load
+
+Commit `1fa4c93`, with the vector population count and tiered compilation; seed 7, three runs. Four cases ran at once on
+different pinned cores. **The load was 6 to 13 on 32 cores**, but rose to 64 in about the last third of the two 7.5M cases.
+All results were equal.
+
+| Input | mine | Apriori | Eclat | FP-growth | LCM | Fastest peer / mine |
+|---|---|---|---|---|---|---|
+| 7.5M, 0.05% | 10.2 (10.0-10.7) | 29.6 (28.6-30.5) | 52.6 (52.1-57.7) | | | 2.9 |
+| 7.5M, 0.005% | 14.5 (13.0-15.5) | | 85.8 (84.3-86.2) | | | 5.9 |
+| 0.75M, 0.005% | 5.12 (4.70-5.35) | | 6.14 (5.61-6.42) | 12.5 (12.5-13.3) | 10.8 (10.3-10.9) | 1.2 |
+| kosarak, 0.2% | 3.59 (3.03-3.89) | | 2.87 (2.54-7.38) | 5.96 (5.64-8.29) | 3.56 (3.52-4.56) | 0.8 |
+| kosarak, 0.1% | 5.79 (5.56-6.30) | | 9.30 (4.54-11.0) | 10.4 (8.85-12.6) | 9.09 (6.86-10.1) | 1.6 |
+| retail, 0.005% | 3.68 (3.18-3.89) | | 0.69 (0.68-0.70) | 0.96 (0.87-0.99) | 1.08 (1.07-1.13) | 0.19 |
+
+The ratios on 7.5M baskets held. The 1.6 on kosarak is no win: Eclat's runs differ 2.4-fold, and the fastest runs give 0.8.
+The target is still missed there.
+
+We expected shorter times, but nearly all were longer than at the high load, and `mine` took 1.3 to 1.4 times as long as
+on the idle machine. The host is shared, and steal time was up to 3 cores, so the guest's load probably understates the
+contention. A comparison on idle hardware is still missing.
