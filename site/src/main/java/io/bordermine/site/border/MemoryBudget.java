@@ -30,6 +30,7 @@ final class MemoryBudget {
   private final long equalShareBytes;
   private volatile long budgetBytes;
   private volatile long usedBytes;
+  private volatile long budgetedBytes;
 
   MemoryBudget(long equalShareBytes) {
     this.equalShareBytes = equalShareBytes;
@@ -45,8 +46,11 @@ final class MemoryBudget {
     return usedBytes;
   }
 
-  void setUsedBytes(long bytes) {
-    usedBytes = bytes;
+  /** Records the size of all counts, of which a tier's growth will free {@code transientBytes}. */
+  void setUsedBytes(long usedBytes, long transientBytes) {
+    this.usedBytes = usedBytes;
+    // A raised watermark outlasts the growth, so transient counts may exceed the budget by half.
+    budgetedBytes = usedBytes - Math.min(transientBytes, budgetBytes / 2);
   }
 
   long getSuspectLimit() {
@@ -93,7 +97,7 @@ final class MemoryBudget {
 
   private long getEntryLimit(BorderCounts counts, long chargedBytes) {
     long freeBytes =
-        Math.clamp(budgetBytes - usedBytes + chargedBytes, budgetBytes / 8, budgetBytes);
+        Math.clamp(budgetBytes - budgetedBytes + chargedBytes, budgetBytes / 8, budgetBytes);
     if (counts.getWatermark() == 0 && counts.getQuota() < MIN_QUOTA_FOR_BOUNDS) {
       return Math.min(freeBytes / SMALL_QUOTA_BYTES_PER_ENTRY, MAX_ENTRIES);
     }

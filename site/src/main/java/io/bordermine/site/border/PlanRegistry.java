@@ -14,6 +14,7 @@ import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.border.ScanScheduler.Job;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,8 +77,18 @@ final class PlanRegistry {
     }
   }
 
+  /** The versions of a tier have the same quota support, and only one outlasts its growth. */
   void updateUsedBytes() {
-    budget.setUsedBytes(slots.values().stream().mapToLong(slot -> slot.byteSize).sum());
+    long usedBytes = 0;
+    Map<Double, Long> tierBytes = new HashMap<>();
+    for (PlanSlot slot : slots.values()) {
+      if (slot.counts != null) {
+        usedBytes += slot.byteSize;
+        tierBytes.merge(slot.counts.getPlan().getQuotaSupport(), slot.byteSize, Math::max);
+      }
+    }
+    long retainedBytes = tierBytes.values().stream().mapToLong(Long::longValue).sum();
+    budget.setUsedBytes(usedBytes, usedBytes - retainedBytes);
   }
 
   List<Long> listKnownVersions() {

@@ -102,6 +102,34 @@ class BorderMaintenanceTest {
   }
 
   @Test
+  void replacedPlanVersionDoesNotRaiseTheWatermark() {
+    double quotaSupport = 0.01;
+    var smallQuotaItems =
+        new PlanDelta(
+            quotaSupport,
+            IntStream.range(0, ITEM_COUNT).mapToObj(item -> "i" + item).toList(),
+            new long[0],
+            IntStream.rangeClosed(1, ITEM_COUNT).toArray());
+    // This budget holds all pairs of one plan version, but not those of two.
+    TestCoordinator larger = new TestCoordinator(1, 6400);
+    log.listBaskets(log.getHead()).forEach(basket -> larger.log.insertBatch(List.of(basket)));
+    Plan plan = larger.assertExpansion(Plan.EMPTY, smallQuotaItems);
+    double planBytes = larger.meters.get("bordermine.border.memory.bytes").gauge().value();
+    assertTrue(planBytes > 5200 && planBytes < 6400, "planBytes: " + planBytes);
+    larger.sendActivePlans(List.of(plan));
+    Plan grown =
+        larger.assertExpansion(
+            plan,
+            new PlanDelta(quotaSupport, List.of(), new long[] {Plan.createKey(2, 0)}, new int[0]));
+    SitePosition start = larger.log.getHead();
+    SitePosition from = larger.log.insertBatch(createBatch());
+    larger.assertRefresh(grown, start, from);
+    SitePosition sale = larger.log.insertBatch(nCopies(20, Set.copyOf(grown.getItemNames())));
+    larger.assertRefresh(grown, from, sale);
+    assertEquals(1, larger.getScanCount());
+  }
+
+  @Test
   void standbyFollowsTheLogAndThePlan() {
     log.insertBatch(nCopies(200, Set.of("i0", "i1")));
     Plan plan = coordinator.extendPlan(Plan.EMPTY, items).plan();
