@@ -28,14 +28,51 @@ and 19 GiB).
 avoids that at about 450 bytes a basket. Packed copies had equal budgets although they differ 20-fold in size, and a plan
 could use only three eighths of one. Now budgets follow window size, a plan with a small quota may use all of its
 budget, and large heaps give more to counts. At the small scale the baskets scanned for suspects only went from 20.8 million
-to 16.7 million, with heaps of 1.6 GiB. That was expected to suffice, and the cause was not found. At the medium scale they only went from 104 to 81 million: both copies need about 18 GB, and the budget
+to 16.7 million, with heaps of 1.6 GiB. That was expected to suffice, and the next section has the cause. At the medium scale they only went from 104 to 81 million: both copies need about 18 GB, and the budget
 was 13 GiB. A machine of 128 GiB should suffice, which was not run. An inverted index for small windows would count
 suspects without a scan or that memory; it was not built.
 
 **The excess table** copied its recent changes for each snapshot, and all sums several times in each growth step. It is
 now log-structured, and a growth step only reads it. This came from reading the code, not from a profile.
 
-## From 16 to 6,000 sites
+## Suspect scans and the heap
+
+A log of every raised watermark showed copies with 24 MiB of budget and 39 MiB charged, during a sale. While a tier grew,
+all its versions were charged in full. The budget seemed exhausted for seconds, and the watermark stayed raised afterwards.
+Now only a tier's largest version is charged, as long as the others take at most half of the budget.
+
+Wrong guess: the limit of five million entries. It raises the watermark of the largest site, but caused no scan.
+
+| Run | Site processes | Heap of each, GiB | Fix | Load | Baskets scanned for suspects | Warm p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| Small, ordinary | 4 | 12.5 | No | 21-48 | 0 | 26 / 342 |
+| Small, ordinary | 32 | 2.1 | No | 40-72 | 0 | 109 / 2,540 |
+| Small, sale | 4 | 1.6 | No | 71-86 | 12.3M | 233 / 4,077 |
+| Small, sale | 4 | 1.6 | Yes | 93-63 | 3.9M | 86 / 4,862 |
+| Small, sale | 4 | 2.1 | Yes | 51-74 | 2.4M | 98 / 2,535 |
+| Small, sale | 4 | 12.5 | Yes | 57-28 | 0 | 60 / 1,076 |
+| Medium, ordinary | 4 | 7.6 | Yes | 49-38 | 82M | 514 / 4,533 |
+
+On a machine of 125 GiB, the default heaps are 12.5 GiB for 4 processes and 2.1 GiB for 32. With 4 processes, a machine of
+16 GiB has 2.1 GiB, and a sale still causes scans there. The fix did nothing for the medium scale (81M before), whose
+budget is too small for one version. That run's cold query took 156 s and 1,988 MB, against 1,260 MB before; other commits
+lie in between, and the cause is unknown. The steady phase of the first row had 64 scans, for `expansion` and `recount`.
+
+## One series from 16 to 6,000 sites
+
+Commit 311ad37, a flat coordinator, 4 site processes, 20 million baskets, down to 0.05%, `--limit-links --no-count-ahead`,
+and 40 analysts with a think time of 30 s. Each steady phase has 45 s and 45 queries, so p99 is the maximum. It follows the
+cold query at once, and so includes the standby copies' scans. Small-scale runs shared the 14 cores, except at 6,000 sites.
+
+| Sites | Load | Batches | Warm p50 / p99, ms | Burst, ms | Cold, s | Cold, MB | Coordinator cores | Peak MiB |
+|---|---|---|---|---|---|---|---|---|
+| 16 | 19-14 | 0 | 151 / 185 | 283 | 5.9 | 2.7 | 0.12 | 498 |
+| 60 | 13-60 | 7 | 158 / 199 | 502 | 6.6 | 7.9 | 0.19 | 625 |
+| 200 | 61-74 | 13 | 162 / 198 | 493 | 9.3 | 17 | 0.22 | 691 |
+| 600 | 80-66 | 43 | 176 / 271 | 360 | 22 | 79 | 0.31 | 1,385 |
+| 6,000 | 56-49 | 427 | 323 / 1,090 | 3,916 | 85 | 961 | 1.01 | 8,896 |
+
+## Earlier runs from 16 to 6,000 sites
 
 20 million baskets, thresholds down to 0.05%, `--limit-links --no-count-ahead`, 40 analysts. The real rate has a think
 time of 30 s. The compressed one has 3 s and ten times the batches, and starts just after the cold query. Latencies are
@@ -63,5 +100,5 @@ no latency at the real rate. Their better compressed figure is confounded with t
 
 ## Not measured
 
-60 and 200 sites; aggregators at 6,000 sites and larger fan-ins; the medium `sale`, `growth` and `faults` workloads and
+Aggregators at 6,000 sites and larger fan-ins; the medium `sale`, `growth` and `faults` workloads and
 `--no-count-ahead` at 0.005%; the other sites' bytes in a flash sale at 600 sites.
