@@ -11,6 +11,7 @@ of the target deployment, because each machine holds primaries and replicas.
 | Sale with faults | 2027 | 748f68e | 2.9 s | | With a slow site, queries below 0.05% wait up to 11.7 s |
 | Growth, no link limits | 2027 | 748f68e | 75 s | 24.7 s | The leader ran out of heap |
 | Growth again | 2027 | Coordinators with the fix below | 23 s | | |
+| 600 one-core machines, 600M baskets | 31 | With that fix | 1.37 s | 32.6 s | Standby copies were counting the new plan on the same core |
 
 ## Lower limit and measurement
 
