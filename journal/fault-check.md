@@ -116,3 +116,60 @@ is the only problem that a copy may report.
 
 `CoordinatorGroupTest.administratorAddsSiteToDeploymentWithTls` now awaits the new site's readiness after `add-site`,
 because a copy needs its assignment first. It keeps every assertion and adds one.
+
+## The second check
+
+Another model that wrote none of the product repeated the check with new seeds, at the sizes that the first one did not
+reach. No history had a violation, and every run recovered without an operator. It changed no product code.
+
+| Simulation | Commit | First seed | Seeds | Exact answers | Approximate |
+|---|---|---|---|---|---|
+| `ClusterSimulationTest`, queries and watches | 311ad37 | 7100000 | 3,000 | 176,769 | 58,470 |
+| The same | afcb5bc | 7110000 | 400 | 23,614 | 8,067 |
+| `MembershipFaultsTest` (8,054 epochs) | 311ad37 | 7200000 | 1,000 | Not counted | Not counted |
+| `ManySitesFaultsTest` (new): 40 to 55 sites | 311ad37 | 7400000, 7410000 | 150, 100 | 2,155 | 4,337 |
+| The same | afcb5bc | 7420000 | 60 | 528 | 1,103 |
+| The same | 3783d42 | 7430000 | 30 | 269 | 556 |
+| A variant with 250 to 399 sites and delays of 100 to 400 ms | 311ad37 | 7600000 | 20 | 408 | 1,585 |
+
+The real-process runs used uncommitted variants of the first harness, with three coordinators and two aggregators. Each
+round applied overlapping kills, pauses, old disks and empty disks to a site process, an aggregator and the leader.
+Batches of 55,000 to 130,000 baskets were inserted and expired meanwhile. With 40 sites, each round halved the support.
+
+| Real processes | Commit | Rounds | Operations | Exact answers | Other answers |
+|---|---|---|---|---|---|
+| 40 sites, 2.5 million baskets, 1% to 0.01% | 311ad37 | 8 | 9,062 | 225 | 430 |
+| The same with 700 MB heaps, to force watermarks | 311ad37 | 9 | 6,202 | 275 | 424 |
+| The same, down to 0.0625% | 3783d42 | 5 | 2,675 | 175 | 205 |
+| 4 sites of 300,000 baskets or more at 0.2%; both copies fail in each round | afcb5bc | 7 | 645 | 550 | 340 |
+| The same with 2 sites and longer rounds | 3783d42 | 2 | 283 | 449 | 234 |
+
+A membership run on 311ad37 (1,866 writes, 1,598 queries) had two concurrent automatic replacements, a move to a spare with
+an old disk, `add-site`, `replace-node --with`, a wiped primary and `retire-site`. The leader was killed 1 to 4 s after the
+start of each command. No request failed after the client's retries.
+
+### Coverage
+
+Temporary print statements showed which mechanisms ran.
+
+| Mechanism | 100 seeds of `ManySitesFaultsTest`, checkpoints at any size | The 9 rounds with 700 MB heaps |
+|---|---|---|
+| Preview of a speculation | 513 | 7 |
+| Watermark above 0 applied | 50,084 | 1,185 |
+| Update of over 50,000 baskets | 0 | 36 |
+| Partial plan chain | 61 | 15 |
+| Site checkpoint restored | 2 | 0 |
+
+Probe backpressure applied in 123 leader sessions of the variant with 250 to 399 sites.
+
+No real-process run is known to have restored a site checkpoint, although the last two were designed to. A plan version
+gets its first checkpoint only after 30 s. So this check says little about restoring one.
+
+### Left open
+
+- One request failed inside Javalin 137 ms after a restarted coordinator began to serve: a `NullPointerException` in
+  `UnsafeLazyImpl.getValue`, called from `JavalinServlet.getServletContextConfig`. The stack suggests that the first concurrent
+  requests race on an unsynchronized lazy value. It occurred once, the process went on serving, and no recorded client
+  received an invalid reply. It was not reproduced. Serving one request before any other should prevent it.
+- At 0.01%, on eight oversubscribed cores, the slowest client needed 56 s after one round to succeed again. The tier grew
+  repeatedly during the bulk inserts, for 6 to 36 s each time.
