@@ -143,6 +143,7 @@ Batches of 55,000 to 130,000 baskets were inserted and expired meanwhile. With 4
 | The same, down to 0.0625% | 3783d42 | 5 | 2,675 | 175 | 205 |
 | 4 sites of 300,000 baskets or more at 0.2%; both copies fail in each round | afcb5bc | 7 | 645 | 550 | 340 |
 | The same with 2 sites and longer rounds | 3783d42 | 2 | 283 | 449 | 234 |
+| The same at 1%, without large batches; two runs | 3783d42 | 2 | 254 | 389 | 187 |
 
 A membership run on 311ad37 (1,866 writes, 1,598 queries) had two concurrent automatic replacements, a move to a spare with
 an old disk, `add-site`, `replace-node --with`, a wiped primary and `retire-site`. The leader was killed 1 to 4 s after the
@@ -162,8 +163,9 @@ Temporary print statements showed which mechanisms ran.
 
 Probe backpressure applied in 123 leader sessions of the variant with 250 to 399 sites.
 
-No real-process run is known to have restored a site checkpoint, although the last two were designed to. A plan version
-gets its first checkpoint only after 30 s. So this check says little about restoring one.
+The first two runs that were designed to restore site checkpoints restored none. A plan version gets its first checkpoint
+only after 30 s, and the copies were killed sooner than that after a restart or a plan change. The two runs without large batches
+restored six, with correct answers afterwards. That path has the least coverage here.
 
 ### Left open
 
