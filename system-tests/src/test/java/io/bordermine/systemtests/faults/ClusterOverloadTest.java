@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -27,6 +28,9 @@ final class ClusterOverloadTest {
 
   /** More than a coordinator admits at a time. */
   private static final int EXCESSIVE_QUERY_COUNT = 400;
+
+  /** The limit, less the slots that the stalled clients and the load's analysts may hold. */
+  private static final int MIN_ADMITTED_QUERY_COUNT = 256 - STALLED_CLIENTS_PER_ENDPOINT - 5;
 
   private final List<Socket> sockets = new ArrayList<>();
 
@@ -88,22 +92,45 @@ final class ClusterOverloadTest {
       openQuery(api, "{\"minSupport\": 0.05, \"allowLag\": \"none\", \"exactOnly\": true}");
     }
     Map<String, Object> query = Map.of("minSupport", 0.05, "timeoutMs", 100, "limit", 0);
-    ClusterFixture.waitUntil(
-        "a query is refused",
-        () -> {
-          Reply reply = api.sendQuery(query);
-          return reply.status() == 503 && reply.getErrorCode().equals("OVERLOADED");
-        });
+    checkAdmission(api);
     closeSockets();
     ClusterFixture.waitUntil(
-        "disconnected queries are cancelled",
-        () ->
-            api.sendGet(COORDINATOR, "/v1/status").parseLastLine().get("activeQueryCount").asInt()
-                < 10);
+        "disconnected queries are cancelled", () -> countActiveQueries(api) < 10);
     ClusterFixture.waitUntil("a query is admitted", () -> api.sendQuery(query).status() == 200);
     for (String id : api.listProcesses("site")) {
       fixture.resumeProcess(id);
     }
+  }
+
+  /** Checks the open queries themselves: a later query may get a slot that another client frees. */
+  private void checkAdmission(HttpApi api) throws Exception {
+    Map<Socket, String> responses = new HashMap<>();
+    ClusterFixture.waitUntil(
+        "a query is refused", () -> !readCompletedResponses(responses).isEmpty());
+    ClusterFixture.waitUntil(
+        "the admitted queries wait", () -> countActiveQueries(api) >= MIN_ADMITTED_QUERY_COUNT);
+    List<String> completed = readCompletedResponses(responses);
+    assertTrue(sockets.size() - completed.size() >= MIN_ADMITTED_QUERY_COUNT);
+    for (String response : completed) {
+      assertTrue(
+          response.matches("(?s)HTTP/1.1 503.*Retry-After.*")
+              && response.contains("OVERLOADED")
+              && response.contains("concurrent queries"),
+          response);
+    }
+  }
+
+  private List<String> readCompletedResponses(Map<Socket, String> responses) throws IOException {
+    for (Socket socket : sockets) {
+      var input = socket.getInputStream();
+      responses.merge(
+          socket, new String(input.readNBytes(input.available()), UTF_8), String::concat);
+    }
+    return responses.values().stream().filter(response -> response.contains("}")).toList();
+  }
+
+  private static int countActiveQueries(HttpApi api) throws Exception {
+    return api.sendGet(COORDINATOR, "/v1/status").parseLastLine().get("activeQueryCount").asInt();
   }
 
   private static List<String> createBasket(int itemCount) {
