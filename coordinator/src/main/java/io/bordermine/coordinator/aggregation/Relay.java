@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,17 +124,15 @@ final class Relay {
       replies.forEach(this::sendReply);
       return;
     }
-    ReplySum sum =
-        new ReplySum(
-            request.hasProbe()
-                ? Runnable::run
-                : request.hasExpand() ? runtime.backgroundWorkers() : runtime.workers());
-    replies.forEach(sum::add);
+    Executor executor =
+        request.hasProbe()
+            ? Runnable::run
+            : request.hasExpand() ? runtime.backgroundWorkers() : runtime.workers();
     List<SiteRange> ranges = replies.stream().map(reply -> reply.getRanges(0)).toList();
     runtime
         .loop()
         .whenComplete(
-            sum.computeSum()
+            ReplySum.sumReplies(replies, executor)
                 .thenApply(changes ->
                     changes.encode().setRequestId(request.getId()).addAllRanges(ranges).build()),
             this::sendReply,
