@@ -17,7 +17,10 @@ final class SentByteCounter extends ChannelOutboundHandlerAdapter {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
       throws Exception {
-    count.addAndGet(((ByteBuf) message).readableBytes());
+    // Queued tasks can write between the close of the socket and the channelInactive event.
+    if (context.channel().isOpen()) {
+      count.addAndGet(((ByteBuf) message).readableBytes());
+    }
     super.write(context, message, promise);
   }
 }

@@ -170,7 +170,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (unacknowledgedChunkCount > 0) {
+    if (!closed && unacknowledgedChunkCount > 0) {
       writeFrame(FrameType.ACKNOWLEDGEMENT, Unpooled.copyInt(unacknowledgedChunkCount));
       unacknowledgedChunkCount = 0;
     }
@@ -204,17 +204,18 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
     closed = true;
     lanesByPriority.forEach(Lane::clear);
+    if (channel.isActive()) {
+      writeFrame(FrameType.CLOSE, Unpooled.copiedBuffer("%.1000s".formatted(reason), UTF_8));
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      long lingerMillis = network.getTickInterval().toMillis();
+      channel.eventLoop().schedule(() -> channel.close(), lingerMillis, TimeUnit.MILLISECONDS);
+    } else {
+      channel.close();
+    }
+    // Last, so that getSentBytes() includes the close frame when the handler reads it.
     if (inbox != null) {
       inbox.deliverClose(reason);
     }
-    if (!channel.isActive()) {
-      channel.close();
-      return;
-    }
-    writeFrame(FrameType.CLOSE, Unpooled.copiedBuffer("%.1000s".formatted(reason), UTF_8));
-    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    long lingerMillis = network.getTickInterval().toMillis();
-    channel.eventLoop().schedule(() -> channel.close(), lingerMillis, TimeUnit.MILLISECONDS);
   }
 
   private void attachHandler(EventLoop loop, Function<Connection, Handler> acceptor) {
