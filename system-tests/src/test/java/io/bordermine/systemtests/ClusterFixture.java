@@ -1,5 +1,6 @@
 package io.bordermine.systemtests;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.cli.cluster.LocalCluster;
@@ -81,9 +82,20 @@ public final class ClusterFixture implements AutoCloseable {
 
   /** Polls {@code condition} until it holds, and fails after a timeout. */
   public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    waitUntilEqual(description, () -> true, condition);
+  }
+
+  /** Polls both values until they are equal, and fails with the last ones after a timeout. */
+  public static <T> void waitUntilEqual(
+      String description, Callable<T> expected, Callable<T> actual) throws Exception {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.call()) {
-      assertTrue(System.nanoTime() - deadline < 0, "timeout waiting until " + description);
+    while (true) {
+      T expectedValue = expected.call();
+      T actualValue = actual.call();
+      if (expectedValue.equals(actualValue) || System.nanoTime() - deadline > 0) {
+        assertEquals(expectedValue, actualValue, "timeout waiting until " + description);
+        return;
+      }
       Thread.sleep(50);
     }
   }

@@ -2,11 +2,12 @@ package io.bordermine.systemtests.faults;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -15,7 +16,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Relays and records the TCP connections between processes. A blocked direction holds its bytes and
- * its close, and delivers them after healing, also if their sender has died.
+ * its close, and delivers them after healing, also if their sender has died. A connection is read
+ * until its initiator closes it, so a capture includes the bytes that no receiver accepted.
  */
 final class LinkProxy implements AutoCloseable {
   private static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
@@ -73,7 +75,8 @@ final class LinkProxy implements AutoCloseable {
   private void relayConnection(Direction direction, Socket source, int targetPort)
       throws IOException, InterruptedException {
     try (source;
-        var target = new Socket(HOST, targetPort)) {
+        var target = new Socket()) {
+      runTask(() -> target.connect(new InetSocketAddress(HOST, targetPort)));
       startTask(() -> copyBytes(direction.reverse(), target, source));
       copyBytes(direction, source, target);
     }
@@ -85,16 +88,16 @@ final class LinkProxy implements AutoCloseable {
     captures.add(capture);
     byte[] buffer = new byte[1 << 14];
     try {
-      to.setTcpNoDelay(true);
-      OutputStream output = to.getOutputStream();
+      runTask(() -> to.setTcpNoDelay(true));
       for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
-        capture.bytes().write(buffer, 0, length);
+        byte[] bytes = Arrays.copyOf(buffer, length);
+        capture.bytes().writeBytes(bytes);
         waitUntilHealed(direction);
-        output.write(buffer, 0, length);
+        runTask(() -> to.getOutputStream().write(bytes));
       }
     } finally {
       waitUntilHealed(direction);
-      to.close();
+      to.shutdownOutput();
     }
   }
 
@@ -105,12 +108,14 @@ final class LinkProxy implements AutoCloseable {
   }
 
   private static void startTask(SocketTask task) {
-    Thread.startVirtualThread(() -> {
-      try {
-        task.run();
-      } catch (IOException | InterruptedException _) {
-        // The task has closed its sockets, which is how the processes learn of the failure.
-      }
-    });
+    Thread.startVirtualThread(() -> runTask(task));
+  }
+
+  private static void runTask(SocketTask task) {
+    try {
+      task.run();
+    } catch (IOException | InterruptedException _) {
+      // The reader of a failed socket ends the stream to the other process.
+    }
   }
 }

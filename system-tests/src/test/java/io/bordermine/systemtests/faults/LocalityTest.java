@@ -71,6 +71,17 @@ final class LocalityTest {
     }
   }
 
+  @Test
+  void byteCounterIncludesFailedConnections(@TempDir Path directory) throws Exception {
+    try (var cluster = new ProxiedCluster(directory, "--sites=1")) {
+      cluster.fixture.killProcess(COORDINATOR);
+      cluster.launchProcesses(List.of(COORDINATOR));
+      cluster.waitUntilReady();
+      checkByteCounter(cluster, PRIMARY);
+      checkByteCounter(cluster, REPLICA);
+    }
+  }
+
   /** A site this small has quota 0, so it reports the count of every item. */
   @Test
   void orderOfReportedItemsRevealsNoBasket(@TempDir Path directory) throws Exception {
@@ -126,14 +137,13 @@ final class LocalityTest {
   /** Waits until the metric of {@code copy} equals its captured bytes, and returns their number. */
   private static long checkByteCounter(ProxiedCluster cluster, String copy) throws Exception {
     String prefix = "bordermine_cross_site_sent_bytes_total{site=\"" + SITE + "\"} ";
-    ClusterFixture.waitUntil(
+    ClusterFixture.waitUntilEqual(
         "the byte counter of " + copy + " equals the capture",
+        () -> List.of(prefix + (double) countSentBytes(cluster, copy)),
         () ->
-            cluster
-                .api
-                .sendGet(copy, "/metrics")
-                .lines()
-                .contains(prefix + (double) countSentBytes(cluster, copy)));
+            cluster.api.sendGet(copy, "/metrics").lines().stream()
+                .filter(line -> line.startsWith(prefix))
+                .toList());
     return countSentBytes(cluster, copy);
   }
 
