@@ -50,8 +50,11 @@ and error codes, the last line of a stream, log reads, equal final logs on both 
 | 8 | Ratis does not sync a snapshot that it receives. After a power loss, that coordinator discarded its log and recovered from its peers. | The run on separate machines | Sync it when it is loaded |
 
 Findings 1, 2, 3, 5 and 7 have regression tests. For 4 and 6, use `-Dfaults.pattern='FULL_DISK|PAUSE' -Dfaults.cycles=12`.
-Fix 8 has not been under a real power loss. Left open: Javalin logs an `IllegalStateException` for some aborted responses,
-with no effect seen on any client.
+Fix 8 has not been under a real power loss.
+
+Javalin logged an `IllegalStateException` for aborted responses, with no effect seen on any client. After
+`ServletChannel.abort`, Jetty reports the request as asynchronous, and Javalin asks for an async context that does not exist.
+The server now closes the connection's endpoint instead.
 
 ## Planted bugs
 
@@ -172,6 +175,8 @@ restored six, with correct answers afterwards. That path has the least coverage 
 - One request failed inside Javalin 137 ms after a restarted coordinator began to serve: a `NullPointerException` in
   `UnsafeLazyImpl.getValue`, called from `JavalinServlet.getServletContextConfig`. The stack suggests that the first concurrent
   requests race on an unsynchronized lazy value. It occurred once, the process went on serving, and no recorded client
-  received an invalid reply. It was not reproduced. Serving one request before any other should prevent it.
+  received an invalid reply. It was not reproduced, also not by 1,500 server starts with eight simultaneous first requests.
+  Javalin 7.3.0's source confirms three unsynchronized lazy values on that path, so the server now sends itself one
+  in-memory request before it accepts connections.
 - At 0.01%, on eight oversubscribed cores, the slowest client needed 56 s after one round to succeed again. The tier grew
   repeatedly during the bulk inserts, for 6 to 36 s each time.

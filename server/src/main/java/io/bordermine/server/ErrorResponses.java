@@ -50,11 +50,13 @@ public final class ErrorResponses {
 
   static void writeResponse(Exception failure, Context context) {
     if (context.res().isCommitted()) {
-      // A normal end of the body would make a truncated result look complete.
+      // A normal end of the body would make a truncated result look complete. After
+      // ServletChannel.abort, Javalin would treat the request as asynchronous and throw.
       LOG.debug("aborting a committed response", failure);
       ServletContextRequest.getServletContextRequest(context.req())
           .getServletChannel()
-          .abort(failure);
+          .getEndPoint()
+          .close(failure);
       return;
     }
     BordermineException error = toPublicError(failure);

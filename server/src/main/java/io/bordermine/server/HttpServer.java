@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.LocalConnector;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -82,7 +83,10 @@ public final class HttpServer implements AutoCloseable {
         .register(options.metrics());
     guard = new RequestGuard(options.credentials(), options.trustedOrigins());
     javalin = Javalin.start(this::configureJavalin);
-    guard.abortRevokedRequests(javalin.jettyServer().server().getScheduler());
+    Server server = javalin.jettyServer().server();
+    initializeJavalin(server);
+    server.getBean(ServerConnector.class).setAccepting(true);
+    guard.abortRevokedRequests(server.getScheduler());
   }
 
   /** Starts a server without credentials on a free loopback port. */
@@ -101,6 +105,18 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     javalin.stop();
+  }
+
+  /** Javalin initializes shared state in its first request, without synchronization. */
+  private static void initializeJavalin(Server server) {
+    var connector = new LocalConnector(server);
+    try {
+      connector.start();
+      connector.getResponse("GET /absent HTTP/1.0\r\n\r\n");
+      connector.stop();
+    } catch (Exception e) {
+      throw new IllegalStateException("the HTTP server's initialization request failed", e);
+    }
   }
 
   private void serveReadiness(Context context) {
@@ -173,6 +189,7 @@ public final class HttpServer implements AutoCloseable {
     connector.setHost(options.host());
     connector.setPort(options.port());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
+    connector.setAccepting(false);
     return connector;
   }
 

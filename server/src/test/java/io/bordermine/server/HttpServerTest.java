@@ -15,9 +15,13 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,6 +84,16 @@ final class HttpServerTest {
       assertEquals('a', body.read());
       firstByteRead.countDown();
       assertThrows(IOException.class, body::readAllBytes);
+    }
+  }
+
+  @Test
+  void servesConcurrentFirstRequests() throws Exception {
+    try (var executor = Executors.newCachedThreadPool()) {
+      Callable<String> request = () -> sendGet("/v1/endpoints");
+      for (Future<String> response : executor.invokeAll(Collections.nCopies(16, request))) {
+        assertResponse(response.get(), "HTTP/1.1 200", "/metrics");
+      }
     }
   }
 
