@@ -67,6 +67,7 @@ public final class ClusterFixture implements AutoCloseable {
 
   private static ClusterFixture startCluster(Path directory, Preparation preparation)
       throws Exception {
+    ClusterLogExtension.logDirectory = directory.resolve("logs");
     var fixture = new ClusterFixture(directory);
     try {
       List<Object> arguments = new ArrayList<>(List.of("cluster", "start"));
