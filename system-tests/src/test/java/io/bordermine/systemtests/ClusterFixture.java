@@ -9,6 +9,7 @@ import io.bordermine.client.BordermineClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,6 +170,23 @@ public final class ClusterFixture implements AutoCloseable {
     Path snapshot = Files.createTempDirectory(directory, "snapshot").resolve(processId);
     copyDirectory(getDataDirectory(processId), snapshot);
     return snapshot;
+  }
+
+  /** Pauses a running process while its disk is copied. */
+  public Path snapshotRunningDisk(String processId) throws Exception {
+    List<Path> snapshots = new ArrayList<>();
+    pauseProcess(processId);
+    waitUntil(
+        "the disk of " + processId + " is copied",
+        () -> {
+          try {
+            return snapshots.add(snapshotDisk(processId));
+          } catch (NoSuchFileException renamedBeforeSignalDelivery) {
+            return false;
+          }
+        });
+    resumeProcess(processId);
+    return snapshots.getFirst();
   }
 
   /** Gives a stopped process an old disk. */

@@ -7,7 +7,6 @@ import io.bordermine.systemtests.Commands;
 import io.bordermine.systemtests.faults.LinkProxy.Direction;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,18 +35,7 @@ final class ProcessFaults {
   /** Saves the disks of running processes for later {@link Fault#OLD_DISK} faults. */
   void snapshotDisks(List<String> processIds) throws Exception {
     for (String id : processIds) {
-      fixture.pauseProcess(id);
-      ClusterFixture.waitUntil(
-          "the disk of " + id + " is copied",
-          () -> {
-            try {
-              Path snapshot = fixture.snapshotDisk(id);
-              return snapshots.computeIfAbsent(id, _ -> new ArrayList<>()).add(snapshot);
-            } catch (NoSuchFileException renamedBeforeSignalDelivery) {
-              return false;
-            }
-          });
-      fixture.resumeProcess(id);
+      snapshots.computeIfAbsent(id, _ -> new ArrayList<>()).add(fixture.snapshotRunningDisk(id));
     }
   }
 

@@ -94,7 +94,8 @@ class MembershipCommandsTest {
       RequestBody basket = RequestBody.ofText("tea jam".getBytes(StandardCharsets.UTF_8));
       client.insertBatch("site-000", "kept", null, basket);
       List<Path> backups =
-          List.of(cluster.snapshotDisk(nodes.get(0)), cluster.snapshotDisk(nodes.get(1)));
+          List.of(
+              cluster.snapshotRunningDisk(nodes.get(0)), cluster.snapshotRunningDisk(nodes.get(1)));
       client.insertBatch("site-000", "lost", null, basket);
       assertEquals(2, runQuery(cluster).basketCount());
 
