@@ -5,8 +5,10 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.protocol.wire.PlanChain;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Encodes plan deltas. */
 public final class PlanCodec {
@@ -19,9 +21,11 @@ public final class PlanCodec {
       for (String name : delta.itemNames()) {
         output.writeStringNoTag(name);
       }
-      VectorCodec.writeKeys(delta.candidateKeys(), output);
-      VectorCodec.writeKeys(
-          Arrays.stream(delta.expandedIndexes()).asLongStream().toArray(), output);
+      Optional<long[]> rankedKeys =
+          SiblingRanks.encodeKeys(delta.candidateKeys(), delta.itemNames().size());
+      output.writeBoolNoTag(rankedKeys.isPresent());
+      VectorCodec.writeKeys(rankedKeys.orElse(delta.candidateKeys()), output);
+      VectorCodec.writeKeys(encodeRuns(delta.expandedIndexes()), output);
     });
   }
 
@@ -35,11 +39,32 @@ public final class PlanCodec {
           for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
             itemNames.add(input.readStringRequireUtf8());
           }
+          boolean ranked = input.readBool();
           long[] candidateKeys = VectorCodec.readKeys(input);
-          int[] expandedIndexes =
-              Arrays.stream(VectorCodec.readKeys(input)).mapToInt(key -> (int) key).toArray();
+          if (ranked) {
+            SiblingRanks.decodeKeys(candidateKeys, itemNames.size());
+          }
+          int[] expandedIndexes = decodeRuns(VectorCodec.readKeys(input));
           return new PlanDelta(quotaSupport, itemNames, candidateKeys, expandedIndexes);
         });
+  }
+
+  /** Returns the start and the end of each run of consecutive indexes. */
+  private static long[] encodeRuns(int[] indexes) {
+    LongStream.Builder bounds = LongStream.builder();
+    for (int offset = 0, start = 0; offset < indexes.length; offset++) {
+      if (offset + 1 == indexes.length || indexes[offset + 1] != indexes[offset] + 1) {
+        bounds.add(indexes[start]).add(indexes[offset] + 1L);
+        start = offset + 1;
+      }
+    }
+    return bounds.build().toArray();
+  }
+
+  private static int[] decodeRuns(long[] bounds) {
+    return IntStream.range(0, bounds.length / 2)
+        .flatMap(run -> IntStream.range((int) bounds[2 * run], (int) bounds[2 * run + 1]))
+        .toArray();
   }
 
   /** Builds the plan of a chain that starts at the empty plan. */

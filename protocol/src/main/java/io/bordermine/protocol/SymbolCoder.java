@@ -15,6 +15,13 @@ final class SymbolCoder {
   /** A shorter sequence does not repay the histograms of more than one context. */
   private static final int MIN_LENGTH_FOR_CONTEXTS = 4096;
 
+  /**
+   * A long sequence is cut into lanes whose codes alternate, so that their table lookups overlap.
+   */
+  private static final int MAX_LANE_COUNT = 4;
+
+  private final int laneCount;
+  private final int laneLength;
   private final int contextMask;
   private final int stateBits;
   private final int stateCount;
@@ -23,41 +30,47 @@ final class SymbolCoder {
   private final int[] tableOffsets;
 
   /**
-   * By table and state: the next state's base (16 bits), the bits to add to it (8), the symbol (8).
+   * By table and state: the next state's base (20 bits), the bits to add to it (4), the symbol (8).
    */
   private int[] transitions = new int[0];
 
   private int transitionCount;
 
   private SymbolCoder(int length) {
+    laneCount = length < MIN_LENGTH_FOR_CONTEXTS ? 1 : MAX_LANE_COUNT;
+    laneLength = Math.ceilDiv(length, laneCount);
     contextMask = length < MIN_LENGTH_FOR_CONTEXTS ? 0 : ALPHABET_SIZE - 1;
     stateBits = Math.clamp(BitStream.getBitLength(length) - 5L, 8, 11);
     stateCount = 1 << stateBits;
     tableOffsets = new int[contextMask + 1];
   }
 
-  static void encode(byte[] symbols, int length, BitStream.Writer output) {
-    new SymbolCoder(length).writeSymbols(symbols, length, output);
+  static void encode(byte[] symbols, BitStream.Writer output) {
+    SymbolCoder coder = new SymbolCoder(symbols.length);
+    coder.writeSymbols(Arrays.copyOf(symbols, coder.laneCount * coder.laneLength), output);
   }
 
+  /** Returns {@code length} symbols, followed by the padding of the last lane. */
   static byte[] decode(int length, BitStream.Reader input) {
-    return new SymbolCoder(length).readSymbols(length, input);
+    return new SymbolCoder(length).readSymbols(input);
   }
 
-  private void writeSymbols(byte[] symbols, int length, BitStream.Writer output) {
+  private void writeSymbols(byte[] symbols, BitStream.Writer output) {
     int alphabetSize = 1;
-    for (int index = 0; index < length; index++) {
-      alphabetSize = Math.max(alphabetSize, (symbols[index] & 0xff) + 1);
+    for (byte symbol : symbols) {
+      alphabetSize = Math.max(alphabetSize, (symbol & 0xff) + 1);
     }
     // Each element first indexes the histograms, and then holds its code.
-    int[] codes = new int[length];
+    int[] codes = new int[symbols.length];
     int contextCount = Math.min(alphabetSize, tableOffsets.length);
     int[] histograms = new int[contextCount * alphabetSize];
-    for (int index = 0, context = 0; index < length; index++) {
-      int symbol = symbols[index] & 0xff;
-      codes[index] = context * alphabetSize + symbol;
-      histograms[codes[index]]++;
-      context = symbol & contextMask;
+    for (int lane = 0; lane < laneCount; lane++) {
+      for (int step = 0, context = 0; step < laneLength; step++) {
+        int symbol = symbols[lane * laneLength + step] & 0xff;
+        codes[step * laneCount + lane] = context * alphabetSize + symbol;
+        histograms[context * alphabetSize + symbol]++;
+        context = symbol & contextMask;
+      }
     }
     output.writeGolomb(contextCount);
     int[] frequencies = new int[histograms.length];
@@ -67,14 +80,16 @@ final class SymbolCoder {
       writeLevels(levels, output);
       System.arraycopy(addTable(context, levels), 0, frequencies, start, levels.length);
     }
-    output.writeBits(assignCodes(codes, frequencies, alphabetSize), stateBits);
+    for (int state : assignCodes(codes, frequencies, alphabetSize)) {
+      output.writeBits(state, stateBits);
+    }
     for (int code : codes) {
       output.writeBits(code >>> 8, code & 0xff);
     }
   }
 
-  /** Follows the transitions backward, and returns the decoder's first state. */
-  private int assignCodes(int[] codes, int[] frequencies, int alphabetSize) {
+  /** Follows the transitions backward, and returns the first state of each lane. */
+  private int[] assignCodes(int[] codes, int[] frequencies, int alphabetSize) {
     int[] ends = new int[frequencies.length];
     for (int index = 1; index < ends.length; index++) {
       ends[index] = ends[index - 1] + frequencies[index - 1];
@@ -90,32 +105,80 @@ final class SymbolCoder {
       }
       next = offset;
     }
-    int state = stateCount;
+    int[] states = new int[laneCount];
+    Arrays.fill(states, stateCount);
     for (int index = codes.length - 1; index >= 0; index--) {
+      int lane = index & (laneCount - 1);
+      int state = states[lane];
       int frequency = frequencies[codes[index]];
       int end = ends[codes[index]];
       int width = stateBits + 1 - BitStream.getBitLength(frequency);
       width -= (state - (frequency << width)) >>> 31;
       codes[index] = state << 8 | width;
-      state = statesBySymbol[end - 2 * frequency + (state >>> width)];
+      states[lane] = statesBySymbol[end - 2 * frequency + (state >>> width)];
     }
-    return state - stateCount;
+    return states;
   }
 
-  private byte[] readSymbols(int length, BitStream.Reader input) {
+  private byte[] readSymbols(BitStream.Reader input) {
     for (int context = 0, contextCount = input.readGolomb(); context < contextCount; context++) {
       addTable(context, readLevels(input));
     }
-    byte[] symbols = new byte[length];
-    int state = (int) input.readBits(stateBits);
-    for (int index = 0, context = 0; index < length; index++) {
-      int transition = transitions[tableOffsets[context] + state];
-      int symbol = transition & 0xff;
-      symbols[index] = (byte) symbol;
-      state = (transition >>> 16) + (int) input.readBits((transition >>> 8) & 0xff);
-      context = symbol & contextMask;
+
+    // From here on, a state includes the offset of its table.
+    for (int index = 0; index < transitionCount; index++) {
+      transitions[index] += tableOffsets[transitions[index] & contextMask] << 12;
+    }
+
+    byte[] symbols = new byte[laneCount * laneLength];
+    if (laneCount == 1) {
+      readOneLane(input, symbols);
+    } else {
+      readFourLanes(input, symbols);
     }
     return symbols;
+  }
+
+  private void readOneLane(BitStream.Reader input, byte[] symbols) {
+    for (int index = 0, state = (int) input.readBits(stateBits); index < laneLength; index++) {
+      int transition = transitions[state];
+      symbols[index] = (byte) transition;
+      state = computeNextState(transition, input.readBits(getWidth(transition)));
+    }
+  }
+
+  /** Unrolled, so that the states stay in registers and one read supplies the bits of all lanes. */
+  private void readFourLanes(BitStream.Reader input, byte[] symbols) {
+    int state0 = (int) input.readBits(stateBits);
+    int state1 = (int) input.readBits(stateBits);
+    int state2 = (int) input.readBits(stateBits);
+    int state3 = (int) input.readBits(stateBits);
+    for (int index = 0; index < laneLength; index++) {
+      int transition0 = transitions[state0];
+      int transition1 = transitions[state1];
+      int transition2 = transitions[state2];
+      int transition3 = transitions[state3];
+      symbols[index] = (byte) transition0;
+      symbols[index + laneLength] = (byte) transition1;
+      symbols[index + 2 * laneLength] = (byte) transition2;
+      symbols[index + 3 * laneLength] = (byte) transition3;
+      int shift1 = getWidth(transition0);
+      int shift2 = shift1 + getWidth(transition1);
+      int shift3 = shift2 + getWidth(transition2);
+      long bits = input.readBits(shift3 + getWidth(transition3));
+      state0 = computeNextState(transition0, bits);
+      state1 = computeNextState(transition1, bits >>> shift1);
+      state2 = computeNextState(transition2, bits >>> shift2);
+      state3 = computeNextState(transition3, bits >>> shift3);
+    }
+  }
+
+  private static int getWidth(int transition) {
+    return (transition >>> 8) & 0xf;
+  }
+
+  private static int computeNextState(int transition, long bits) {
+    return (transition >>> 12) + ((int) bits & ((1 << getWidth(transition)) - 1));
   }
 
   /** Returns the histogram without its trailing zeros, on a scale of two levels an octave. */
@@ -172,7 +235,7 @@ final class SymbolCoder {
     for (int index = offset; index < transitionCount; index++) {
       int rank = ranks[transitions[index]]++;
       int width = stateBits + 1 - BitStream.getBitLength(rank);
-      transitions[index] |= ((rank << width) - stateCount) << 16 | width << 8;
+      transitions[index] |= ((rank << width) - stateCount) << 12 | width << 8;
     }
     return frequencies;
   }

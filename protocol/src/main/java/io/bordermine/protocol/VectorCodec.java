@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.bordermine.core.plan.SparseVector;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.Objects;
 
 /** Entropy-codes sparse vectors. The empty vector takes no bytes. */
 public final class VectorCodec {
@@ -25,15 +25,15 @@ public final class VectorCodec {
       boolean signed = usedBits < 0;
       // Excesses are multiples of a power of two.
       int shift = Long.numberOfTrailingZeros(usedBits);
-      NumberStream.Writer values = new NumberStream.Writer(vector.size());
-      for (long value : vector.values()) {
-        values.add(
-            (signed ? CodedOutputStream.encodeZigZag64(value >> shift) : value >> shift) - 1);
+      long[] numbers = new long[vector.size()];
+      for (int index = 0; index < numbers.length; index++) {
+        long value = vector.values()[index] >> shift;
+        numbers[index] = (signed ? CodedOutputStream.encodeZigZag64(value) : value) - 1;
       }
       writeKeys(vector.keys(), output);
       output.writeBoolNoTag(signed);
       output.writeUInt32NoTag(shift);
-      values.writeTo(output);
+      NumberStream.writeNumbers(numbers, output);
     });
   }
 
@@ -48,10 +48,12 @@ public final class VectorCodec {
           long[] keys = readKeys(input);
           boolean signed = input.readBool();
           int shift = input.readUInt32();
-          NumberStream.Reader numbers = new NumberStream.Reader(input);
-          long[] values = new long[keys.length];
+          long[] values = NumberStream.readNumbers(input);
+          if (values.length != keys.length) {
+            throw new IOException(values.length + " values for " + keys.length + " keys");
+          }
           for (int index = 0; index < values.length; index++) {
-            long number = numbers.readNumber() + 1;
+            long number = values[index] + 1;
             values[index] = (signed ? CodedInputStream.decodeZigZag64(number) : number) << shift;
           }
           return new SparseVector(keys, values);
@@ -59,42 +61,50 @@ public final class VectorCodec {
   }
 
   static void writeKeys(long[] keys, CodedOutputStream output) throws IOException {
-    NumberStream.Writer gaps = new NumberStream.Writer(keys.length);
-    long row = 0;
+    long[] gaps = new long[keys.length];
+    LongArrayList rowGaps = new LongArrayList();
+    LongArrayList firstColumns = new LongArrayList();
     long previous = -1;
-    for (long key : keys) {
-      if (key >>> 32 != row) {
-        gaps.add(NEXT_ROW);
-        gaps.add((key >>> 32) - row - 1);
-        row = key >>> 32;
-        previous = (row << 32) - 1;
+    for (int index = 0; index < keys.length; previous = keys[index++]) {
+      long rowGap = (keys[index] >>> 32) - (Math.max(0, previous) >>> 32);
+      gaps[index] = rowGap == 0 ? keys[index] - previous : NEXT_ROW;
+      if (rowGap != 0) {
+        rowGaps.add(rowGap - 1);
+        firstColumns.add(Integer.toUnsignedLong((int) keys[index]));
       }
-      gaps.add(key - previous);
-      previous = key;
     }
-    output.writeUInt32NoTag(keys.length);
-    gaps.writeTo(output);
+    NumberStream.writeNumbers(gaps, output);
+    output.writeBoolNoTag(!rowGaps.isEmpty());
+    if (!rowGaps.isEmpty()) {
+      NumberStream.writeNumbers(rowGaps.toLongArray(), output);
+      NumberStream.writeNumbers(firstColumns.toLongArray(), output);
+    }
   }
 
   static long[] readKeys(CodedInputStream input) throws IOException {
-    int keyCount = input.readUInt32();
-    NumberStream.Reader gaps = new NumberStream.Reader(input);
-    long[] keys = new long[Objects.checkIndex(keyCount, gaps.size() + 1)];
-    long row = 0;
-    long key = -1;
-    for (int index = 0; index < keyCount; index++) {
-      long previous = key;
-      long gap = gaps.readNumber();
-      if (gap == NEXT_ROW) {
-        row += gaps.readNumber() + 1;
-        key = (row << 32) - 1;
-        gap = gaps.readNumber();
-      }
-      key += gap;
-      if (key <= previous) {
+    long[] keys = NumberStream.readNumbers(input);
+    long[] firstKeys = input.readBool() ? readFirstKeys(input) : new long[1];
+    long previous = -1;
+    for (int index = 0, row = 0; index < keys.length; previous = keys[index++]) {
+      // A branch on NEXT_ROW would be unpredictable.
+      long rowMask = (keys[index] - 1) >> 63;
+      keys[index] += (firstKeys[row] & rowMask) | (previous & ~rowMask);
+      row -= (int) rowMask;
+      if (keys[index] <= previous) {
         throw new IOException("key " + index + " does not ascend");
       }
-      keys[index] = key;
+    }
+    return keys;
+  }
+
+  /** Returns the first key of each row after row 0, and one element of padding. */
+  private static long[] readFirstKeys(CodedInputStream input) throws IOException {
+    long[] rowGaps = NumberStream.readNumbers(input);
+    long[] keys = Arrays.copyOf(NumberStream.readNumbers(input), rowGaps.length + 1);
+    long row = 0;
+    for (int index = 0; index < rowGaps.length; index++) {
+      row += rowGaps[index] + 1;
+      keys[index] += row << 32;
     }
     return keys;
   }

@@ -11,7 +11,9 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.wire.PlanChain;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -99,6 +101,39 @@ class CodecTest {
             .toArray();
     int byteCount = VectorCodec.encode(SparseVector.fromDense(values, 0)).size();
     assertTrue(8 * byteCount < values.length, "byteCount " + byteCount);
+  }
+
+  @Test
+  void deltasSurviveEncoding() {
+    Random random = new Random(5);
+    for (int iteration = 0; iteration < 2000; iteration++) {
+      int itemCount = random.nextInt(10);
+      List<Long> keys = new ArrayList<>(LongStream.range(0, itemCount).boxed().toList());
+      for (int parent = 0; parent < keys.size(); parent++) {
+        for (int sibling = 0; sibling < parent; sibling++) {
+          if (Plan.getKeyParent(keys.get(sibling)) == Plan.getKeyParent(keys.get(parent))
+              && random.nextInt(5) > 0) {
+            keys.add(Plan.createKey(parent + 1, Plan.getKeyItem(keys.get(sibling))));
+          }
+        }
+      }
+      boolean isWholePlan = random.nextBoolean();
+      long[] candidateKeys =
+          keys.stream()
+              .skip(itemCount)
+              .filter(_ -> isWholePlan || random.nextInt(9) > 0)
+              .mapToLong(Long::longValue)
+              .toArray();
+      int[] expandedIndexes = random.ints(random.nextInt(30), 0, 20).sorted().distinct().toArray();
+      PlanDelta actual =
+          PlanCodec.decode(
+              PlanCodec.encode(
+                  new PlanDelta(
+                      0.1, Collections.nCopies(itemCount, "tea"), candidateKeys, expandedIndexes)));
+      assertArrayEquals(candidateKeys, actual.candidateKeys());
+      assertArrayEquals(expandedIndexes, actual.expandedIndexes());
+      assertTrue(!isWholePlan || SiblingRanks.encodeKeys(candidateKeys, itemCount).isPresent());
+    }
   }
 
   @Test

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 
 /** The stored form of the tiers, which makes a restart or a failover warm. */
 final class TierCheckpoint {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private TierCheckpoint() {}
 
