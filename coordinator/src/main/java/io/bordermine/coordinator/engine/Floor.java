@@ -7,7 +7,7 @@ record Floor(double support) {
   /** Below this support plans are large, and a wide margin would multiply their size. */
   private static final double LOW_SUPPORT = 0.0002;
 
-  private static final double WIDE_MARGIN = 0.7;
+  private static final double WIDE_MARGIN = 0.8;
   private static final double NARROW_MARGIN = 0.87;
 
   /** The quotas leave enough slack to grow a tier slightly below its floor. */
