@@ -2,6 +2,7 @@ package io.bordermine.counting;
 
 import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
@@ -21,6 +22,10 @@ public final class Segment {
   public static final int MAX_BASKET_LENGTH = 1 << 20;
 
   private static final int PAGE_ENTRY_COUNT = 1 << 13;
+
+  /** Adjacent baskets are correlated, so a sample skips pages only if about this many remain. */
+  private static final int MIN_SAMPLED_PAGES = 2048;
+
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Arena arena = Arena.ofShared();
@@ -66,7 +71,7 @@ public final class Segment {
     }
   }
 
-  /** Returns a new segment of at most {@code maxBaskets} evenly spaced baskets. */
+  /** Returns a new segment of evenly spaced baskets: about {@code maxBaskets}, or all. */
   public static Segment sample(List<Segment> segments, int maxBaskets) {
     long totalCount = countBaskets(segments);
     Segment sample = new Segment();
@@ -75,13 +80,21 @@ public final class Segment {
     int entryCount = 0;
     int basketCount = 0;
     long remainder = 0;
-    for (Page page : listPages(segments)) {
+    List<Page> pages = listPages(segments);
+    int pageStride =
+        Math.clamp(totalCount / Math.max(1, maxBaskets), 1, 1 + pages.size() / MIN_SAMPLED_PAGES);
+    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+      // A fixed stride could select only the short last page of each batch.
+      if (HashCommon.murmurHash3(pageIndex) % pageStride != 0) {
+        continue;
+      }
+      Page page = pages.get(pageIndex);
       int[] source = input.readPage(page);
       int[] target = output.reserveEntries(entryCount + page.entryCount());
       boolean selected = false;
       for (int index = 0; index < page.entryCount(); index++) {
         if (source[index] == SEPARATOR) {
-          remainder += maxBaskets;
+          remainder += (long) pageStride * maxBaskets;
           selected = remainder >= totalCount;
           remainder -= selected ? totalCount : 0;
           basketCount += selected ? 1 : 0;

@@ -93,7 +93,7 @@ final class Expansion {
       return;
     }
     speculation = new Speculation(context, goal, counts.getCut(), routing);
-    call = speculation.getCall();
+
     continueWith(
         speculation.start(),
         predicted -> {
@@ -109,7 +109,7 @@ final class Expansion {
   }
 
   @Nullable Prediction getPrediction() {
-    return speculation != null ? speculation.getPreview() : prediction;
+    return prediction;
   }
 
   Goal getGoal() {
@@ -137,12 +137,16 @@ final class Expansion {
   }
 
   boolean isWaitingFor(int site) {
-    return call != null && call.isPending(site);
+    return speculation != null
+        ? speculation.isWaitingFor(site)
+        : call != null && call.isPending(site);
   }
 
   /** Gives the remaining steps the priority of a query. */
   void prioritize() {
-    if (background && call != null) {
+    if (background && speculation != null) {
+      speculation.prioritize();
+    } else if (background && call != null) {
       call.prioritize();
     }
     background = false;
@@ -184,8 +188,10 @@ final class Expansion {
   }
 
   private void planStepAfter(CompletableFuture<?> previousStep) {
+    boolean endsWhenExact = prediction != null && !background;
     continueWith(
-        previousStep.thenApplyAsync(_ -> prepareStep(), context.runtime().backgroundWorkers()),
+        previousStep.thenApplyAsync(
+            _ -> prepareStep(endsWhenExact), context.runtime().backgroundWorkers()),
         step -> step.ifPresentOrElse(this::sendStep, this::complete));
   }
 
@@ -203,9 +209,15 @@ final class Expansion {
             this::fail);
   }
 
-  private Optional<Step> prepareStep() {
+  /**
+   * With {@code endsWhenExact}, background growth adds what the prediction missed of the margin.
+   */
+  private Optional<Step> prepareStep(boolean endsWhenExact) {
     SharedPlan base = counts.getSharedPlan();
-    return planner.planStep().map(delta -> new Step(delta, base, base.extend(delta)));
+    return planner
+        .planStep()
+        .filter(_ -> !endsWhenExact || counts.getUntrackedBound() >= goal.minCount())
+        .map(delta -> new Step(delta, base, base.extend(delta)));
   }
 
   private void sendStep(Step step) {

@@ -30,7 +30,7 @@ final class PredictionBuilder {
     this.selection = selection;
     itemIdsByCode = new int[selection.itemNames().size()];
     itemHashes = new long[itemIdsByCode.length];
-    supports = new float[selection.hashes().length + 1];
+    supports = new float[selection.size() + 1];
   }
 
   Prediction build(double quotaSupport) {
@@ -46,9 +46,8 @@ final class PredictionBuilder {
 
   private long[] listOrdinals(int length) {
     LongArrayList ordinals = new LongArrayList();
-    long[] descriptors = selection.descriptors();
-    for (int ordinal = 0; ordinal < descriptors.length; ordinal++) {
-      if (descriptors[ordinal] >>> 32 == length) {
+    for (int ordinal = 0; ordinal < selection.size(); ordinal++) {
+      if (selection.getLength(ordinal) == length) {
         ordinals.add(ordinal);
       }
     }
@@ -60,13 +59,15 @@ final class PredictionBuilder {
     LongArrays.stableSort(
         ordinals,
         (first, second) ->
-            Float.compare(selection.supports()[(int) second], selection.supports()[(int) first]));
+            Float.compare(
+                selection.supports().getFloat((int) second),
+                selection.supports().getFloat((int) first)));
     for (long ordinal : ordinals) {
-      int code = (int) selection.descriptors()[(int) ordinal];
+      int code = selection.getItemCode((int) ordinal);
       int item = itemNames.size();
       itemNames.add(selection.itemNames().get(code));
       itemIdsByCode[code] = item;
-      itemHashes[item] = selection.hashes()[(int) ordinal];
+      itemHashes[item] = selection.hashes().getLong((int) ordinal);
       addItemset((int) ordinal, item);
     }
   }
@@ -85,14 +86,14 @@ final class PredictionBuilder {
   }
 
   private void addItemset(int ordinal, int lowestItem) {
-    supports[size] = selection.supports()[ordinal];
-    subsetsByHash.put(selection.hashes()[ordinal], Plan.createKey(size++, lowestItem));
+    supports[size] = selection.supports().getFloat(ordinal);
+    subsetsByHash.put(selection.hashes().getLong(ordinal), Plan.createKey(size++, lowestItem));
   }
 
   /** Returns an itemset's candidate key, or 0 if either side of its join is not in the plan. */
   private long findKey(int ordinal) {
-    long hash = selection.hashes()[ordinal];
-    int knownItem = itemIdsByCode[(int) selection.descriptors()[ordinal]];
+    long hash = selection.hashes().getLong(ordinal);
+    int knownItem = itemIdsByCode[selection.getItemCode(ordinal)];
     long rest = subsetsByHash.get(hash - itemHashes[knownItem]);
     int lowestItem = Math.min(knownItem, Plan.getKeyItem(rest));
     long parent = subsetsByHash.get(hash - itemHashes[lowestItem]);

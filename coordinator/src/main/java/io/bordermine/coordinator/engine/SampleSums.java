@@ -7,77 +7,72 @@ import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * The weighted excesses of itemsets over all samples. Each sample orders its items differently, so
  * an itemset is identified by the sum of its items' hashes. Samples may be added concurrently.
  */
 final class SampleSums {
-  private static final int STRIPE_BITS = 7;
+  /** Itemsets are partitioned by hash, so that the sums of one partition fit in the cache. */
+  private static final int PARTITION_BITS = 9;
 
-  private final Stripe[] stripes = new Stripe[1 << STRIPE_BITS];
+  private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+  private static final int LENGTH_BITS = 6;
+
+  private final List<Sample> samples = new ArrayList<>();
   private final Map<String, Integer> itemCodes = new LinkedHashMap<>();
-  private final AtomicLong totalWeight = new AtomicLong();
   private final double quotaSupport;
 
   /**
    * Itemsets in no order.
    *
-   * @param descriptors an itemset's length in the upper half, and the code of one of its items
+   * @param descriptors an itemset's length and the code of one of its items
    * @param itemNames the name of each code
    */
-  record Selection(long[] hashes, long[] descriptors, float[] supports, List<String> itemNames) {}
-
-  /** An open-addressing table whose fields share a cache line, which library maps cannot offer. */
-  private static final class Stripe {
-    /**
-     * A hash, a descriptor, and two packed floats: the weighted excess and the reporting weight.
-     */
-    static final int ENTRY_WORDS = 3;
-
-    long[] words = new long[16 * ENTRY_WORDS];
-    private int mask = 15;
-    private int size;
-
-    synchronized void addEntries(long[] entries, int from, int to) {
-      for (int source = from; source < to; source += ENTRY_WORDS) {
-        if (entries[source] != 0) {
-          addEntry(entries[source], entries[source + 1], entries[source + 2]);
-        }
-      }
+  record Selection(
+      LongArrayList hashes,
+      IntArrayList descriptors,
+      FloatArrayList supports,
+      List<String> itemNames) {
+    int size() {
+      return hashes.size();
     }
 
-    private void addEntry(long hash, long descriptor, long sums) {
-      int slot = (int) hash & mask;
-      while (words[slot * ENTRY_WORDS] != hash && words[slot * ENTRY_WORDS] != 0) {
-        slot = (slot + 1) & mask;
-      }
-      int offset = slot * ENTRY_WORDS;
-      size += words[offset] == 0 ? 1 : 0;
-      long previous = words[offset + 2];
-      words[offset] = hash;
-      words[offset + 1] = descriptor;
-      words[offset + 2] =
-          pack(getExcess(previous) + getExcess(sums), getWeight(previous) + getWeight(sums));
-      if (3 * size > 2 * mask) {
-        long[] entries = words;
-        words = new long[4 * entries.length];
-        mask = 4 * mask + 3;
-        size = 0;
-        addEntries(entries, 0, entries.length);
-      }
+    int getLength(int ordinal) {
+      return descriptors.getInt(ordinal) & ((1 << LENGTH_BITS) - 1);
+    }
+
+    int getItemCode(int ordinal) {
+      return descriptors.getInt(ordinal) >>> LENGTH_BITS;
+    }
+
+    private Selection append(Selection other) {
+      hashes.addAll(other.hashes);
+      descriptors.addAll(other.descriptors);
+      supports.addAll(other.supports);
+      return this;
     }
   }
 
+  /**
+   * A sample that stands for {@code weight} baskets of the chain.
+   *
+   * @param entries for each itemset its hash, and its descriptor above its count
+   * @param offsets the start of each partition in {@code entries}
+   */
+  private record Sample(long[] entries, int[] offsets, long basketCount, double weight) {}
+
   SampleSums(double quotaSupport) {
     this.quotaSupport = quotaSupport;
-    Arrays.setAll(stripes, _ -> new Stripe());
   }
 
   static long hashItem(String name) {
@@ -87,13 +82,13 @@ final class SampleSums {
             name.length(), (hash, character) -> HashCommon.murmurHash3(hash * 0x10001 + character));
   }
 
-  /** Adds a sample that stands for {@code weight} baskets of the chain. */
   void addSample(Reply reply, long weight) {
     PlanDelta tree = PlanCodec.decode(reply.getSamplePlan());
+    long[] counts = VectorCodec.decode(reply.getCounts()).values();
     int[] codes = encodeItems(tree.itemNames());
-    long[] hashes = new long[1 + codes.length + tree.candidateKeys().length];
-    long[] descriptors = new long[hashes.length];
-    int[] offsets = new int[stripes.length + 1];
+    long[] hashes = new long[counts.length];
+    byte[] lengths = new byte[counts.length];
+    int[] offsets = new int[PARTITION_COUNT + 1];
     for (int index = 1; index < hashes.length; index++) {
       long key = index <= codes.length ? index - 1 : tree.candidateKeys()[index - 1 - codes.length];
       int parent = Plan.getKeyParent(key);
@@ -102,28 +97,22 @@ final class SampleSums {
           parent == Plan.ROOT
               ? hashItem(tree.itemNames().get(item))
               : hashes[parent] + hashes[1 + item];
-      descriptors[index] = (((descriptors[parent] >>> 32) + 1) << 32) | codes[item];
-      offsets[getStripe(hashes[index])] += Stripe.ENTRY_WORDS;
+      lengths[index] = (byte) (lengths[parent] + 1);
+      counts[index] |= (((long) codes[item] << LENGTH_BITS) + lengths[index]) << 32;
+      offsets[getPartition(hashes[index])] += 2;
     }
-    // Grouping by stripe keeps each table in the cache while it is updated.
-    for (int stripe = 0; stripe < stripes.length; stripe++) {
-      offsets[stripe + 1] += offsets[stripe];
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      offsets[partition + 1] += offsets[partition];
     }
-    long[] counts = VectorCodec.decode(reply.getCounts()).values();
-    long[] entries = new long[offsets[stripes.length]];
+    long[] entries = new long[offsets[PARTITION_COUNT]];
     for (int index = 1; index < hashes.length; index++) {
-      double excess = Math.max(0, (double) counts[index] / counts[Plan.ROOT] - quotaSupport);
-      int stripe = getStripe(hashes[index]);
-      offsets[stripe] -= Stripe.ENTRY_WORDS;
-      entries[offsets[stripe]] = hashes[index];
-      entries[offsets[stripe] + 1] = descriptors[index];
-      entries[offsets[stripe] + 2] = pack((float) (excess * weight), (float) weight);
+      int partition = getPartition(hashes[index]);
+      entries[--offsets[partition]] = counts[index];
+      entries[--offsets[partition]] = hashes[index];
     }
-    for (int step = 0; step < stripes.length; step++) {
-      int stripe = (step + hashes.length) % stripes.length;
-      stripes[stripe].addEntries(entries, offsets[stripe], offsets[stripe + 1]);
+    synchronized (this) {
+      samples.add(new Sample(entries, offsets, counts[Plan.ROOT], (double) weight));
     }
-    totalWeight.addAndGet(weight);
   }
 
   private synchronized int[] encodeItems(List<String> names) {
@@ -132,51 +121,91 @@ final class SampleSums {
         .toArray();
   }
 
-  private static int getStripe(long hash) {
-    return (int) (hash >>> (64 - STRIPE_BITS));
+  private static int getPartition(long hash) {
+    return (int) (hash >>> (Long.SIZE - PARTITION_BITS));
   }
 
-  /** Returns the itemsets whose caps may sum to at least {@code minSupport}. */
-  Selection selectItemsets(double minSupport, int sampleCount) {
-    LongArrayList hashes = new LongArrayList();
-    LongArrayList descriptors = new LongArrayList();
-    FloatArrayList supports = new FloatArrayList();
-    double weight = (double) totalWeight.get();
-    for (Stripe stripe : stripes) {
-      long[] words = stripe.words;
-      for (int offset = 0; offset < words.length; offset += Stripe.ENTRY_WORDS) {
-        if (words[offset] == 0) {
-          continue;
+  private double sumWeights() {
+    return samples.stream().mapToDouble(Sample::weight).sum();
+  }
+
+  /** Returns the sampling error of an estimate of {@code support}. */
+  double computeStandardError(double support) {
+    double variance =
+        samples.stream()
+            .mapToDouble(
+                sample -> sample.weight() * sample.weight() * support / sample.basketCount())
+            .sum();
+    return Math.sqrt(variance) / sumWeights();
+  }
+
+  /**
+   * Returns the itemsets whose estimated caps sum to {@code minSupport}, once all samples are
+   * added.
+   */
+  CompletableFuture<Selection> selectItemsets(double minSupport, Executor executor) {
+    List<String> itemNames = List.copyOf(itemCodes.keySet());
+    List<CompletableFuture<Selection>> parts =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(partition ->
+                CompletableFuture.supplyAsync(
+                    () -> selectPartition(partition, minSupport, itemNames), executor))
+            .toList();
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .thenApplyAsync(
+            _ ->
+                parts.stream()
+                    .map(CompletableFuture::resultNow)
+                    .reduce(Selection::append)
+                    .orElseThrow(),
+            executor);
+  }
+
+  private Selection selectPartition(int partition, double minSupport, List<String> itemNames) {
+    int entryCount =
+        samples.stream()
+                .mapToInt(sample -> sample.offsets()[partition + 1] - sample.offsets()[partition])
+                .sum()
+            / 2;
+    // An open-addressing table. Samples overlap, so it is far from full unless it is small.
+    int mask = 2 * Integer.highestOneBit(entryCount + 1) - 1;
+    long[] hashes = new long[mask + 1];
+    int[] descriptors = new int[mask + 1];
+    float[] excesses = new float[mask + 1];
+    float[] shares = new float[mask + 1];
+    double totalWeight = sumWeights();
+    for (Sample sample : samples) {
+      long[] entries = sample.entries();
+      float share = (float) (sample.weight() / totalWeight);
+      float basketShare = share / sample.basketCount();
+      float quota = (float) (quotaSupport * sample.basketCount());
+      for (int offset = sample.offsets()[partition];
+          offset < sample.offsets()[partition + 1];
+          offset += 2) {
+        int slot = (int) entries[offset] & mask;
+        while (hashes[slot] != entries[offset] && hashes[slot] != 0) {
+          slot = (slot + 1) & mask;
         }
-        double excess = getExcess(words[offset + 2]) / weight;
-        double share = Math.min(1, getWeight(words[offset + 2]) / weight);
-        // The fewer samples report an itemset, the more its sum depends on which sites were drawn.
-        double relativeError = Math.sqrt((1 - share) / (share * sampleCount));
-        if (quotaSupport + excess * (1 + relativeError) >= minSupport) {
-          hashes.add(words[offset]);
-          descriptors.add(words[offset + 1]);
-          // If most samples report an itemset, the others are probably just below the quota. If
-          // few do, it is probably a regional itemset that the others do not sell.
-          supports.add((float) (excess + quotaSupport * (share + (1 - share) * share * share)));
-        }
+        hashes[slot] = entries[offset];
+        descriptors[slot] = (int) (entries[offset + 1] >>> 32);
+        excesses[slot] += ((int) entries[offset + 1] - quota) * basketShare;
+        shares[slot] += share;
       }
     }
-    return new Selection(
-        hashes.toLongArray(),
-        descriptors.toLongArray(),
-        supports.toFloatArray(),
-        List.copyOf(itemCodes.keySet()));
-  }
-
-  private static long pack(float excess, float weight) {
-    return ((long) Float.floatToRawIntBits(excess) << 32) | Float.floatToRawIntBits(weight);
-  }
-
-  private static float getExcess(long packed) {
-    return Float.intBitsToFloat((int) (packed >>> 32));
-  }
-
-  private static float getWeight(long packed) {
-    return Float.intBitsToFloat((int) packed);
+    Selection selection =
+        new Selection(new LongArrayList(), new IntArrayList(), new FloatArrayList(), itemNames);
+    for (int slot = 0; slot <= mask; slot++) {
+      if (quotaSupport + excesses[slot] > minSupport) {
+        selection.hashes().add(hashes[slot]);
+        selection.descriptors().add(descriptors[slot]);
+        // If most samples report an itemset, the others are probably just below the quota. If
+        // few do, it is probably a regional itemset that the others do not sell.
+        float share = shares[slot];
+        selection
+            .supports()
+            .add((float) (excesses[slot] + quotaSupport * (share + (1 - share) * share * share)));
+      }
+    }
+    return selection;
   }
 }

@@ -1,31 +1,40 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.Strata.Member;
 import io.bordermine.core.SitePosition;
-import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SampleTask;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Predicts a plan from samples that a few sites mine, so that all sites scan their window once
- * instead of once for each level. See journal/speculation.md.
+ * Predicts a plan, so that all sites scan their window once instead of once for each level.
+ * Sketches of their item supports divide the sites into strata, and one site of each stratum mines
+ * a sample. See journal/speculation.md.
  */
-final class Speculation implements Call.Handler {
+final class Speculation {
   private static final Logger LOGGER = LoggerFactory.getLogger(Speculation.class);
-  private static final int MAX_SAMPLED_SITES = 48;
+  private static final int SKETCH_SIZE = 64;
+
+  /** Dividing sites into strata takes quadratic time. */
+  private static final int MAX_SKETCHED_SITES = 1000;
+
+  private static final int MAX_STRATA = 24;
+
+  /** The fastest of this many sites provides the sample of a stratum. */
+  private static final int SITES_PER_STRATUM = 2;
 
   /**
    * The quota within a sample, which sets the sample's size. Rarer itemsets never leave the site.
@@ -35,158 +44,139 @@ final class Speculation implements Call.Handler {
   /** Sampling pays only if a site's window is at least this many samples. */
   private static final int MIN_WINDOW_RATIO = 2;
 
-  /** The first samples give estimates some seconds before all of them give a plan. */
-  private static final int PREVIEW_SAMPLES = 16;
+  /** The estimates of a million itemsets are rarely further than this below their supports. */
+  private static final double STANDARD_ERRORS = 5.5;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final double MIN_QUOTA_RATIO = 1.1;
 
   private final SessionContext context;
   private final Expansion.Goal goal;
+  private final SitePosition[] cut;
+  private final Call.Routing routing;
   private final double quotaSupport;
-  private final double thresholdSupport;
-  private final SampleSums sums;
-  private final Map<String, Long> pendingWeights = new HashMap<>();
-
-  private final List<CompletableFuture<Void>> additions = new ArrayList<>();
-  private final CompletableFuture<Void> sampled = new CompletableFuture<>();
-  private final Call call;
-  private final int quorum;
-
-  /** Later samples are added only after the preview has read the sums. */
-  private CompletableFuture<?> sumsAvailable = CompletableFuture.completedFuture(null);
-
-  private volatile @Nullable Prediction preview;
+  private final int sampleSize;
+  private final List<Integer> sketchedSites;
+  private final List<Member> members = new ArrayList<>();
+  private SampleRound round;
+  private boolean background;
+  private boolean cancelled;
 
   Speculation(
       SessionContext context, Expansion.Goal goal, SitePosition[] cut, Call.Routing routing) {
     this.context = context;
     this.goal = goal;
+    this.cut = cut;
+    this.routing = routing;
     this.quotaSupport = goal.limits().alpha() * goal.floor().support();
-    this.thresholdSupport = Floor.at(goal.minCount(), Cuts.countBaskets(cut)).support();
-    this.sums = new SampleSums(quotaSupport);
-    int sampleSize = (int) (SAMPLE_QUOTA / quotaSupport);
+    this.sampleSize = (int) (SAMPLE_QUOTA / quotaSupport);
+    this.sketchedSites = selectSites();
+    this.background = goal.background();
+    this.round = createRound(SKETCH_SIZE, this::addMember);
+  }
+
+  private List<Integer> selectSites() {
+    List<Integer> sites =
+        IntStream.range(0, cut.length)
+            .filter(site -> cut[site].getBasketCount() >= (long) MIN_WINDOW_RATIO * sampleSize)
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(sites, context.runtime().random());
+    return sites.subList(0, Math.min(sites.size(), MAX_SKETCHED_SITES));
+  }
+
+  private SampleRound createRound(int sketchSize, ObjIntConsumer<Reply> onFirstReply) {
     SampleTask.Builder task =
         SampleTask.newBuilder()
             .setMinSupport(quotaSupport)
             .setMinCount(SAMPLE_QUOTA + 1)
             .setMaxBaskets(sampleSize)
-            .setMaxItemsets(goal.limits().maxReportedCandidates());
-    this.call =
-        new Call(
-            context,
-            Request.newBuilder().setSample(task).setBackground(goal.background()),
-            routing,
-            this);
-    selectSites(cut, sampleSize);
-    // Only the few slowest sites are left out, because slow links can cover a whole region.
-    this.quorum = Math.ceilDiv(7 * pendingWeights.size(), 8);
+            .setMaxItemsets(goal.limits().maxReportedCandidates())
+            .setSketchSize(sketchSize);
+    return new SampleRound(
+        context,
+        Request.newBuilder().setSample(task).setBackground(background),
+        routing,
+        onFirstReply);
   }
 
-  /** Draws sites with a probability in proportion to their size. */
-  private void selectSites(SitePosition[] cut, int sampleSize) {
-    double[] drawTimes =
-        Arrays.stream(cut)
-            .mapToDouble(position ->
-                context.runtime().random().nextExponential() / position.getBasketCount())
-            .toArray();
-    long minWeight = Cuts.countBaskets(cut) / MAX_SAMPLED_SITES;
-    IntStream.range(0, cut.length)
-        .filter(site -> cut[site].getBasketCount() >= (long) MIN_WINDOW_RATIO * sampleSize)
-        .boxed()
-        .sorted(Comparator.comparingDouble(site -> drawTimes[site]))
-        .limit(MAX_SAMPLED_SITES)
-        .forEach(site -> {
-          pendingWeights.put(
-              context.sites().getName(site), Math.max(minWeight, cut[site].getBasketCount()));
-          call.addSite(site, SitePosition.ORIGIN, cut[site]);
-        });
+  private void addMember(Reply reply, int index) {
+    int site = sketchedSites.get(index);
+    long[] sketch = new long[SKETCH_SIZE];
+    Arrays.setAll(sketch, cell -> cell < reply.getSketchCount() ? reply.getSketch(cell) : 0);
+    members.add(new Member(site, cut[site].getBasketCount(), sketch));
   }
 
   /**
    * Returns the prediction, or nothing if no site can be sampled or the plan would be too large.
    */
   CompletableFuture<Optional<Prediction>> start() {
-    call.start();
-    context.runtime().loop().schedule(TIMEOUT, this::finishSampling);
-    finishIfSufficient();
-
-    return sampled
-        .thenCompose(_ -> selectItemsets(goal.floor().support()))
-        .thenApplyAsync(this::buildPrediction, context.runtime().backgroundWorkers());
+    Executor workers = context.runtime().backgroundWorkers();
+    return round
+        .start(sketchedSites.stream().map(List::of).toList(), cut)
+        .thenApplyAsync(_ -> Strata.divideSites(members, MAX_STRATA), workers)
+        .thenComposeAsync(this::sampleStrata, context.runtime().loop())
+        .thenCompose(sums -> sums.selectItemsets(computeMinSupport(sums), workers))
+        .thenApplyAsync(this::buildPrediction, workers);
   }
 
-  private CompletableFuture<SampleSums.Selection> selectItemsets(double minSupport) {
-    int sampleCount = additions.size();
-    return CompletableFuture.allOf(additions.toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(
-            _ -> sums.selectItemsets(minSupport, sampleCount),
-            context.runtime().backgroundWorkers());
-  }
-
-  private void startPreview() {
-    CompletableFuture<SampleSums.Selection> selection = selectItemsets(thresholdSupport);
-    sumsAvailable = selection;
-    var _ =
-        selection.thenAcceptAsync(
-            selected -> preview = buildPrediction(selected).orElse(null),
-            context.runtime().workers());
-  }
-
-  @Nullable Prediction getPreview() {
-    return preview;
-  }
-
-  Call getCall() {
-    return call;
-  }
-
-  void cancel() {
-    sampled.cancel(false);
-  }
-
-  @Override
-  public void onReply(Reply reply, int[] sites) {
-    Long weight = pendingWeights.remove(reply.getRanges(0).getSite());
-    if (weight != null) {
-      additions.add(
-          sumsAvailable.thenRunAsync(
-              () -> sums.addSample(reply, weight), context.runtime().backgroundWorkers()));
-      if (additions.size() == PREVIEW_SAMPLES
-          && quorum >= 2 * PREVIEW_SAMPLES
-          && !goal.background()) {
-        startPreview();
-      }
-      finishIfSufficient();
+  private CompletableFuture<SampleSums> sampleStrata(List<List<Member>> strata) {
+    if (cancelled) {
+      throw new CancellationException();
     }
+    LOGGER.debug(
+        "Floor {}: {} sites form {} strata", goal.floor().support(), members.size(), strata.size());
+    SampleSums sums = new SampleSums(quotaSupport);
+    List<CompletableFuture<Void>> additions = new ArrayList<>();
+    round =
+        createRound(
+            0,
+            (reply, index) ->
+                additions.add(
+                    CompletableFuture.runAsync(
+                        () -> sums.addSample(reply, Strata.countBaskets(strata.get(index))),
+                        context.runtime().backgroundWorkers())));
+    List<List<Integer>> groups =
+        strata.stream()
+            .map(stratum -> stratum.stream().limit(SITES_PER_STRATUM).map(Member::site).toList())
+            .toList();
+    return round
+        .start(groups, cut)
+        .thenCompose(_ -> {
+          LOGGER.debug("Floor {}: received {} samples", goal.floor().support(), additions.size());
+          return CompletableFuture.allOf(additions.toArray(CompletableFuture<?>[]::new));
+        })
+        .thenApply(_ -> sums);
   }
 
-  @Override
-  public void onRefusal(Refusal refusal) {
-    pendingWeights.remove(refusal.getSite());
-    finishIfSufficient();
-  }
-
-  private void finishIfSufficient() {
-    if (additions.size() >= quorum || pendingWeights.isEmpty()) {
-      finishSampling();
-    }
-  }
-
-  private void finishSampling() {
-    call.cancel();
-    if (sampled.complete(null)) {
-      LOGGER.debug("Floor {}: received {} samples", goal.floor().support(), additions.size());
-    }
+  /** Widens the plan if that makes it complete, because one missed itemset costs another scan. */
+  private double computeMinSupport(SampleSums sums) {
+    double threshold = Floor.at(goal.minCount(), Cuts.countBaskets(cut)).support();
+    double widened = threshold - STANDARD_ERRORS * sums.computeStandardError(threshold);
+    // With few samples, the margin would admit nearly all that any of them reports.
+    return widened > MIN_QUOTA_RATIO * quotaSupport
+        ? Math.min(widened, goal.floor().support())
+        : goal.floor().support();
   }
 
   private Optional<Prediction> buildPrediction(SampleSums.Selection selection) {
-    LOGGER.debug(
-        "Floor {}: selected {} itemsets", goal.floor().support(), selection.hashes().length);
-    boolean usable =
-        selection.hashes().length > 0
-            && selection.hashes().length <= goal.limits().maxTrackedItemsets() / 4;
-    return usable
+    int size = selection.size();
+    LOGGER.debug("Floor {}: selected {} itemsets", goal.floor().support(), size);
+    return size > 0 && size <= goal.limits().maxTrackedItemsets() / 4
         ? Optional.of(new PredictionBuilder(selection).build(quotaSupport))
         : Optional.empty();
+  }
+
+  boolean isWaitingFor(int site) {
+    return round.getCall().isPending(site);
+  }
+
+  void prioritize() {
+    background = false;
+    round.getCall().prioritize();
+  }
+
+  void cancel() {
+    cancelled = true;
+    round.cancel();
   }
 }

@@ -3,11 +3,7 @@ package io.bordermine.site.border;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.ItemsetLookup;
-import io.bordermine.counting.ItemsetMiner;
-import io.bordermine.counting.ItemsetTree;
 import io.bordermine.counting.ScanContext;
-import io.bordermine.counting.Segment;
-import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.ItemNames;
@@ -15,7 +11,6 @@ import io.bordermine.protocol.wire.LookupTask;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
-import io.bordermine.protocol.wire.SampleTask;
 import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
@@ -70,10 +65,7 @@ final class TaskRunner {
               .expandPlan(request.getExpand(), to, job)
               .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
       case LOOKUP -> job.submitScan(context -> lookUpItemsets(request.getLookup(), range, context));
-      case SAMPLE ->
-          job.submitScan(
-              Integer.toUnsignedLong(request.getSample().getMaxItemsets()),
-              context -> mineSample(request.getSample(), range, context));
+      case SAMPLE -> new Sampler(window, request.getSample(), range).submitTo(job);
       default ->
           CompletableFuture.failedFuture(
               new RefusalException(
@@ -107,32 +99,6 @@ final class TaskRunner {
             context,
             segments -> ItemsetLookup.count(segments, window.getDictionary(), itemsets, context));
     return Reply.newBuilder().addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts)));
-  }
-
-  private Reply.Builder mineSample(SampleTask task, SiteRange range, ScanContext context) {
-    int maxBaskets = Math.clamp(Integer.toUnsignedLong(task.getMaxBaskets()), 0, Integer.MAX_VALUE);
-    Segment sample =
-        window.scanWindow(
-            range.getTo().getSequence(),
-            "sample",
-            context,
-            segments -> Segment.sample(segments, maxBaskets));
-    try {
-      long minCount =
-          Math.max(
-              Math.max(1, Integer.toUnsignedLong(task.getMinCount())),
-              (long) Math.ceil(task.getMinSupport() * sample.getBasketCount()));
-      long maxItemsets = Integer.toUnsignedLong(task.getMaxItemsets());
-      ItemsetTree.CountedPlan mined =
-          ItemsetMiner.mine(List.of(sample), window.getDictionary(), minCount, maxItemsets, context)
-              .toPlan();
-      return Reply.newBuilder()
-          .addRanges(range)
-          .setSamplePlan(PlanCodec.encode(mined.delta()))
-          .setCounts(VectorCodec.encode(SparseVector.fromDense(mined.counts(), 0)));
-    } finally {
-      sample.release();
-    }
   }
 
   void close() {

@@ -212,6 +212,7 @@ class BorderPropertyTest {
       List<Set<String>> baskets = log.listBaskets(position);
       Map<Set<String>, Long> expected = new HashMap<>();
       mineItemsets(Set.of(), 0, baskets, Math.max(30, Math.ceilDiv(baskets.size(), 4)), expected);
+      expected.replaceAll((_, count) -> (count + 1) / 4 * 4);
       SampleTask.Builder task =
           SampleTask.newBuilder()
               .setMinSupport(0.25)

@@ -137,7 +137,7 @@ class BorderServiceTest {
     Request.Builder request =
         coordinator.createRequest(first, first).setSample(sample.setMaxItemsets(7));
     assertEquals(
-        nCopies(8, 5L),
+        nCopies(8, 4L),
         List.copyOf(ReferenceReport.decode(coordinator.requestReply(request)).counts().values()));
   }
 

@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
@@ -26,11 +27,21 @@ class SpeculationTest extends SimulatedClusterTest {
   }
 
   @Test
-  void firstSamplesGiveAPreviewWhileOthersAreLate() {
+  void smallRegionIsSampledAndWeighted() {
+    startCluster(60);
+    for (int site = 0; site < 60; site++) {
+      client.insertBatch(site, site % 20 == 7 ? "2000x a b c d" : "2000x rye");
+    }
+    assertEquals(16, client.queryCounts("0.05").size());
+    assertEquals(1, cluster.sumCounter("bordermine.expansion.steps"));
+  }
+
+  @Test
+  void estimatesDoNotWaitForLateSites() {
     startCluster(40);
     insertAtEverySite("700x rye / 300x a b c");
     cluster.sites.stream()
-        .limit(20)
+        .limit(10)
         .forEach(site -> site.primary().machine.setMaxWorkerDelay(Duration.ofSeconds(20)));
     RecordingClient.AnswerStream stream =
         client.sendQuery(
@@ -39,7 +50,7 @@ class SpeculationTest extends SimulatedClusterTest {
             AllowLag.NONE,
             SimulatedCluster.TIMEOUT);
     runSeconds(1);
-    assertEquals(0, cluster.sumCounter("bordermine.expansion.steps"));
+    assertFalse(stream.answers.getLast().isExact());
     assertEquals(8, stream.answers.getLast().itemsets().getRowCount());
   }
 
@@ -49,6 +60,7 @@ class SpeculationTest extends SimulatedClusterTest {
     client.insertBatch(0, "1000x rye");
     client.insertBatch(1, "200x a b c d");
     assertEquals(16, client.queryCounts("0.1").size());
-    assertEquals(1, cluster.sumCounter("bordermine.cross.site.replies", "task", "sample"));
+    // The sketch and the sample of the first site.
+    assertEquals(2, cluster.sumCounter("bordermine.cross.site.replies", "task", "sample"));
   }
 }

@@ -1,0 +1,102 @@
+package io.bordermine.coordinator.engine;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Asks groups of sites for samples, and uses the first reply of each group. A prediction needs no
+ * particular group, so the round does not wait long for the last ones.
+ */
+final class SampleRound implements Call.Handler {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** Exceeds the round trip of a slow link, because slow links can cover a whole region. */
+  private static final Duration MIN_GRACE_PERIOD = Duration.ofMillis(300);
+
+  private final SessionContext context;
+  private final ObjIntConsumer<Reply> onFirstReply;
+  private final Map<Integer, Integer> groupsByPendingSite = new HashMap<>();
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final Call call;
+  private final long startNanos;
+  private int groupCount;
+  private int replyCount;
+
+  /** {@code onFirstReply} receives a reply and the index of its group, on the event loop. */
+  SampleRound(
+      SessionContext context,
+      Request.Builder request,
+      Call.Routing routing,
+      ObjIntConsumer<Reply> onFirstReply) {
+    this.context = context;
+    this.onFirstReply = onFirstReply;
+    this.call = new Call(context, request, routing, this);
+    this.startNanos = context.nanoTime();
+  }
+
+  /** Returns a future that completes on the event loop, after the last reply that is used. */
+  CompletableFuture<Void> start(List<List<Integer>> groups, SitePosition[] cut) {
+    for (List<Integer> group : groups) {
+      for (int site : group) {
+        groupsByPendingSite.put(site, groupCount);
+        call.addSite(site, SitePosition.ORIGIN, cut[site]);
+      }
+      groupCount++;
+    }
+    call.start();
+    context.runtime().loop().schedule(TIMEOUT, this::finish);
+    finishIfComplete();
+    return completion;
+  }
+
+  Call getCall() {
+    return call;
+  }
+
+  void cancel() {
+    completion.cancel(false);
+    call.cancel();
+  }
+
+  @Override
+  public void onReply(Reply reply, int[] sites) {
+    Integer group = groupsByPendingSite.get(sites[0]);
+    if (group == null) {
+      return;
+    }
+    groupsByPendingSite.values().removeIf(group::equals);
+    onFirstReply.accept(reply, group);
+    if (++replyCount == Math.ceilDiv(2 * groupCount, 3)) {
+      context
+          .runtime()
+          .loop()
+          .schedule(MIN_GRACE_PERIOD.plusNanos(context.nanoTime() - startNanos), this::finish);
+    }
+    finishIfComplete();
+  }
+
+  @Override
+  public void onRefusal(Refusal refusal) {
+    groupsByPendingSite.remove(context.sites().findIndex(refusal.getSite()));
+    finishIfComplete();
+  }
+
+  private void finishIfComplete() {
+    if (groupsByPendingSite.isEmpty()) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    call.cancel();
+    completion.complete(null);
+  }
+}
