@@ -2,79 +2,69 @@ package io.bordermine.counting;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Converts pages of dictionary codes to a {@link SortedBlock}, on one thread. */
+/**
+ * Converts pages of dictionary codes to baskets of ascending ranks, on one thread. With a filter,
+ * it emits each accepted prefix instead of the whole basket.
+ */
 final class BasketSorter {
+  private static final Primitives PRIMITIVES = Primitives.getInstance();
+
+  /** Fills several tiles of {@link PrefixMatcher}. */
+  private static final int MIN_FILTERED_BATCH_SIZE = 1 << 16;
+
   private final PageBuffer buffer = new PageBuffer();
-  private final PrefixFilter filter;
-  private final ScanContext context;
+  private final Projection batch = new Projection();
+  private final int[] sortBuffer = new int[Primitives.SORT_BUFFER_LENGTH];
+  private final @Nullable PrefixMatcher matcher;
 
   /** The rank of each code, or -1 for an item that the search does not need. */
   private final int[] ranks;
 
-  /** 1 for each rank whose extensions the search counts. */
-  private final byte[] visited;
-
   private int[] basketStarts = new int[0];
-  private int[] visitedTotals = new int[0];
-  private int[] sorted = new int[0];
 
-  BasketSorter(
-      Extensions items, int[] codes, int codeCount, PrefixFilter filter, ScanContext context) {
-    this.filter = filter;
-    this.context = context;
-    this.ranks = Entries.createMapping(codeCount);
-    this.visited = new byte[items.ranks[items.size - 1] + 1];
-
-    for (int index = 0; index < items.size; index++) {
-      int rank = items.ranks[index];
-      ranks[codes[rank]] = rank;
-      visited[rank] = (byte) (items.nodes[index] == Extensions.NOT_VISITED ? 0 : 1);
-    }
+  BasketSorter(int[] ranks, int rankCount, @Nullable PrefixFilter filter) {
+    this.ranks = ranks;
+    this.matcher = filter == null ? null : new PrefixMatcher(filter, rankCount);
   }
 
-  SortedBlock sortPages(List<Segment.Page> pages) {
-    SortedBlock block = new SortedBlock(visited.length);
-    double totalSize = 0;
-    for (Segment.Page page : pages) {
-      totalSize += page.entryCount();
-    }
-    long readSize = 0;
-    for (Segment.Page page : pages) {
-      context.checkCancellation();
+  /** Sorts one or more pages from {@code firstPage} on, and returns the index of the next. */
+  int sortBatch(List<Segment.Page> pages, int firstPage, PrefixSink sink) {
+    int pageIndex = firstPage;
+    batch.size = 0;
+    do {
+      Segment.Page page = pages.get(pageIndex++);
       int[] entries = buffer.readPage(page);
-      int size = sortBaskets(entries, Entries.mapEntries(entries, page.entryCount(), ranks));
-      readSize += page.entryCount();
-      block.appendEntries(sorted, size, filter, readSize / totalSize);
+      batch.appendEntries(entries, 0, Entries.mapEntries(entries, page.entryCount(), ranks));
+    } while (matcher != null && pageIndex < pages.size() && batch.size < MIN_FILTERED_BATCH_SIZE);
+    basketStarts = IntArrays.grow(basketStarts, batch.entries.length, 0);
+    int basketCount = PRIMITIVES.findSeparators(batch.entries, batch.size, basketStarts);
+    if (matcher == null) {
+      emitBaskets(basketCount, sink);
+    } else {
+      matcher.emitPrefixes(batch.entries, basketStarts, basketCount, sink);
     }
-    return block;
+    return pageIndex;
   }
 
-  /** Sorts the baskets that have a visited item and another item. Returns their total size. */
-  private int sortBaskets(int[] entries, int entryCount) {
-    basketStarts = IntArrays.grow(basketStarts, entries.length, 0);
-    sorted = IntArrays.grow(sorted, entries.length, 0);
-    int basketCount = Primitives.getInstance().findSeparators(entries, entryCount, basketStarts);
-    int[] totals = sumVisitedItems(entries, entryCount);
-    int size = 0;
+  private void emitBaskets(int basketCount, PrefixSink sink) {
+    // Two loops, because a vector load of values that were just stored one by one stalls.
     for (int basket = 0; basket < basketCount; basket++) {
-      int start = basketStarts[basket];
-      int length = basketStarts[basket + 1] - start;
-      if (Math.min(totals[start + length] - totals[start], length - 2) > 0) {
-        Primitives.getInstance().sortValues(entries, start, sorted, size, length);
-        size += length;
+      sortBasket(basket);
+    }
+    for (int basket = 0; basket < basketCount; basket++) {
+      int length = basketStarts[basket + 1] - basketStarts[basket];
+      if (length > 2) {
+        sink.addPrefix(PrefixSink.WHOLE_BASKET, batch.entries, basketStarts[basket], length);
       }
     }
-    return size;
   }
 
-  /** Returns the number of visited items before each index. */
-  private int[] sumVisitedItems(int[] entries, int size) {
-    visitedTotals = IntArrays.grow(visitedTotals, entries.length, 0);
-    for (int index = 0, total = 0; index < size; index++) {
-      total += visited[entries[index]];
-      visitedTotals[index + 1] = total;
+  private void sortBasket(int basket) {
+    int start = basketStarts[basket] + 1;
+    if (basketStarts[basket + 1] - start > 1) {
+      PRIMITIVES.sortValues(batch.entries, start, basketStarts[basket + 1] - start, sortBuffer);
     }
-    return visitedTotals;
   }
 }

@@ -33,17 +33,9 @@ final class Entries {
    * new size.
    */
   static int mapEntries(int[] entries, int size, int[] mapping) {
-    return mapEntries(entries, 0, size, mapping, entries);
-  }
-
-  /** Maps a range of entries to the start of {@code target}. */
-  static int mapEntries(int[] entries, int start, int end, int[] mapping, int[] target) {
-    int newSize = 0;
-    for (int index = start; index < end; index++) {
-      int mapped = mapping[entries[index]];
-      target[newSize] = mapped;
-      newSize += ~mapped >>> 31;
+    for (int index = 0; index < size; index++) {
+      entries[index] = mapping[entries[index]];
     }
-    return newSize;
+    return Primitives.getInstance().removeNegatives(entries, size);
   }
 }

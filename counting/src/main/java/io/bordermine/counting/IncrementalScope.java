@@ -1,7 +1,10 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Some itemsets, and the joins with an operand that a base plan does not expand. */
 final class IncrementalScope implements PlanScope {
@@ -15,7 +18,10 @@ final class IncrementalScope implements PlanScope {
   private final Plan base;
   private final Plan plan;
   private final long[] candidateKeys;
-  private final PrefixFilter filter;
+
+  /** Each reported itemset includes one with a key in this set, and has the same highest item. */
+  private final LongOpenHashSet filterKeys = new LongOpenHashSet();
+
   private final byte[] flags;
   private final byte[] minDepths;
 
@@ -23,7 +29,6 @@ final class IncrementalScope implements PlanScope {
     this.candidateKeys = candidateKeys;
     this.base = base;
     this.plan = plan;
-    this.filter = new PrefixFilter(plan.getItemNames().size() + 1);
     this.flags = new byte[plan.size()];
     this.minDepths = new byte[plan.size()];
     Arrays.fill(minDepths, Byte.MAX_VALUE);
@@ -53,21 +58,27 @@ final class IncrementalScope implements PlanScope {
   private void markNewJoins(int parent) {
     flags[parent] |= CHILDREN_MARKED;
     int firstChild = Plan.ABSENT;
-    long newOperandSignature = 0;
+    IntArrayList newItems = new IntArrayList();
     for (int offset = plan.getChildStart(parent); offset < plan.getChildEnd(parent); offset++) {
       int child = plan.getChild(offset);
       if (!plan.isExpanded(child)) {
         continue;
       }
-      newOperandSignature |= base.isExpanded(child) ? 0 : getSignature(plan.getItem(child));
+      if (!base.isExpanded(child)) {
+        newItems.add(plan.getItem(child));
+        addFilterKey(parent, plan.getItem(child));
+      } else if (parent == Plan.ROOT) {
+        for (int index = 0; index < newItems.size() && isFiltered(); index++) {
+          addFilterKey(child, newItems.getInt(index));
+        }
+      }
       if (firstChild == Plan.ABSENT) {
         firstChild = child;
         continue;
       }
       markOperand(firstChild);
       markOperand(child);
-      if (newOperandSignature != 0) {
-        acceptExtensions(child, base.isExpanded(child) ? newOperandSignature : -1);
+      if (!newItems.isEmpty()) {
         flags[child] |= VISITED | HAS_NEW_JOINS;
         markReportedRow(child);
       }
@@ -76,27 +87,18 @@ final class IncrementalScope implements PlanScope {
 
   private void acceptSupersets(int parent, int item) {
     if (parent > Plan.ROOT) {
-      acceptExtensions(parent, getSignature(item));
+      addFilterKey(parent, item);
     }
   }
 
-  /**
-   * Accepts the baskets that extend an itemset by an item of {@code signature}. The condition tests
-   * the two rarest items after the first.
-   */
-  private void acceptExtensions(int index, long signature) {
-    long first = signature;
-    long second = signature;
-    int node = index;
-    for (; plan.getParent(node) != Plan.ROOT; node = plan.getParent(node)) {
-      second = first;
-      first = getSignature(plan.getItem(node));
+  private void addFilterKey(int parent, int item) {
+    if (isFiltered()) {
+      filterKeys.add(Plan.createKey(parent, item));
     }
-    filter.addCondition(plan.getItem(node) + 1, first, second);
   }
 
-  private static long getSignature(int item) {
-    return 1L << (item + 1);
+  private boolean isFiltered() {
+    return filterKeys.size() <= PrefixFilter.MAX_CONDITION_COUNT;
   }
 
   private void markReportedRow(int index) {
@@ -135,8 +137,8 @@ final class IncrementalScope implements PlanScope {
   }
 
   @Override
-  public PrefixFilter getPrefixFilter() {
-    return filter;
+  public @Nullable PrefixFilter getPrefixFilter() {
+    return isFiltered() ? new PrefixFilter(plan, filterKeys.toLongArray()) : null;
   }
 
   @Override

@@ -47,7 +47,7 @@ public final class ItemsetMiner {
         scan.searchItemsets(
             items,
             codes,
-            PrefixFilter.NONE,
+            null,
             () -> new ThresholdGuide(codes.length, (int) minCount, maxLength, limit));
 
     int size = codes.length;

@@ -1,6 +1,7 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a plan that one scan counts. Arguments are plan indexes. */
 interface PlanScope {
@@ -19,13 +20,14 @@ interface PlanScope {
   /** See {@link SearchGuide#getMinDepth}. */
   int getMinDepth(int index);
 
-  PrefixFilter getPrefixFilter();
+  /** Returns null if the scan needs all prefixes. */
+  @Nullable PrefixFilter getPrefixFilter();
 
   /** All tracked itemsets and all candidates. */
   record Complete(Plan plan) implements PlanScope {
     @Override
-    public PrefixFilter getPrefixFilter() {
-      return PrefixFilter.NONE;
+    public @Nullable PrefixFilter getPrefixFilter() {
+      return null;
     }
 
     @Override

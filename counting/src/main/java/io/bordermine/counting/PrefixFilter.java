@@ -1,34 +1,51 @@
 package io.bordermine.counting;
 
+import io.bordermine.core.plan.Plan;
+import java.util.Arrays;
+import java.util.Comparator;
+
 /**
- * Rejects most occurrences of a rank whose basket lacks the rest of every itemset that a scan
- * reports. A <em>signature</em> has bit {@code rank % 64} for each rank of a set.
+ * Limits the projection of each rank to the baskets that meet one of its <em>conditions</em>. A
+ * condition has the highest ranks of an itemset, so it holds for every superset.
  */
 final class PrefixFilter {
-  /** Has no masks, and rejects only empty prefixes. */
-  static final PrefixFilter NONE = new PrefixFilter(0);
+  /** Above this, testing the conditions costs more than searching all baskets. */
+  static final int MAX_CONDITION_COUNT = 20_000;
 
-  /** Two masks for each rank. The signature of an accepted prefix intersects both. */
-  private final long[] masks;
+  static final int CONDITION_LENGTH = 4;
 
-  /** Creates a filter that rejects all prefixes. */
-  PrefixFilter(int rankCount) {
-    masks = new long[2 * rankCount];
+  /**
+   * Four descending indexes of {@link #items} for each condition, which may repeat the last.
+   * Conditions with the same first item are adjacent.
+   */
+  final int[] conditions;
+
+  /** The ranks that occur in a condition. */
+  final Extensions items = new Extensions();
+
+  /** Accepts the supersets of the itemsets with {@code keys} that have the same highest rank. */
+  PrefixFilter(Plan plan, long[] keys) {
+    conditions =
+        Arrays.stream(keys)
+            .mapToObj(key -> listHighestRanks(plan, key))
+            .sorted(Comparator.comparingInt(ranks -> ranks[0]))
+            .flatMapToInt(Arrays::stream)
+            .toArray();
+    Arrays.stream(conditions)
+        .sorted()
+        .distinct()
+        .forEach(rank -> items.add(rank, Extensions.NOT_VISITED));
+    Arrays.setAll(
+        conditions, index -> Arrays.binarySearch(items.ranks, 0, items.size, conditions[index]));
   }
 
-  /** Accepts the prefixes of {@code rank} that intersect both signatures. */
-  void addCondition(int rank, long firstSignature, long secondSignature) {
-    masks[2 * rank] |= firstSignature;
-    masks[2 * rank + 1] |= secondSignature;
-  }
-
-  /** Returns 1 if the prefix with {@code signature} is accepted for {@code rank}, otherwise 0. */
-  long testPrefix(int rank, long signature) {
-    if (masks.length == 0) {
-      return (signature | -signature) >>> 63;
+  private static int[] listHighestRanks(Plan plan, long key) {
+    int[] ranks = new int[CONDITION_LENGTH];
+    Arrays.fill(ranks, Plan.getKeyItem(key) + 1);
+    for (int node = Plan.getKeyParent(key); node != Plan.ROOT; node = plan.getParent(node)) {
+      System.arraycopy(ranks, 0, ranks, 1, CONDITION_LENGTH - 1);
+      ranks[0] = plan.getItem(node) + 1;
     }
-    long first = masks[2 * rank] & signature;
-    long second = masks[2 * rank + 1] & signature;
-    return ((first | -first) & (second | -second)) >>> 63;
+    return ranks;
   }
 }

@@ -1,5 +1,7 @@
 package io.bordermine.counting;
 
+import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
+
 import java.util.Arrays;
 
 /** The scalar form of the loops that {@link VectorPrimitives} implements with SIMD instructions. */
@@ -7,24 +9,20 @@ sealed class Primitives permits VectorPrimitives {
   /** Elements that an array needs after its content, which a loop may read or overwrite. */
   static final int PADDING = 64;
 
-  /** The elements after its target range that {@link #copyShorts} may overwrite. */
+  /** The longest range that is sorted in quadratic time. */
+  static final int MAX_SHORT_SORT_LENGTH = 256;
+
+  static final int SORT_BUFFER_LENGTH = MAX_SHORT_SORT_LENGTH + PADDING;
+
+  /** The number of second operands of {@link #countIntersections}. */
+  static final int COLUMN_COUNT = 4;
+
+  /** The number of values that {@link #copyRecord} reads and writes. */
   static final int SHORT_COPY_LENGTH = 32;
 
   /** Returns the fastest implementation that this JVM supports. */
   static Primitives getInstance() {
     return Selection.INSTANCE;
-  }
-
-  /**
-   * Returns a bit for each of 64 values that is at most {@code span} above {@code first}, modulo
-   * 2^16.
-   */
-  long matchRange(short[] values, int offset, int first, int span) {
-    long matches = 0;
-    for (int index = 0; index < Long.SIZE; index++) {
-      matches |= (long) ((((values[offset + index] - first) & 0xFFFF) - span - 1) >>> 31) << index;
-    }
-    return matches;
   }
 
   /**
@@ -40,33 +38,112 @@ sealed class Primitives permits VectorPrimitives {
     return count;
   }
 
-  void copyShorts(short[] source, int start, short[] target, int offset, int length) {
-    // A constant length makes the branches within the copy predictable.
-    System.arraycopy(source, start, target, offset, Math.max(length, SHORT_COPY_LENGTH));
+  /** Copies a record of at most 32 items to {@code offset}, without its last item. */
+  void copyRecord(short[] values, int start, int offset) {
+    System.arraycopy(values, start, values, offset, SHORT_COPY_LENGTH);
+    values[offset] = (short) (values[start] - 1);
   }
 
-  /** Copies unsigned 16-bit values. */
-  void widenValues(short[] source, int start, int[] target, int offset, int length) {
+  /** Converts records of {@link ProjectionStore} to entries. */
+  void decodeRecords(short[] source, int start, int[] target, int offset, int length) {
     for (int index = 0; index < length; index++) {
-      target[offset + index] = source[start + index] & 0xFFFF;
+      target[offset + index] = Math.max((source[start + index] & 0xFFFF) - RANK_BIAS, 0);
     }
+  }
+
+  /** Converts ranks to their values in a record of {@link ProjectionStore}. */
+  void encodeRanks(int[] source, int start, short[] target, int offset, int length) {
+    for (int index = 0; index < length; index++) {
+      target[offset + index] = (short) (source[start + index] + RANK_BIAS);
+    }
+  }
+
+  /** Removes the negative values, and returns the new size. */
+  int removeNegatives(int[] values, int size) {
+    int newSize = 0;
+    for (int index = 0; index < size; index++) {
+      int value = values[index];
+      values[newSize] = value;
+      newSize += ~value >>> 31;
+    }
+    return newSize;
+  }
+
+  /** Implements {@link BitmapWriter#writeBaskets}. */
+  void setBits(int[] entries, int size, BitmapWriter writer, long[] words) {
+    int[] offsets = writer.offsets;
+    int basket = writer.basketCount - 1;
+    for (int index = 0; index < size; index++) {
+      basket -= Entries.getSeparatorMask(entries[index]);
+      words[offsets[entries[index]] + (basket >> 6)] |= 1L << basket;
+    }
+    writer.basketCount = basket + 1;
   }
 
   void copyValues(int[] source, int start, int[] target, int offset, int length) {
     System.arraycopy(source, start, target, offset, length);
   }
 
-  /** Copies distinct values in ascending order. */
-  void sortValues(int[] source, int start, int[] target, int offset, int length) {
-    System.arraycopy(source, start, target, offset, length);
-    Arrays.sort(target, offset, offset + length);
+  /**
+   * Sorts distinct non-negative values. {@code buffer} has {@link #SORT_BUFFER_LENGTH} elements.
+   */
+  void sortValues(int[] values, int start, int length, int[] buffer) {
+    if (length > MAX_SHORT_SORT_LENGTH) {
+      Arrays.sort(values, start, start + length);
+      return;
+    }
+    for (int index = start + 1; index < start + length; index++) {
+      int value = values[index];
+      int position = index;
+      for (; position > start && values[position - 1] > value; position--) {
+        values[position] = values[position - 1];
+      }
+      values[position] = value;
+    }
   }
 
-  /** Returns the size of the intersection of two bitmaps. {@code length} is a multiple of 8. */
-  int countIntersection(long[] words, int first, int second, int length) {
+  /**
+   * Intersects the two consecutive bitmaps at {@code first} with each of the four at {@code
+   * second}. Writes four pairs of sizes to {@code counts}, with that of the bitmap at {@code first}
+   * in the low half. {@code length} is a multiple of 8.
+   */
+  void countIntersections(
+      long[] words, int first, int second, int length, long[] counts, int offset) {
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      int start = second + column * length;
+      counts[offset + column] =
+          countIntersection(words, first, start, length)
+              | countIntersection(words, first + length, start, length) << Integer.SIZE;
+    }
+  }
+
+  private static long countIntersection(long[] words, int first, int second, int length) {
     int count = 0;
     for (int index = 0; index < length; index++) {
       count += Long.bitCount(words[first + index] & words[second + index]);
+    }
+    return count;
+  }
+
+  /**
+   * Takes groups of four bitmap {@code indexes}. Writes each non-empty intersection to {@code
+   * target} and the start of its group to {@code starts}, and returns their number.
+   */
+  int findIntersections(Bitmaps bitmaps, int[] indexes, int[] starts, long[] target) {
+    int count = 0;
+    for (int start = 0; start < indexes.length; start += PrefixFilter.CONDITION_LENGTH) {
+      long union = 0;
+      for (int offset = 0; offset < bitmaps.wordCount; offset++) {
+        long word = -1;
+        for (int index = 0; index < PrefixFilter.CONDITION_LENGTH; index++) {
+          word &= bitmaps.words[bitmaps.getOffset(indexes[start + index]) + offset];
+        }
+        target[count * bitmaps.wordCount + offset] = word;
+        union |= word;
+      }
+      if (union != 0) {
+        starts[count++] = start;
+      }
     }
     return count;
   }

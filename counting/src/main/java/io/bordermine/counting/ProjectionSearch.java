@@ -18,11 +18,12 @@ final class ProjectionSearch<G extends SearchGuide> {
   private final ProjectionReducer reducer;
 
   /** The projection of the current prefix, before it is reduced. */
-  private final Projection projection = new Projection();
+  private final ProjectionReader reader;
 
   private final BitmapSearch bitmapSearch;
 
-  ProjectionSearch(G guide, Extensions items, ScanContext context) {
+  ProjectionSearch(G guide, Extensions items, ProjectionStore[] stores, ScanContext context) {
+    this.reader = new ProjectionReader(stores);
     this.guide = guide;
     this.items = items;
     this.context = context;
@@ -36,43 +37,41 @@ final class ProjectionSearch<G extends SearchGuide> {
   }
 
   /** Searches the itemsets whose highest rank is that of the item at {@code index}. */
-  void searchItem(SortedBlock[] blocks, int index) {
+  void searchItem(int index) {
     if (items.nodes[index] != Extensions.NOT_VISITED) {
-      context.checkCancellation();
-
-      projection.size = 0;
-      for (SortedBlock block : blocks) {
-        block.appendProjection(items.ranks[index], projection);
-      }
+      reader.selectBucket(items.ranks[index]);
       searchProjection(0, items, index);
     }
   }
 
   private void searchProjection(int depth, Extensions siblings, int siblingIndex) {
     Level level = getLevel(depth);
-
     Extensions extensions = level.extensions;
-    int node = siblings.nodes[siblingIndex];
-    int countedSize = guide.getMinDepth(node) == 1 ? projection.size : 0;
-    Entries.addToHistogram(projection.entries, countedSize, row);
+    Projection batch = reader.batch;
+    long entryCount = 0;
+    while (reader.readBatch()) {
+      Entries.addToHistogram(batch.entries, batch.size, row);
+      entryCount += batch.size;
+    }
+    if (entryCount == 0) {
+      return;
+    }
+    int basketCount = row[SEPARATOR];
     row[SEPARATOR] = 0;
     extensions.size = 0;
-    guide.visitRow(
-        node,
-        row,
-        countedSize < siblingIndex ? projection.entries : siblings.ranks,
-        Math.min(countedSize, siblingIndex),
-        extensions);
+    if (entryCount == batch.size && entryCount < siblingIndex) {
+      guide.visitRow(siblings.nodes[siblingIndex], row, batch.entries, batch.size, extensions);
+    } else {
+      guide.visitRow(siblings.nodes[siblingIndex], row, siblings.ranks, siblingIndex, extensions);
+    }
     if (extensions.size < 2) {
       return;
     }
-    int basketCount =
-        reducer.reduceProjection(
-            projection, extensions, findMinLength(extensions), level.projection);
     context.checkCancellation(basketCount);
-    if (BitmapSearch.isFaster(extensions, basketCount, level.projection.size)) {
-      bitmapSearch.searchProjection(level.projection, basketCount, extensions);
-    } else if (basketCount > 0) {
+    if (BitmapSearch.isFaster(extensions, basketCount, entryCount)) {
+      bitmapSearch.searchProjection(reader, basketCount, extensions);
+    } else {
+      reducer.reduceProjection(reader, extensions, findMinLength(extensions), level.projection);
       searchExtensions(depth);
     }
   }
@@ -93,7 +92,7 @@ final class ProjectionSearch<G extends SearchGuide> {
     level.indexOccurrences();
     for (int index = 1; index < level.extensions.size; index++) {
       if (level.extensions.nodes[index] != Extensions.NOT_VISITED) {
-        level.gatherPrefixes(index, projection);
+        level.gatherPrefixes(index, reader.selectBuffer());
         searchProjection(depth + 1, level.extensions, index);
       }
     }

@@ -3,9 +3,7 @@ package io.bordermine.counting;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
-/**
- * Moves the high counts out of a row of {@link SearchGuide#visitRow}, without branching on them.
- */
+/** Moves the high counts out of a row of {@link SearchGuide#visitRow}. */
 final class RowExtractor {
   /** Each element has a rank in its high half and a count in its low half. */
   private long[] elements = new long[0];
@@ -20,8 +18,9 @@ final class RowExtractor {
       int rank = ranks[index];
       int count = row[rank];
       row[rank] = 0;
-      elements[size] = (long) rank << 32 | count;
-      size += (watermark - count) >>> 31;
+      if (count > watermark) {
+        elements[size++] = (long) rank << 32 | count;
+      }
     }
     return size;
   }

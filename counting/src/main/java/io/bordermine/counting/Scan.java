@@ -2,14 +2,22 @@ package io.bordermine.counting;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the phases of one scan: count the items, sort the baskets, and search each item. */
 final class Scan {
-  private static final long MIN_RANGE_ENTRIES = 1 << 22;
+  /** The projections that threads search together are the baskets' size divided by this. */
+  static final int RANGE_DIVISOR = 4;
+
+  private static final long MIN_RANGE_ENTRIES = 1 << 20;
 
   private final List<Segment.Page> pages;
   private final long basketCount;
@@ -62,74 +70,71 @@ final class Scan {
    * @param codes the dictionary code of each rank
    */
   <G extends SearchGuide> List<G> searchItemsets(
-      Extensions items, int[] codes, PrefixFilter filter, Supplier<G> guideFactory) {
+      Extensions items, int[] codes, @Nullable PrefixFilter filter, Supplier<G> guideFactory) {
     List<G> guides = new ArrayList<>();
-    if (items.size < 2) {
+    if (items.size < 2 || pages.isEmpty()) {
       return guides;
     }
-    SortedBlock[] blocks = sortBaskets(items, codes, filter);
-    long[] entryTotals = new long[items.size + 1];
+    int[] ranks = Entries.createMapping(codeCount);
     for (int index = 0; index < items.size; index++) {
-      entryTotals[index + 1] = entryTotals[index];
-      if (items.nodes[index] != Extensions.NOT_VISITED) {
-        for (SortedBlock block : blocks) {
-          entryTotals[index + 1] += block.getProjectionSize(items.ranks[index]);
-        }
+      ranks[codes[items.ranks[index]]] = items.ranks[index];
+    }
+    ProjectionStore[] stores =
+        new StoreLoader(pages, ranks, items.ranks[items.size - 1] + 1, context).loadStores(filter);
+    Queue<ProjectionSearch<G>> idleSearches = new ConcurrentLinkedQueue<>();
+    Supplier<ProjectionSearch<G>> searchFactory =
+        () -> new ProjectionSearch<>(guideFactory.get(), items, stores, context);
+    if (context.parallelism() == 1) {
+      return List.of(searchSequentially(stores, items, searchFactory.get()));
+    }
+    for (int end = items.size, start; end > 0; end = start) {
+      start = findRangeStart(stores, items, end);
+      int lastIndex = end - 1;
+      int[] range = IntArrays.reverse(Arrays.copyOfRange(items.ranks, start, end));
+      context.runLoop(
+          stores.length,
+          () -> stores,
+          (_, index) -> Arrays.stream(range).forEach(stores[index]::forwardBucket));
+      idleSearches.addAll(
+          context.runLoop(
+              range.length,
+              () -> Objects.requireNonNullElseGet(idleSearches.poll(), searchFactory),
+              (search, index) -> search.searchItem(lastIndex - index)));
+      for (ProjectionStore store : stores) {
+        Arrays.stream(range).forEach(store::releaseBucket);
       }
     }
-    // All projections together are several times as large as the baskets, so they are built for one
-    // range of ranks at a time.
-    long rangeSize = MIN_RANGE_ENTRIES;
-    for (SortedBlock block : blocks) {
-      rangeSize += block.getEntryCount() / 4;
-    }
-    for (int start = 0, end = 0; start < items.size; start = end) {
-      while (end < items.size && entryTotals[end] - entryTotals[start] <= rangeSize) {
-        end++;
-      }
-      for (ProjectionSearch<G> search : searchRange(blocks, items, start, end, guideFactory)) {
-        guides.add(search.getGuide());
-      }
-    }
+    idleSearches.forEach(search -> guides.add(search.getGuide()));
     return guides;
   }
 
-  private <G extends SearchGuide> List<ProjectionSearch<G>> searchRange(
-      SortedBlock[] blocks, Extensions items, int start, int end, Supplier<G> guideFactory) {
-    context.runLoop(
-        blocks.length, () -> items, (_, index) -> blocks[index].projectRange(items, start, end));
-    return context.runLoop(
-        end - start,
-        () -> new ProjectionSearch<>(guideFactory.get(), items, context),
-        (search, index) -> search.searchItem(blocks, start + index));
-  }
-
-  private SortedBlock[] sortBaskets(Extensions items, int[] codes, PrefixFilter filter) {
-    List<List<Segment.Page>> groups = groupPages();
-    SortedBlock[] blocks = new SortedBlock[groups.size()];
-    context.runLoop(
-        blocks.length,
-        () -> new BasketSorter(items, codes, codeCount, filter, context),
-        (sorter, index) -> blocks[index] = sorter.sortPages(groups.get(index)));
-    return blocks;
-  }
-
-  /** Splits the pages into groups of similar size, equally many for each thread. */
-  private List<List<Segment.Page>> groupPages() {
-    long entryCount = 0;
-    for (Segment.Page page : pages) {
-      entryCount += page.entryCount();
-    }
-    long threadEntryCount = entryCount / context.parallelism() + 1;
-    long groupSize =
-        threadEntryCount / Math.ceilDiv(threadEntryCount, SortedBlock.TARGET_ENTRY_COUNT);
-    List<List<Segment.Page>> groups = new ArrayList<>();
-    for (int start = 0, end = 0; start < pages.size(); start = end) {
-      for (long size = 0; end < pages.size() && size <= groupSize; end++) {
-        size += pages.get(end).entryCount();
+  /** Completes one rank at a time, while its bucket is cached. */
+  private <G extends SearchGuide> G searchSequentially(
+      ProjectionStore[] stores, Extensions items, ProjectionSearch<G> search) {
+    for (int index = items.size - 1; index > 0; index--) {
+      context.checkCancellation();
+      search.searchItem(index);
+      for (ProjectionStore store : stores) {
+        store.forwardBucket(items.ranks[index]);
+        store.releaseBucket(items.ranks[index]);
       }
-      groups.add(pages.subList(start, end));
     }
-    return groups;
+    return search.getGuide();
+  }
+
+  /** All projections are several times as large as the baskets, so few exist at a time. */
+  private static int findRangeStart(ProjectionStore[] stores, Extensions items, int end) {
+    long remainingSize = MIN_RANGE_ENTRIES;
+    for (ProjectionStore store : stores) {
+      remainingSize += store.getEntryCount() / RANGE_DIVISOR;
+    }
+    int start = end;
+    while (start > 0 && remainingSize > 0) {
+      start--;
+      for (ProjectionStore store : stores) {
+        remainingSize -= store.getForwardedSize(items.ranks[start]);
+      }
+    }
+    return start;
   }
 }

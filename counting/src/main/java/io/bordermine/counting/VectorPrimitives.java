@@ -1,5 +1,7 @@
 package io.bordermine.counting;
 
+import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
+
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
@@ -20,23 +22,144 @@ final class VectorPrimitives extends Primitives {
 
   private static final int[] LANE_INDEXES = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
+  /** Has the bits of each lane and all lower lanes. */
+  private static final int[] PREFIX_MASKS = {
+    0x1, 0x3, 0x7, 0xF, 0x1F, 0x3F, 0x7F, 0xFF, 0x1FF, 0x3FF, 0x7FF, 0xFFF, 0x1FFF, 0x3FFF, 0x7FFF,
+    0xFFFF
+  };
+
+  private static final ShortVector FIRST_LANE = ShortVector.zero(SHORTS).withLane(0, (short) 1);
+
   static boolean isSupported() {
     return INTS.vectorShape() == VectorShape.S_512_BIT
         || INTS.vectorShape() == VectorShape.S_256_BIT;
   }
 
   @Override
-  long matchRange(short[] values, int offset, int first, int span) {
-    long matches = 0;
-    for (int index = 0; index < Long.SIZE; index += SHORTS.length()) {
-      // Adding MIN_VALUE to both sides turns the unsigned comparison into a signed one.
-      ShortVector distances =
-          ShortVector.fromArray(SHORTS, values, offset + index)
-              .add((short) (Short.MIN_VALUE - first));
-      matches |=
-          distances.compare(VectorOperators.LE, (short) (Short.MIN_VALUE + span)).toLong() << index;
+  void encodeRanks(int[] source, int start, short[] target, int offset, int length) {
+    int index = 0;
+    do {
+      ((ShortVector)
+              IntVector.fromArray(INTS, source, start + index)
+                  .add(RANK_BIAS)
+                  .convertShape(VectorOperators.I2S, HALF_SHORTS, 0))
+          .intoArray(target, offset + index);
+      index += INTS.length();
+    } while (isBelow(index, length));
+  }
+
+  /** Keeps C2 from splitting and unrolling a loop, which costs more than its few iterations. */
+  private static boolean isBelow(int index, int length) {
+    return Integer.compareUnsigned(index, length) < 0;
+  }
+
+  @Override
+  int removeNegatives(int[] values, int size) {
+    IntVector.broadcast(INTS, -1).intoArray(values, size);
+    int newSize = 0;
+    for (int index = 0; isBelow(index, size); index += INTS.length()) {
+      IntVector vector = IntVector.fromArray(INTS, values, index);
+      VectorMask<Integer> kept = vector.compare(VectorOperators.GE, 0);
+      vector.compress(kept).intoArray(values, newSize);
+      newSize += kept.trueCount();
     }
-    return matches;
+    return newSize;
+  }
+
+  /** Discards the separators and most unselected ranks first, by the writer's signature. */
+  @Override
+  void setBits(int[] entries, int size, BitmapWriter writer, long[] words) {
+    writer.reserveBuffers(entries.length);
+    setSelectedBits(
+        writer.rankBuffer,
+        writer.basketBuffer,
+        selectEntries(entries, size, writer),
+        writer.offsets,
+        words);
+  }
+
+  private static void setSelectedBits(
+      int[] ranks, int[] baskets, int count, int[] offsets, long[] words) {
+    for (int index = 0; index < count; index++) {
+      words[offsets[ranks[index]] + (baskets[index] >> 6)] |= 1L << baskets[index];
+    }
+  }
+
+  private static int selectEntries(int[] entries, int size, BitmapWriter writer) {
+    int[] signature = writer.signature;
+    int[] ranks = writer.rankBuffer;
+    int[] baskets = writer.basketBuffer;
+    IntVector.zero(INTS).intoArray(entries, size);
+    IntVector low = IntVector.fromArray(INTS, signature, 0);
+    IntVector high = IntVector.fromArray(INTS, signature, INTS.length());
+    if (2 * INTS.length() < BitmapWriter.SIGNATURE_LENGTH) {
+      low = low.or(IntVector.fromArray(INTS, signature, 2 * INTS.length()));
+      high = high.or(IntVector.fromArray(INTS, signature, 3 * INTS.length()));
+    }
+    IntVector prefixMasks = IntVector.fromArray(INTS, PREFIX_MASKS, 0);
+    int basket = writer.basketCount - 1;
+    int count = 0;
+    for (int index = 0; index < size; index += INTS.length()) {
+      IntVector values = IntVector.fromArray(INTS, entries, index);
+      int separators = (int) values.eq(0).toLong();
+      VectorMask<Integer> selected =
+          values
+              .lanewise(VectorOperators.LSHR, 5)
+              .selectFrom(low, high)
+              .lanewise(VectorOperators.LSHR, values)
+              .and(1)
+              .eq(1);
+      values.compress(selected).intoArray(ranks, count);
+      prefixMasks
+          .and(separators)
+          .lanewise(VectorOperators.BIT_COUNT)
+          .add(basket)
+          .compress(selected)
+          .intoArray(baskets, count);
+      count += selected.trueCount();
+      basket += Integer.bitCount(separators);
+    }
+    // The padding of the last vector was counted as separators.
+    writer.basketCount = basket + 1 - (-size & (INTS.length() - 1));
+    return count;
+  }
+
+  @Override
+  void countIntersections(
+      long[] words, int first, int second, int length, long[] counts, int offset) {
+    LongVector sum00 = LongVector.zero(LONGS);
+    LongVector sum01 = LongVector.zero(LONGS);
+    LongVector sum02 = LongVector.zero(LONGS);
+    LongVector sum03 = LongVector.zero(LONGS);
+    LongVector sum10 = LongVector.zero(LONGS);
+    LongVector sum11 = LongVector.zero(LONGS);
+    LongVector sum12 = LongVector.zero(LONGS);
+    LongVector sum13 = LongVector.zero(LONGS);
+
+    for (int index = 0; index < length; index += LONGS.length()) {
+      LongVector row0 = LongVector.fromArray(LONGS, words, first + index);
+      LongVector row1 = LongVector.fromArray(LONGS, words, first + length + index);
+      LongVector column0 = LongVector.fromArray(LONGS, words, second + 0 * length + index);
+      sum00 = row0.and(column0).lanewise(VectorOperators.BIT_COUNT).add(sum00);
+      sum10 = row1.and(column0).lanewise(VectorOperators.BIT_COUNT).add(sum10);
+      LongVector column1 = LongVector.fromArray(LONGS, words, second + 1 * length + index);
+      sum01 = row0.and(column1).lanewise(VectorOperators.BIT_COUNT).add(sum01);
+      sum11 = row1.and(column1).lanewise(VectorOperators.BIT_COUNT).add(sum11);
+      LongVector column2 = LongVector.fromArray(LONGS, words, second + 2 * length + index);
+      sum02 = row0.and(column2).lanewise(VectorOperators.BIT_COUNT).add(sum02);
+      sum12 = row1.and(column2).lanewise(VectorOperators.BIT_COUNT).add(sum12);
+      LongVector column3 = LongVector.fromArray(LONGS, words, second + 3 * length + index);
+      sum03 = row0.and(column3).lanewise(VectorOperators.BIT_COUNT).add(sum03);
+      sum13 = row1.and(column3).lanewise(VectorOperators.BIT_COUNT).add(sum13);
+    }
+    counts[offset + 0] =
+        sum10.lanewise(VectorOperators.LSHL, 32).add(sum00).reduceLanes(VectorOperators.ADD);
+    counts[offset + 1] =
+        sum11.lanewise(VectorOperators.LSHL, 32).add(sum01).reduceLanes(VectorOperators.ADD);
+    counts[offset + 2] =
+        sum12.lanewise(VectorOperators.LSHL, 32).add(sum02).reduceLanes(VectorOperators.ADD);
+    counts[offset + 3] =
+        sum13.lanewise(VectorOperators.LSHL, 32).add(sum03).reduceLanes(VectorOperators.ADD);
   }
 
   @Override
@@ -55,25 +178,24 @@ final class VectorPrimitives extends Primitives {
   }
 
   @Override
-  void copyShorts(short[] source, int start, short[] target, int offset, int length) {
-    for (int index = 0; index < SHORT_COPY_LENGTH; index += SHORTS.length()) {
-      ShortVector.fromArray(SHORTS, source, start + index).intoArray(target, offset + index);
-    }
-    if (length > SHORT_COPY_LENGTH) {
-      super.copyShorts(source, start, target, offset, length);
+  void copyRecord(short[] values, int start, int offset) {
+    ShortVector.fromArray(SHORTS, values, start).sub(FIRST_LANE).intoArray(values, offset);
+    if (SHORTS.length() < SHORT_COPY_LENGTH) {
+      ShortVector.fromArray(SHORTS, values, start + SHORTS.length())
+          .intoArray(values, offset + SHORTS.length());
     }
   }
 
   @Override
-  void widenValues(short[] source, int start, int[] target, int offset, int length) {
-    int index = 0;
-    do {
+  void decodeRecords(short[] source, int start, int[] target, int offset, int length) {
+    for (int index = 0; isBelow(index, length); index += INTS.length()) {
       ShortVector values = ShortVector.fromArray(HALF_SHORTS, source, start + index);
       ((IntVector) values.convertShape(VectorOperators.S2I, INTS, 0))
           .and(0xFFFF)
+          .sub(RANK_BIAS)
+          .max(0)
           .intoArray(target, offset + index);
-      index += INTS.length();
-    } while (index < length);
+    }
   }
 
   @Override
@@ -86,19 +208,62 @@ final class VectorPrimitives extends Primitives {
 
   /** The position of each value is the number of smaller ones. */
   @Override
-  void sortValues(int[] source, int start, int[] target, int offset, int length) {
-    if (length > 2 * INTS.length()) {
-      super.sortValues(source, start, target, offset, length);
+  void sortValues(int[] values, int start, int length, int[] buffer) {
+    if (length > MAX_SHORT_SORT_LENGTH) {
+      super.sortValues(values, start, length, buffer);
       return;
     }
-    IntVector low = IntVector.fromArray(INTS, source, start);
-    IntVector high = IntVector.fromArray(INTS, source, start + INTS.length());
-    long validLanes = (1L << length) - 1;
-    for (int index = start; index < start + length; index++) {
-      int value = source[index];
-      long smaller = low.lt(value).toLong() | high.lt(value).toLong() << INTS.length();
-      target[offset + Long.bitCount(smaller & validLanes)] = value;
+    IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
+    for (int index = 0; isBelow(index, length); index += INTS.length()) {
+      IntVector.broadcast(INTS, Integer.MAX_VALUE)
+          .blend(IntVector.fromArray(INTS, values, start + index), lanes.lt(length - index))
+          .intoArray(buffer, index);
     }
+    // The lanes after the last value all get the position of the next one.
+    int nextValue = values[start + length];
+    for (int index = 0; isBelow(index, length); index += INTS.length()) {
+      IntVector vector = IntVector.fromArray(INTS, buffer, index);
+      IntVector positions = IntVector.broadcast(INTS, start);
+      for (int other = 0; isBelow(other, length); other += INTS.length()) {
+        for (int lane = 0; lane < INTS.length(); lane++) {
+          positions =
+              IntVector.broadcast(INTS, buffer[other + lane])
+                  .sub(vector)
+                  .lanewise(VectorOperators.LSHR, 31)
+                  .add(positions);
+        }
+      }
+      positions.intoArray(buffer, MAX_SHORT_SORT_LENGTH);
+      for (int lane = 0; lane < INTS.length(); lane++) {
+        values[buffer[MAX_SHORT_SORT_LENGTH + lane]] = buffer[index + lane];
+      }
+    }
+    values[start + length] = nextValue;
+  }
+
+  @Override
+  int findIntersections(Bitmaps bitmaps, int[] indexes, int[] starts, long[] target) {
+    long[] words = bitmaps.words;
+    int count = 0;
+    for (int start = 0; isBelow(start, indexes.length); start += PrefixFilter.CONDITION_LENGTH) {
+      int first = bitmaps.getOffset(indexes[start]);
+      int second = bitmaps.getOffset(indexes[start + 1]);
+      int third = bitmaps.getOffset(indexes[start + 2]);
+      int fourth = bitmaps.getOffset(indexes[start + 3]);
+      LongVector union = LongVector.zero(LONGS);
+      for (int offset = 0; isBelow(offset, bitmaps.wordCount); offset += LONGS.length()) {
+        LongVector intersection =
+            LongVector.fromArray(LONGS, words, first + offset)
+                .and(LongVector.fromArray(LONGS, words, second + offset))
+                .and(LongVector.fromArray(LONGS, words, third + offset))
+                .and(LongVector.fromArray(LONGS, words, fourth + offset));
+        intersection.intoArray(target, count * bitmaps.wordCount + offset);
+        union = union.or(intersection);
+      }
+      starts[count] = start;
+      count += -union.compare(VectorOperators.NE, 0).trueCount() >>> 31;
+    }
+    return count;
   }
 
   @Override
@@ -109,18 +274,5 @@ final class VectorPrimitives extends Primitives {
           .and(LongVector.fromArray(LONGS, words, second + index))
           .intoArray(target, offset + index);
     }
-  }
-
-  @Override
-  int countIntersection(long[] words, int first, int second, int length) {
-    LongVector sums = LongVector.zero(LONGS);
-    for (int index = 0; index < length; index += LONGS.length()) {
-      sums =
-          LongVector.fromArray(LONGS, words, first + index)
-              .and(LongVector.fromArray(LONGS, words, second + index))
-              .lanewise(VectorOperators.BIT_COUNT)
-              .add(sums);
-    }
-    return (int) sums.reduceLanes(VectorOperators.ADD);
   }
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -81,7 +82,7 @@ class ItemsetMinerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {32_769, 65_535, 65_538, 90_000})
+  @ValueSource(ints = {32_769, 65_283, 65_535, 65_538, 90_000})
   void minesManyFrequentItems(int itemCount) {
     List<List<String>> rows =
         IntStream.range(0, itemCount / 3)
@@ -96,8 +97,10 @@ class ItemsetMinerTest {
     rows.forEach(row -> assertEquals(2, actual.get(Set.copyOf(row))));
   }
 
-  @Test
-  void minesSeveralBlocksAndRankRanges() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void minesSeveralPartitionsAndRankRanges(int threadCount) {
+    ScanContext context = new ScanContext(ForkJoinPool.commonPool(), threadCount, () -> false);
     Random random = new Random(7);
     TestBaskets baskets = new TestBaskets();
     baskets.addBatch(
@@ -108,7 +111,7 @@ class ItemsetMinerTest {
     Map<Set<String>, Long> expected = baskets.findFrequentItemsets(8);
     expected.replaceAll((_, count) -> 500 * count);
     baskets.segments.addAll(Collections.nCopies(499, baskets.segments.getFirst()));
-    assertEquals(expected, TestBaskets.toMap(mineBaskets(baskets, 500 * 8, SEQUENTIAL).toTable()));
+    assertEquals(expected, TestBaskets.toMap(mineBaskets(baskets, 500 * 8, context).toTable()));
   }
 
   @Test

@@ -1,10 +1,11 @@
 package io.bordermine.counting;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,91 +13,121 @@ import org.junit.jupiter.api.Test;
 class PrimitivesTest {
   private final Random random = new Random(6);
 
-  private interface Operation {
-    void writeValues(Primitives primitives, int[] target, int offset);
-  }
-
   @BeforeEach
   void requireVectors() {
     Assumptions.assumeTrue(VectorPrimitives.isSupported());
   }
 
   @Test
-  void vectorCopiesMatchScalarAtEveryLength() {
-    for (int trial = 0; trial < 1000; trial++) {
-      int length = trial % 100;
-      int start = random.nextInt(20);
-      int[] ints =
-          random.ints().distinct().limit(start + length + (long) Primitives.PADDING).toArray();
-      short[] shorts = narrowValues(ints);
-      assertSameValues(
-          length, (it, target, offset) -> it.widenValues(shorts, start, target, offset, length));
-      assertSameValues(
-          length, (it, target, offset) -> it.copyValues(ints, start, target, offset, length));
-      assertSameValues(
-          length, (it, target, offset) -> it.sortValues(ints, start, target, offset, length));
+  void sortsAtEveryLength() {
+    for (int length = 0; length < 300; length++) {
+      int size = length;
+      int[] values = random.ints(0, 1 << (10 + size % 21)).distinct().limit(400).toArray();
+      int[] expected = values.clone();
+      Arrays.sort(expected, 3, 3 + size);
+      for (Primitives primitives : new Primitives[] {new Primitives(), new VectorPrimitives()}) {
+        int[] actual = values.clone();
+        primitives.sortValues(actual, 3, size, new int[Primitives.SORT_BUFFER_LENGTH]);
+        assertArrayEquals(expected, actual);
+      }
     }
   }
 
   @Test
-  void vectorIntersectionMatchesScalar() {
-    long[] words = random.longs(600).toArray();
-    Arrays.fill(words, 0, 64, -1);
-    for (int length = 0; length < 300; length += 8) {
-      int second = random.nextInt(300);
-      long[] expected = new long[301];
-      long[] actual = new long[301];
-      new Primitives().intersectBitmaps(words, 0, second, expected, 1, length);
-      new VectorPrimitives().intersectBitmaps(words, 0, second, actual, 1, length);
-      assertArrayEquals(expected, actual);
-      assertEquals(
-          new Primitives().countIntersection(words, 0, second, length),
-          new VectorPrimitives().countIntersection(words, 0, second, length));
+  void vectorCopiesMatchScalarAtEveryLength() {
+    for (int trial = 0; trial < 300; trial++) {
+      int length = trial % 100;
+      int start = random.nextInt(20);
+      int[] ranks =
+          random
+              .ints(200, -ProjectionStore.RANK_BIAS, 0x10000 - ProjectionStore.RANK_BIAS)
+              .toArray();
+      assertSameResult(primitives -> {
+        int[] target = new int[200];
+        primitives.copyValues(ranks, start, target, 5, length);
+        return Arrays.copyOf(target, 5 + length);
+      });
+      assertSameResult(primitives -> {
+        short[] records = new short[400];
+        int[] target = new int[400];
+        primitives.encodeRanks(ranks, start, records, 40, Primitives.SHORT_COPY_LENGTH + length);
+        primitives.copyRecord(records, 40, 3);
+        primitives.decodeRecords(records, 1, target, 2, 71 + length);
+        return Arrays.copyOf(target, 73 + length);
+      });
     }
   }
 
   @Test
   void vectorSearchesMatchScalar() {
-    Primitives scalar = new Primitives();
-    Primitives vector = new VectorPrimitives();
     for (int trial = 0; trial < 1000; trial++) {
       int size = trial % 100;
-      int[] values = random.ints(200, 0, 2 << random.nextInt(16)).toArray();
-      short[] shorts = narrowValues(values);
-      assertEquals(
-          scalar.matchRange(shorts, size, values[0], values[1]),
-          vector.matchRange(shorts, size, values[0], values[1]));
-      assertArrayEquals(listSeparators(scalar, values, size), listSeparators(vector, values, size));
-      assertArrayEquals(copyShorts(scalar, shorts, size), copyShorts(vector, shorts, size));
+      int[] values = random.ints(200, -1, 2 << random.nextInt(6)).toArray();
+      assertSameResult(primitives -> {
+        int[] indexes = new int[values.length];
+        return Arrays.copyOf(indexes, primitives.findSeparators(values, size, indexes) + 1);
+      });
+      assertSameResult(primitives -> {
+        int[] copy = values.clone();
+        return Arrays.copyOf(copy, primitives.removeNegatives(copy, size));
+      });
     }
   }
 
-  private static int[] listSeparators(Primitives primitives, int[] values, int size) {
-    int[] indexes = new int[values.length];
-    return Arrays.copyOf(indexes, primitives.findSeparators(values, size, indexes) + 1);
-  }
-
-  private static short[] copyShorts(Primitives primitives, short[] values, int length) {
-    short[] target = new short[values.length];
-    primitives.copyShorts(values, 3, target, 5, length);
-    return Arrays.copyOf(target, 5 + length);
-  }
-
-  private static short[] narrowValues(int[] values) {
-    short[] shorts = new short[values.length];
-    for (int index = 0; index < values.length; index++) {
-      shorts[index] = (short) values[index];
+  @Test
+  void vectorBitmapsMatchScalar() {
+    for (int trial = 0; trial < 200; trial++) {
+      int size = 1 + trial;
+      int rankCount = 4 << random.nextInt(12);
+      int[] entries =
+          random.ints(300, -rankCount / 4, rankCount).map(rank -> Math.max(rank, 0)).toArray();
+      entries[0] = ItemDictionary.SEPARATOR;
+      Extensions selected = new Extensions();
+      IntStream.range(1, rankCount)
+          .filter(_ -> random.nextInt(4) == 0)
+          .forEach(rank -> selected.add(rank, rank));
+      assertSameResult(primitives -> {
+        Bitmaps bitmaps = new Bitmaps();
+        BitmapWriter writer = new BitmapWriter(rankCount);
+        writer.beginBitmaps(selected, 3 * size, bitmaps);
+        for (int batch = 0; batch < 3; batch++) {
+          primitives.setBits(entries.clone(), size, writer, bitmaps.words);
+        }
+        return Arrays.copyOfRange(
+            bitmaps.words, bitmaps.getOffset(0), bitmaps.getOffset(selected.size));
+      });
     }
-    return shorts;
   }
 
-  private void assertSameValues(int length, Operation operation) {
-    int offset = random.nextInt(20);
-    int[] expected = new int[offset + length + Primitives.PADDING];
-    int[] actual = expected.clone();
-    operation.writeValues(new Primitives(), expected, offset);
-    operation.writeValues(new VectorPrimitives(), actual, offset);
+  @Test
+  void vectorIntersectionsMatchScalar() {
+    for (int trial = 1; trial < 30; trial++) {
+      int length = trial * Bitmaps.WORDS_PER_VECTOR;
+      Bitmaps bitmaps = new Bitmaps();
+      bitmaps.resize(8, length);
+      Arrays.setAll(bitmaps.words, _ -> random.nextLong());
+      bitmaps.clearRange(2, 3);
+      int first = bitmaps.getOffset(random.nextInt(7));
+      int second = bitmaps.getOffset(random.nextInt(5));
+      int[] indexes = random.ints(40, 0, 8).toArray();
+      assertSameResult(primitives -> {
+        long[] intersection = new long[length + 1];
+        primitives.intersectBitmaps(bitmaps.words, first, second, intersection, 1, length);
+        long[] counts = new long[6];
+        primitives.countIntersections(bitmaps.words, first, second, length, counts, 1);
+        int[] starts = new int[10];
+        long[] words = new long[10 * length];
+        int count = primitives.findIntersections(bitmaps, indexes, starts, words);
+        return new Object[] {
+          intersection, counts, Arrays.copyOf(starts, count), Arrays.copyOf(words, count * length)
+        };
+      });
+    }
+  }
+
+  private static void assertSameResult(Function<Primitives, Object> operation) {
     assertArrayEquals(
-        Arrays.copyOf(expected, offset + length), Arrays.copyOf(actual, offset + length));
+        new Object[] {operation.apply(new Primitives())},
+        new Object[] {operation.apply(new VectorPrimitives())});
   }
 }
