@@ -15,11 +15,15 @@ final class BitmapSearch {
   /** The cost of one entry in {@link ProjectionSearch}, in vectors. */
   private static final int ENTRY_COST = 14;
 
+  /** A poll for cancellation may read a clock, so most descents skip it. */
+  private static final int POLL_INTERVAL = 64;
+
   private final SearchGuide guide;
   private final int[] row;
   private final BitmapWriter writer;
   private final ScanContext context;
   private final List<Level> levels = new ArrayList<>();
+  private int descentCount;
 
   BitmapSearch(SearchGuide guide, int[] row, ScanContext context) {
     this.guide = guide;
@@ -65,7 +69,9 @@ final class BitmapSearch {
         child.extensions.size = 0;
         guide.visitRow(siblings.nodes[index], row, siblings.ranks, joinCount, child.extensions);
         if (child.extensions.size > 1) {
-          context.checkCancellation(level.bitmaps.wordCount * Long.SIZE);
+          if (++descentCount % POLL_INTERVAL == 0) {
+            context.checkCancellation();
+          }
           projectBitmaps(level.bitmaps, siblings, index, child);
           searchLevel(depth + 1, child.extensions);
         }
@@ -74,20 +80,12 @@ final class BitmapSearch {
   }
 
   private void countJoins(Level level, Extensions siblings, int index) {
-    Bitmaps bitmaps = level.bitmaps;
+
     if (index != level.countedIndex + 1) {
       level.countedIndex = index;
       level.counts = LongArrays.grow(level.counts, index + Primitives.COLUMN_COUNT, 0);
-      for (int other = 0; other <= index; other += Primitives.COLUMN_COUNT) {
-        Primitives.getInstance()
-            .countIntersections(
-                bitmaps.words,
-                bitmaps.getOffset(index),
-                bitmaps.getOffset(other),
-                bitmaps.wordCount,
-                level.counts,
-                other);
-      }
+      Primitives.getInstance()
+          .countIntersections(level.bitmaps, index, index + 1 < siblings.size, level.counts);
     }
     int shift = (index - level.countedIndex) * Integer.SIZE;
     for (int other = 0; other < index; other++) {

@@ -14,6 +14,11 @@ final class Extensions {
 
   int size;
 
+  /** Returns the length of an array with an element for the separator and each rank. */
+  int getRankLimit() {
+    return size == 0 ? 1 : ranks[size - 1] + 1;
+  }
+
   void add(int rank, int node) {
     if (size == ranks.length) {
       ranks = Arrays.copyOf(ranks, 2 * size);

@@ -26,7 +26,7 @@ final class PrefixMatcher {
 
   PrefixMatcher(PrefixFilter filter, int rankCount) {
     this.filter = filter;
-    this.writer = new BitmapWriter(rankCount);
+    this.writer = new BitmapWriter(Math.max(rankCount, filter.items.getRankLimit()));
     this.metConditions = new int[filter.conditions.length / CONDITION_LENGTH];
     this.intersections = new long[metConditions.length * Bitmaps.countWords(TILE_SIZE)];
   }

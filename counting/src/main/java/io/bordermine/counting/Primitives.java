@@ -14,7 +14,7 @@ sealed class Primitives permits VectorPrimitives {
 
   static final int SORT_BUFFER_LENGTH = MAX_SHORT_SORT_LENGTH + PADDING;
 
-  /** The number of second operands of {@link #countIntersections}. */
+  /** {@link #countIntersections} may read bitmaps and write counts in groups of this size. */
   static final int COLUMN_COUNT = 4;
 
   /** The number of values that {@link #copyRecord} reads and writes. */
@@ -103,17 +103,18 @@ sealed class Primitives permits VectorPrimitives {
   }
 
   /**
-   * Intersects the two consecutive bitmaps at {@code first} with each of the four at {@code
-   * second}. Writes four pairs of sizes to {@code counts}, with that of the bitmap at {@code first}
-   * in the low half. {@code length} is a multiple of 8.
+   * Counts the intersections of the bitmap at {@code index} with each one before it. With {@code
+   * withNext}, the high halves of {@code counts} receive the same for the next bitmap.
    */
-  void countIntersections(
-      long[] words, int first, int second, int length, long[] counts, int offset) {
-    for (int column = 0; column < COLUMN_COUNT; column++) {
-      int start = second + column * length;
-      counts[offset + column] =
-          countIntersection(words, first, start, length)
-              | countIntersection(words, first + length, start, length) << Integer.SIZE;
+  void countIntersections(Bitmaps bitmaps, int index, boolean withNext, long[] counts) {
+    int first = bitmaps.getOffset(index);
+    int length = bitmaps.wordCount;
+    for (int other = 0; other <= index; other++) {
+      int second = bitmaps.getOffset(other);
+      long count = other < index ? countIntersection(bitmaps.words, first, second, length) : 0;
+      long nextCount =
+          withNext ? countIntersection(bitmaps.words, first + length, second, length) : 0;
+      counts[other] = count | nextCount << Integer.SIZE;
     }
   }
 

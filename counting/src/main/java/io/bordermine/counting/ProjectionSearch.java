@@ -27,7 +27,7 @@ final class ProjectionSearch<G extends SearchGuide> {
     this.guide = guide;
     this.items = items;
     this.context = context;
-    this.row = new int[items.ranks[items.size - 1] + 1];
+    this.row = new int[items.getRankLimit()];
     this.reducer = new ProjectionReducer(row.length);
     this.bitmapSearch = new BitmapSearch(guide, row, context);
   }

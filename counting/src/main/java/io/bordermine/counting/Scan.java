@@ -80,7 +80,7 @@ final class Scan {
       ranks[codes[items.ranks[index]]] = items.ranks[index];
     }
     ProjectionStore[] stores =
-        new StoreLoader(pages, ranks, items.ranks[items.size - 1] + 1, context).loadStores(filter);
+        new StoreLoader(pages, ranks, items.getRankLimit(), context).loadStores(filter);
     Queue<ProjectionSearch<G>> idleSearches = new ConcurrentLinkedQueue<>();
     Supplier<ProjectionSearch<G>> searchFactory =
         () -> new ProjectionSearch<>(guideFactory.get(), items, stores, context);

@@ -125,7 +125,20 @@ final class VectorPrimitives extends Primitives {
   }
 
   @Override
-  void countIntersections(
+  void countIntersections(Bitmaps bitmaps, int index, boolean withNext, long[] counts) {
+    for (int other = 0; isBelow(other, withNext ? index + 1 : index); other += COLUMN_COUNT) {
+      countBlock(
+          bitmaps.words,
+          bitmaps.getOffset(index),
+          bitmaps.getOffset(other),
+          bitmaps.wordCount,
+          counts,
+          other);
+    }
+  }
+
+  /** Intersects two bitmaps with four, so that eight counts share six loads. */
+  private static void countBlock(
       long[] words, int first, int second, int length, long[] counts, int offset) {
     LongVector sum00 = LongVector.zero(LONGS);
     LongVector sum01 = LongVector.zero(LONGS);

@@ -65,7 +65,10 @@ class PrimitivesTest {
       int[] values = random.ints(200, -1, 2 << random.nextInt(6)).toArray();
       assertSameResult(primitives -> {
         int[] indexes = new int[values.length];
-        return Arrays.copyOf(indexes, primitives.findSeparators(values, size, indexes) + 1);
+        return Arrays.copyOf(
+            indexes,
+            primitives.findSeparators(Arrays.stream(values).map(Math::abs).toArray(), size, indexes)
+                + 1);
       });
       assertSameResult(primitives -> {
         int[] copy = values.clone();
@@ -109,17 +112,22 @@ class PrimitivesTest {
       bitmaps.clearRange(2, 3);
       int first = bitmaps.getOffset(random.nextInt(7));
       int second = bitmaps.getOffset(random.nextInt(5));
+      int row = random.nextInt(7);
       int[] indexes = random.ints(40, 0, 8).toArray();
       assertSameResult(primitives -> {
         long[] intersection = new long[length + 1];
         primitives.intersectBitmaps(bitmaps.words, first, second, intersection, 1, length);
-        long[] counts = new long[6];
-        primitives.countIntersections(bitmaps.words, first, second, length, counts, 1);
+        long[] counts = new long[12];
+        primitives.countIntersections(bitmaps, row, true, counts);
+        counts[row] >>= Integer.SIZE;
         int[] starts = new int[10];
         long[] words = new long[10 * length];
         int count = primitives.findIntersections(bitmaps, indexes, starts, words);
         return new Object[] {
-          intersection, counts, Arrays.copyOf(starts, count), Arrays.copyOf(words, count * length)
+          intersection,
+          Arrays.copyOf(counts, row + 1),
+          Arrays.copyOf(starts, count),
+          Arrays.copyOf(words, count * length)
         };
       });
     }
