@@ -8,11 +8,17 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link BasketBatch}. A repeated item counts once, and an empty basket is dropped. */
 public final class BasketBatchBuilder {
+  /** Filling a {@link NumberCache} pays off only if names repeat this often. */
+  private static final int MIN_ITEMS_PER_CACHED_NAME = 4;
+
   private final BatchLimits limits;
   private ByteStringIndex codes;
+  private @Nullable NumberCache numberCache;
+  private int numberCount;
   private byte[] nameBytes;
   private int[] nameOffsets;
   private int nameCount;
@@ -64,7 +70,11 @@ public final class BasketBatchBuilder {
    * @throws BordermineException if the bytes are not valid UTF-8
    */
   public void addItem(byte[] bytes, int offset, int length) {
-    addCode(encodeItem(bytes, offset, length));
+    int code = encodeItem(bytes, offset, length);
+    if (numberCache != null) {
+      numberCache.putCode(bytes, offset, length, code);
+    }
+    addCode(code);
   }
 
   /** Completes the current basket, unless it is empty. */
@@ -90,6 +100,14 @@ public final class BasketBatchBuilder {
 
   /** Completes the current basket, returns all baskets and empties the builder. */
   public BasketBatch build() {
+    return build(-1);
+  }
+
+  /**
+   * Also keeps the dictionary if it has at most {@code maxKeptBytes} of names. The next batch is
+   * then built faster, but lists these names even if none of its baskets has them.
+   */
+  public BasketBatch build(int maxKeptBytes) {
     endBasket();
     BasketBatch batch =
         new BasketBatch(
@@ -99,8 +117,12 @@ public final class BasketBatchBuilder {
             Arrays.copyOf(offsets, basketCount + 1),
             Arrays.copyOf(items, itemCount));
     Arrays.fill(lastBaskets, 0, nameCount, 0);
-    nameCount = 0;
-    codes = new ByteStringIndex(0);
+    if (nameOffsets[nameCount] > maxKeptBytes) {
+      nameCount = 0;
+      numberCount = 0;
+      codes = new ByteStringIndex(0);
+      numberCache = null;
+    }
     basketCount = 0;
     itemCount = 0;
     return batch;
@@ -108,15 +130,52 @@ public final class BasketBatchBuilder {
 
   /**
    * Looks up many items faster than {@link #addItem} does. Item {@code i} lies between the offsets
-   * {@code delimiters[i]} and {@code delimiters[i + 1]}. Its result is a code for {@link #addCode},
-   * or -1 if it needs {@code addItem}.
+   * {@code delimiters[i]} and {@code delimiters[i + 1]}. Its result is a code for {@link
+   * #addCodes}, or -1 if it needs {@code addItem}.
    */
   public void findCodes(byte[] bytes, int[] delimiters, int count, int[] results) {
-    codes.findKeys(bytes, delimiters, 1, count, results);
+    if (numberCount < nameCount - nameCount / 16) {
+      numberCache = null;
+    } else if (numberCache == null && itemCount > MIN_ITEMS_PER_CACHED_NAME * nameCount) {
+      numberCache = new NumberCache();
+    }
+    if (numberCache == null) {
+      codes.findKeys(bytes, delimiters, 1, count, results);
+    } else {
+      numberCache.findCodes(bytes, delimiters, count, results);
+    }
+    items = IntArrays.grow(items, itemCount + count);
+    offsets = IntArrays.grow(offsets, basketCount + count + 2);
   }
 
-  /** Adds the item with a code from {@link #findCodes} to the current basket. */
-  public void addCode(int code) {
+  /**
+   * Adds the results of the last {@link #findCodes} from {@code start}, and completes the basket
+   * after each whose element of {@code basketEnds} is 1. Returns {@code end}, or the index of the
+   * first that needs {@link #addItem}.
+   */
+  public int addCodes(int[] itemCodes, byte[] basketEnds, int start, int end) {
+    int size = itemCount;
+    int basket = basketCount + 1;
+    // Only endBasket reports a basket above the limit.
+    int allowedCount = limits.maxBasketItems() - (size - offsets[basket - 1]);
+    int stop = start + Math.min(end - start, allowedCount);
+    int index = start;
+    for (; index < stop; index++) {
+      int code = itemCodes[index];
+      if (code < 0 || lastBaskets[code] == basket) {
+        break;
+      }
+      lastBaskets[code] = basket;
+      items[size++] = code;
+      offsets[basket] = size;
+      basket += basketEnds[index];
+    }
+    itemCount = size;
+    basketCount = basket - 1;
+    return index;
+  }
+
+  private void addCode(int code) {
     if (itemCount == items.length) {
       items = IntArrays.grow(items, itemCount + 1);
     }
@@ -153,6 +212,7 @@ public final class BasketBatchBuilder {
       throw createEncodingError();
     }
     codes.addKey(bytes, offset, length);
+    numberCount += NumberCache.parseNumber(bytes, offset, length) >= 0 ? 1 : 0;
     nameOffsets[nameCount + 1] = start + length;
     return nameCount++;
   }

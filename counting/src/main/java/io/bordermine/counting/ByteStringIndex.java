@@ -164,7 +164,7 @@ final class ByteStringIndex {
     return hash;
   }
 
-  private static long readWord(byte[] bytes, int offset) {
+  static long readWord(byte[] bytes, int offset) {
     if (offset <= bytes.length - 8) {
       return (long) WORDS.get(bytes, offset);
     }

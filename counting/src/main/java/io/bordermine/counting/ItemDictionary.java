@@ -29,23 +29,27 @@ public final class ItemDictionary {
     return encodeNames(PackedNames.of(itemNames));
   }
 
-  synchronized int[] encodeNames(PackedNames itemNames) {
+  public synchronized int[] encodeNames(PackedNames itemNames) {
     int[] codes = new int[itemNames.size()];
     int[] offsets = new int[BLOCK_NAME_COUNT + 1];
-    int[] found = new int[BLOCK_NAME_COUNT];
+    int[] blockCodes = new int[BLOCK_NAME_COUNT];
     for (int first = 0; first < codes.length; first += BLOCK_NAME_COUNT) {
       int count = Math.min(BLOCK_NAME_COUNT, codes.length - first);
       System.arraycopy(itemNames.getOffsets(), first, offsets, 0, count + 1);
-      indexes.findKeys(itemNames.getBytes(), offsets, 0, count, found);
-      for (int index = 0; index < count; index++) {
-        codes[first + index] =
-            found[index] >= 0
-                ? found[index] + 1
-                : encodeName(
-                    itemNames.getBytes(), offsets[index], offsets[index + 1] - offsets[index]);
-      }
+      encodeBlock(itemNames.getBytes(), offsets, count, blockCodes);
+      System.arraycopy(blockCodes, 0, codes, first, count);
     }
     return codes;
+  }
+
+  private void encodeBlock(byte[] bytes, int[] offsets, int count, int[] codes) {
+    indexes.findKeys(bytes, offsets, 0, count, codes);
+    for (int index = 0; index < count; index++) {
+      codes[index] =
+          codes[index] >= 0
+              ? codes[index] + 1
+              : encodeName(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+    }
   }
 
   private int encodeName(byte[] bytes, int offset, int length) {

@@ -3,6 +3,7 @@ package io.bordermine.formats;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.PackedNames;
 import io.bordermine.counting.ScanContext;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -43,18 +44,29 @@ final class BasketCsvParser {
   }
 
   private static void addTrimmed(BasketBatch batch, ChunkBuilder output) {
-    String[] names = batch.itemNames().clone();
-    Arrays.setAll(names, code -> names[code].trim());
-    if (Arrays.equals(names, batch.itemNames())) {
+    if (!hasPadding(batch.packedNames())) {
       output.addBatch(batch);
       return;
     }
+    String[] names = Arrays.stream(batch.itemNames()).map(String::trim).toArray(String[]::new);
     for (int basket = 0; basket < batch.getBasketCount(); basket++) {
       for (int index = batch.offsets()[basket]; index < batch.offsets()[basket + 1]; index++) {
         output.addItem(names[batch.items()[index]]);
       }
       output.endBasket();
     }
+  }
+
+  /** Returns whether {@link String#trim} would change one of the non-empty {@code names}. */
+  private static boolean hasPadding(PackedNames names) {
+    byte[] bytes = names.getBytes();
+    int[] offsets = names.getOffsets();
+    for (int index = 1; index < offsets.length; index++) {
+      if ((bytes[offsets[index - 1]] & 0xFF) <= ' ' || (bytes[offsets[index] - 1] & 0xFF) <= ' ') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The lines of a stream before the first that has a quote or exceeds the buffer. */

@@ -54,7 +54,7 @@ public final class BasketReader {
           ChunkBuilder output =
               new ChunkBuilder(chunk -> {
                 if (csv) {
-                  NumberDamageCheck.checkItems(chunk.baskets().itemNames());
+                  NumberDamageCheck.checkItems(chunk.baskets());
                 }
                 consumer.accept(chunk);
               });
@@ -115,26 +115,19 @@ public final class BasketReader {
         settings.format() == null && ParquetTable.hasSignature(file.getHead())
             ? InputFormat.PARQUET
             : settings.format();
-    return switch (format) {
-      case FIMI ->
-          new FileLayout(
-              InputFormat.FIMI,
-              ' ',
-              Objects.requireNonNullElse(settings.headerRows(), 0),
-              List.of());
-      case JSONL, PARQUET -> new FileLayout(Objects.requireNonNull(format), ' ', 0, List.of());
-      case null, default -> new FormatDetector(file, settings).detectLayout();
-    };
+    if (format == InputFormat.FIMI) {
+      return new FileLayout(
+          format, ' ', Objects.requireNonNullElse(settings.headerRows(), 0), List.of());
+    }
+    return format == InputFormat.JSONL || format == InputFormat.PARQUET
+        ? new FileLayout(format, ' ', 0, List.of())
+        : new FormatDetector(file, settings).detectLayout();
   }
 
   /** Detection sees only the first lines, which may all be one-item rows of a CSV file. */
   private BasketBatch checkNotCsv(BasketBatch batch) {
-    if (settings.format() == null) {
-      for (String name : batch.itemNames()) {
-        if (name.indexOf(',') >= 0 || name.indexOf(';') >= 0) {
-          throw FormatDetector.createFormatError("some lines contain a comma or a semicolon");
-        }
-      }
+    if (settings.format() == null && batch.packedNames().containsAny(",;")) {
+      throw FormatDetector.createFormatError("some lines contain a comma or a semicolon");
     }
     return batch;
   }

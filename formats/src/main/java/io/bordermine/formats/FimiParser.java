@@ -19,7 +19,13 @@ import java.util.function.Consumer;
  */
 public final class FimiParser {
   static final String SEPARATORS = " \t";
-  static final int CHUNK_BYTES = 16 << 20;
+  static final int MAX_LINE_BYTES = 16 << 20;
+
+  /** Spares a small file the page faults of a whole chunk. */
+  static final int FIRST_CHUNK_BYTES = 1 << 18;
+
+  /** Each chunk's batch lists all names, which smaller chunks would repeat too often. */
+  private static final int CHUNK_BYTES = 4 << 20;
 
   private static final int TYPICAL_ITEM_BYTES = 5;
 
@@ -37,6 +43,7 @@ public final class FimiParser {
   private CompletableFuture<Long> nextLineNumber;
 
   private byte[] partialLine;
+  private int chunkBytes = FIRST_CHUNK_BYTES;
   private boolean finished;
 
   private FimiParser(InputStream input, long firstLineNumber, Consumer<BasketBatch> consumer)
@@ -117,7 +124,7 @@ public final class FimiParser {
           }
           startLineNumber = nextLineNumber;
           nextLineNumber = endLineNumber;
-          chunk = chunk.length == 0 ? new byte[CHUNK_BYTES] : chunk;
+          chunk = chunk.length == chunkBytes ? chunk : new byte[chunkBytes];
           size = readLines(chunk, startLineNumber);
         }
         BasketBatch batch = tokenizer.parseLines(chunk, 0, size, startLineNumber::join);
@@ -131,12 +138,12 @@ public final class FimiParser {
     }
   }
 
-  /** Fills {@code chunk} with whole lines and returns their size. */
+  /** Fills {@code chunk} with whole lines and returns their size, which may be 0. */
   private int readLines(byte[] chunk, CompletableFuture<Long> lineNumber) throws IOException {
     int size = partialLine.length;
     System.arraycopy(partialLine, 0, chunk, 0, size);
-    size += input.readNBytes(chunk, size, CHUNK_BYTES - size);
-    finished = size < CHUNK_BYTES;
+    size += input.readNBytes(chunk, size, chunk.length - size);
+    finished = size < chunk.length;
     if (finished) {
       return size;
     }
@@ -144,12 +151,13 @@ public final class FimiParser {
     while (end > 0 && chunk[end - 1] != '\n' && (chunk[end - 1] != '\r' || chunk[end] == '\n')) {
       end--;
     }
-    if (end == 0) {
+    if (end == 0 && size == MAX_LINE_BYTES) {
       throw new BordermineException(
           ErrorCode.LIMIT_EXCEEDED,
-          "line %d exceeds the limit of %d bytes".formatted(lineNumber.join(), CHUNK_BYTES));
+          "line %d exceeds the limit of %d bytes".formatted(lineNumber.join(), MAX_LINE_BYTES));
     }
     partialLine = Arrays.copyOfRange(chunk, end, size);
+    chunkBytes = partialLine.length < CHUNK_BYTES ? CHUNK_BYTES : MAX_LINE_BYTES;
     return end;
   }
 }

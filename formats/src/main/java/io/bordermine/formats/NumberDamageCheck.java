@@ -1,5 +1,6 @@
 package io.bordermine.formats;
 
+import io.bordermine.counting.BasketBatch;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -19,7 +20,11 @@ final class NumberDamageCheck {
   }
 
   /** Also rejects 4011 beside 4011.0, which pandas writes in a column that has an empty cell. */
-  static void checkItems(String[] names) {
+  static void checkItems(BasketBatch batch) {
+    if (!batch.packedNames().containsAny("+.")) {
+      return;
+    }
+    String[] names = batch.itemNames();
     Set<String> integerParts = new HashSet<>();
     for (String name : names) {
       checkExponent(name);

@@ -30,15 +30,12 @@ final class ParquetTable implements Closeable {
   private static final byte[] SIGNATURE = "PAR1".getBytes(UTF_8);
 
   /** The library logs its start-up to standard error. The field keeps the level from being lost. */
-  private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
-
-  static {
-    LIBRARY_LOGGER.setLevel(Level.WARNING);
-  }
+  private final Logger libraryLogger = Logger.getLogger("dev.hardwood");
 
   private final ParquetFileReader reader;
 
   ParquetTable(InputFile file) throws IOException {
+    libraryLogger.setLevel(Level.WARNING);
     if (file.isSeekable()) {
       reader = openReader(file.getPath());
       return;

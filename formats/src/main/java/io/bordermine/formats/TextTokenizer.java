@@ -14,6 +14,9 @@ import java.util.function.LongSupplier;
 final class TextTokenizer {
   private static final int BLOCK_BYTES = 2048;
 
+  /** Bounds the memory, and the names that each batch of a stream repeats. */
+  private static final int MAX_KEPT_NAME_BYTES = 2 << 20;
+
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = LOW_BITS << 7;
   private static final VarHandle WORDS =
@@ -24,20 +27,24 @@ final class TextTokenizer {
   /** The highest delimiter plus 1, in each byte. */
   private final long delimiterBounds;
 
-  /** 1 for each byte value that ends an item. */
+  /** For each byte value, bit 0 if it ends an item and bit 1 if it ends a line. */
   private final byte[] delimiterFlags = new byte[256];
 
   /** The last delimiter before the current block, then those within it. */
   private final int[] delimiterOffsets = new int[BLOCK_BYTES + 1];
 
   private final int[] codes = new int[BLOCK_BYTES];
+
+  /** 1 for each item of the current block that a CR or LF follows. */
+  private final byte[] lineEndFlags = new byte[BLOCK_BYTES];
+
   private int lineEndCount;
 
   TextTokenizer(String separators, BasketBatchBuilder builder) {
     this.builder = builder;
     int highestDelimiter = 0;
     for (byte delimiter : (separators + "\r\n").getBytes(US_ASCII)) {
-      delimiterFlags[delimiter] = 1;
+      delimiterFlags[delimiter] = (byte) (delimiter == '\r' || delimiter == '\n' ? 3 : 1);
       highestDelimiter = Math.max(highestDelimiter, delimiter);
     }
     delimiterBounds = LOW_BITS * (highestDelimiter + 1);
@@ -58,7 +65,7 @@ final class TextTokenizer {
       if (itemStart < end) {
         builder.addItem(text, itemStart, end - itemStart);
       }
-      return builder.build();
+      return builder.build(MAX_KEPT_NAME_BYTES);
     } catch (BordermineException e) {
       long lineNumber = firstLineNumber.getAsLong() + lineEndCount;
       throw new BordermineException(e.getCode(), "line " + lineNumber + ": " + e.getMessage());
@@ -79,7 +86,9 @@ final class TextTokenizer {
       for (; candidates != 0; candidates &= candidates - 1) {
         int candidate = offset + Long.numberOfTrailingZeros(candidates);
         delimiterOffsets[count + 1] = candidate;
-        count += delimiterFlags[text[candidate] & 0xFF];
+        int flags = delimiterFlags[text[candidate] & 0xFF];
+        lineEndFlags[count] = (byte) (flags >> 1);
+        count += flags & 1;
       }
     }
     return count;
@@ -99,17 +108,23 @@ final class TextTokenizer {
 
   private void addItems(byte[] text, int count) {
     for (int index = 0; index < count; index++) {
-      int start = delimiterOffsets[index] + 1;
-      int end = delimiterOffsets[index + 1];
-      if (codes[index] >= 0) {
-        builder.addCode(codes[index]);
-      } else if (end > start) {
-        builder.addItem(text, start, end - start);
+      int basketCount = builder.getBasketCount();
+      index = builder.addCodes(codes, lineEndFlags, index, count);
+      lineEndCount += builder.getBasketCount() - basketCount;
+      if (index < count) {
+        addItem(text, delimiterOffsets[index] + 1, delimiterOffsets[index + 1]);
       }
-      if (text[end] == '\r' || (text[end] == '\n' && (end == 0 || text[end - 1] != '\r'))) {
-        builder.endBasket();
-        lineEndCount++;
-      }
+    }
+  }
+
+  /** Adds an item that may be new, repeated or empty. */
+  private void addItem(byte[] text, int start, int end) {
+    if (end > start) {
+      builder.addItem(text, start, end - start);
+    }
+    if (text[end] == '\r' || (text[end] == '\n' && (end == 0 || text[end - 1] != '\r'))) {
+      builder.endBasket();
+      lineEndCount++;
     }
   }
 }

@@ -38,17 +38,43 @@ class FimiParserTest {
                 .ints(random.nextInt(3000), 0, FRAGMENTS.size())
                 .mapToObj(FRAGMENTS::get)
                 .toList());
-    List<List<String>> expected =
-        text.lines()
-            .map(line ->
-                Arrays.stream(line.split("[ \t]"))
-                    .filter(item -> !item.isEmpty())
-                    .distinct()
-                    .toList())
-            .filter(basket -> !basket.isEmpty())
-            .toList();
     String prefix = random.nextBoolean() ? "\uFEFF" : "";
-    assertEquals(expected, listBaskets(FimiParser.parse((prefix + text).getBytes(UTF_8))));
+    assertEquals(
+        splitBaskets(text), listBaskets(FimiParser.parse((prefix + text).getBytes(UTF_8))));
+  }
+
+  @Property(tries = 5, seed = "9")
+  void distinguishesNumbersFromSimilarNames(@ForAll long seed) throws IOException {
+    List<String> rareNames =
+        List.of(
+            "", "00", "07", "7.0", "-7", "1:", "2/", "7\0", "A", "999999", "1000000", "100000007");
+    List<String> lineEnds = List.of("\n", "\r\n", "\r", " \n");
+    Random random = new Random(seed);
+    StringBuilder text = new StringBuilder();
+    while (text.length() < 2 * FimiParser.FIRST_CHUNK_BYTES) {
+      text.append(
+          random.nextInt(20) == 0
+              ? rareNames.get(random.nextInt(rareNames.size()))
+              : Integer.toString(random.nextInt(300) * (random.nextBoolean() ? 1 : 3331)));
+      text.append(random.nextInt(8) == 0 ? lineEnds.get(random.nextInt(lineEnds.size())) : " ");
+    }
+    assertEquals(splitBaskets(text.toString()), parseStream(text.toString()));
+    String invalidText = text + "é";
+    assertError(
+        "line " + invalidText.lines().count() + ": an item is not valid UTF-8",
+        () -> parseStream(invalidText));
+  }
+
+  @Test
+  void readsLinesAndDictionariesLargerThanChunk() throws IOException {
+    String text = ("1 2\n".repeat(2000) + "x".repeat(5 << 20) + " 2\n3 1\n").repeat(3);
+    List<List<String>> baskets = new ArrayList<>();
+    FimiParser.parse(
+        new ByteArrayInputStream(text.getBytes(UTF_8)),
+        ScanContext.SEQUENTIAL,
+        batch -> baskets.addAll(listBaskets(batch)));
+    assertEquals(splitBaskets(text), baskets);
+    assertEquals(baskets, parseStream(text));
   }
 
   @ParameterizedTest
@@ -56,7 +82,7 @@ class FimiParserTest {
   void preservesLinesAcrossChunks(int bytesBeforeBoundary) throws IOException {
     String text =
         "oil\n"
-            + " ".repeat(FimiParser.CHUNK_BYTES - 4 - bytesBeforeBoundary - 1)
+            + " ".repeat(FimiParser.FIRST_CHUNK_BYTES - 4 - bytesBeforeBoundary - 1)
             + "\ntea jam\r\nrye";
     assertEquals(List.of(List.of("oil"), List.of("tea", "jam"), List.of("rye")), parseStream(text));
     assertError("line 4: an item is not valid UTF-8", () -> parseStream(text + "é"));
@@ -76,7 +102,15 @@ class FimiParserTest {
         () -> FimiParser.parse("a b\nc d\ne".getBytes(UTF_8), limits));
     assertError(
         "line 2 exceeds the limit of 16777216 bytes",
-        () -> parseStream("tea\n" + "x".repeat(FimiParser.CHUNK_BYTES)));
+        () -> parseStream("tea\n" + "x".repeat(FimiParser.MAX_LINE_BYTES)));
+  }
+
+  private static List<List<String>> splitBaskets(String text) {
+    return text.lines()
+        .map(line ->
+            Arrays.stream(line.split("[ \t]")).filter(item -> !item.isEmpty()).distinct().toList())
+        .filter(basket -> !basket.isEmpty())
+        .toList();
   }
 
   private static void assertError(String expectedMessage, Executable action) {
