@@ -63,44 +63,7 @@ public final class ItemsetTree {
 
   /** Returns the itemsets by descending count, and shorter ones first among equal counts. */
   public ItemsetTable toTable() {
-    TableItems tableItems = new TableItems(itemNames);
-    int[] lengths = new int[parents.length];
-    CountList nodesByCount = new CountList();
-    for (int node = 1; node < parents.length; node++) {
-      lengths[node] = lengths[parents[node]] + 1;
-      nodesByCount.add(counts[Plan.ROOT] - counts[node], node);
-    }
-    long[] nodes = nodesByCount.toVector().values();
-    int[] offsets = new int[nodes.length + 1];
-    long[] rowCounts = new long[nodes.length];
-    int[] starts = new int[parents.length];
-    for (int row = 0; row < nodes.length; row++) {
-      int node = (int) nodes[row];
-      starts[node] = offsets[row];
-      offsets[row + 1] = Math.addExact(offsets[row], lengths[node]);
-      rowCounts[row] = counts[node];
-    }
-    int[] rowItems = new int[offsets[nodes.length]];
-    for (int node = 1; node < parents.length; node++) {
-      insertItem(
-          rowItems,
-          starts[parents[node]],
-          starts[node],
-          lengths[node] - 1,
-          tableItems.getId(items[node] + 1));
-    }
-    return new ItemsetTable(tableItems.getNames(), offsets, rowItems, rowCounts, null);
-  }
-
-  /** Copies {@code length} ascending items from {@code source} to {@code target}, adding one. */
-  private static void insertItem(int[] rowItems, int source, int target, int length, int item) {
-    int largest = item;
-    for (int index = 0; index < length; index++) {
-      int next = rowItems[source + index];
-      rowItems[target + index] = Math.min(next, largest);
-      largest = Math.max(next, largest);
-    }
-    rowItems[target + length] = largest;
+    return new TableBuilder(parents, counts).buildTable(items, new TableItems(itemNames));
   }
 
   /** A delta to the empty plan and the count of each plan index, the root included. */
