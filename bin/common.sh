@@ -99,6 +99,17 @@ add_vector_module() {
   options+=(--add-modules=jdk.incubator.vector)
 }
 
+# Compile a method with long loops when it is called again, instead of once for each loop.
+mine_compiler_options=(-XX:+IgnoreUnrecognizedVMOptions -XX:+UnlockDiagnosticVMOptions
+  -XX:CompileCommand=quiet -XX:+SkipTier2IfPossible -XX:InlineSmallCode=600 -XX:LoopUnrollLimit=20
+  -XX:Tier0InvokeNotifyFreqLog=2 -XX:Tier2InvokeNotifyFreqLog=3 -XX:Tier3InvokeNotifyFreqLog=5
+  -XX:Tier0BackedgeNotifyFreqLog=15 -XX:Tier2BackedgeNotifyFreqLog=20
+  -XX:Tier3BackedgeNotifyFreqLog=20
+  -XX:Tier3InvocationThreshold=2000 -XX:Tier3MinInvocationThreshold=2
+  -XX:Tier3CompileThreshold=10000 -XX:Tier4InvocationThreshold=100000
+  -XX:Tier4MinInvocationThreshold=2 -XX:Tier4CompileThreshold=200000
+  -XX:Tier4BackEdgeThreshold=1000000)
+
 # Appends to $options the JVM options that suit the arguments of `mine`. Compiling takes much of a
 # short run; see journal/mine-command.md.
 add_mine_options() {
@@ -118,13 +129,17 @@ add_mine_options() {
   done
   core_count=$(nproc 2>/dev/null || echo 2)
   if ((byte_count < small_input_bytes)); then
-    ((core_count > 1)) || options+=(-XX:InlineSmallCode=600 -XX:Tier4InvocationThreshold=100000
-      -XX:Tier4CompileThreshold=1000000 -XX:Tier4BackEdgeThreshold=3000000)
+    cache_option=-XX:AOTCache=${mine_cache:?}
+    options+=("${mine_compiler_options[@]}")
+    ((byte_count > 1 << 20)) || options+=(-XX:-AOTReplayTraining)
+    ((core_count > 1)) || options+=(-Xbatch)
   else
     add_vector_module
     options+=(-XX:CompileCommand=quiet -XX:InlineSmallCode=600
       '-XX:CompileCommand=CompileThresholdScaling,io.bordermine.counting.VectorPrimitives::*,0.02')
     ((core_count > 1)) || options+=(-XX:-TieredCompilation -Xbatch -XX:CompileThreshold=40000)
+    if [[ $OSTYPE == linux* ]]; then options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr); fi
   fi
-  if [[ $OSTYPE == linux* ]]; then options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr); fi
+  # Reusing a small young generation avoids page faults.
+  ((core_count > 1)) || options+=(-XX:-UseParallelGC -XX:+UseSerialGC -Xmn16m)
 }

@@ -8,6 +8,11 @@
   </parent>
   <artifactId>bordermine-cli</artifactId>
   <dependencies>
+    <!-- First on the class path, because its class files are too old for a class archive. -->
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.bordermine</groupId>
       <artifactId>bordermine-coordinator</artifactId>
@@ -19,10 +24,6 @@
     <dependency>
       <groupId>io.bordermine</groupId>
       <artifactId>bordermine-workload</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

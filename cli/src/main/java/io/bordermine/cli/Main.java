@@ -1,118 +1,55 @@
 package io.bordermine.cli;
 
-import io.bordermine.cli.backup.BackupCommand;
-import io.bordermine.cli.backup.RestoreCommand;
-import io.bordermine.cli.client.CatalogCommand;
-import io.bordermine.cli.client.CountCommand;
-import io.bordermine.cli.client.QueryCommand;
-import io.bordermine.cli.client.RulesCommand;
-import io.bordermine.cli.client.StatusCommand;
-import io.bordermine.cli.client.WatchCommand;
-import io.bordermine.cli.cluster.ClusterCommand;
-import io.bordermine.cli.ingest.ExpireCommand;
-import io.bordermine.cli.ingest.IngestCommand;
 import io.bordermine.cli.mine.MineCommand;
-import io.bordermine.cli.node.NodeCommand;
-import io.bordermine.cli.workload.DemoCommand;
-import io.bordermine.cli.workload.GenerateCommand;
-import io.bordermine.cli.workload.ReplayCommand;
 import io.bordermine.core.BordermineException;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.List;
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.UnmatchedArgumentException;
+import picocli.CommandLine.ExitCode;
 
 /** The entry point of {@code bin/bordermine}. */
-@Command(
-    name = "bordermine",
-    description = "Keeps the frequent itemsets of many sites current.",
-    mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    version = "bordermine 0.1.0")
 public final class Main {
-  private static final List<Class<?>> COMMANDS =
-      List.of(
-          IngestCommand.class,
-          ExpireCommand.class,
-          QueryCommand.class,
-          RulesCommand.class,
-          CountCommand.class,
-          WatchCommand.class,
-          StatusCommand.class,
-          CatalogCommand.class,
-          MineCommand.class,
-          ClusterCommand.class,
-          NodeCommand.class,
-          BackupCommand.class,
-          RestoreCommand.class,
-          GenerateCommand.class,
-          ReplayCommand.class,
-          DemoCommand.class);
-
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(runCommand(arguments));
+    int exitStatus = runCommand(arguments);
+    // System.exit searches every jar for a logger, which takes 0.2 s. Mining leaves no thread.
+    if (exitStatus != ExitCode.OK || arguments.length == 0 || !arguments[0].equals("mine")) {
+      System.exit(exitStatus);
+    }
   }
 
   /** Runs one command line and returns its exit status. */
   public static int runCommand(String... arguments) {
-    return createCommandLine(arguments.length == 0 ? "" : arguments[0])
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
-        .setExecutionExceptionHandler(Main::reportFailure)
-        .execute(arguments);
-  }
-
-  /** Registers only the named command if there is one: reflection on all of them slows startup. */
-  private static CommandLine createCommandLine(String commandName) {
-    var commandLine = new CommandLine(new Main());
-    for (Class<?> command : COMMANDS) {
-      if (command.getAnnotation(Command.class).name().equals(commandName)) {
-        return commandLine.addSubcommand(command);
-      }
+    MineCommand command = MineCommand.parseCommonArguments(arguments);
+    if (command == null) {
+      return RootCommand.runCommand(arguments);
     }
-    COMMANDS.forEach(commandLine::addSubcommand);
-    return commandLine.addSubcommand(CommandLine.HelpCommand.class);
-  }
-
-  /** Lists subcommands but no options, which would scroll the message off the screen. */
-  private static int reportUsageError(ParameterException failure) {
-    CommandLine command = failure.getCommandLine();
-    PrintWriter errors = command.getErr();
-    errors.println("error: " + failure.getMessage());
-    UnmatchedArgumentException.printSuggestions(failure, errors);
-    if (command.getSubcommands().isEmpty() || failure instanceof UnmatchedArgumentException) {
-      errors.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
-    } else {
-      command.usage(errors);
+    try {
+      command.run();
+      return ExitCode.OK;
+    } catch (RuntimeException e) {
+      return reportFailure(e);
     }
-    return CommandLine.ExitCode.USAGE;
   }
 
-  private static int reportFailure(
-      Exception failure, CommandLine command, CommandLine.ParseResult parseResult)
-      throws Exception {
+  /** Prints {@code failure} and returns the exit status. */
+  static int reportFailure(Exception failure) {
     if (failure instanceof BordermineException error) {
-      command.getErr().println("error: " + error.getCode() + ": " + error.getMessage());
+      System.err.println("error: " + error.getCode() + ": " + error.getMessage());
       return error.getCode().getExitStatus();
     }
     Exception cause =
         failure instanceof UncheckedIOException unchecked ? unchecked.getCause() : failure;
     if (cause instanceof NoSuchFileException missing) {
-      command.getErr().println("error: no such file: " + missing.getFile());
-      return CommandLine.ExitCode.USAGE;
+      System.err.println("error: no such file: " + missing.getFile());
+      return ExitCode.USAGE;
     }
     if (cause instanceof IOException) {
-      command.getErr().println("error: " + cause);
-      return CommandLine.ExitCode.SOFTWARE;
+      System.err.println("error: " + cause);
+    } else {
+      failure.printStackTrace();
     }
-    throw failure;
+    return ExitCode.SOFTWARE;
   }
 }

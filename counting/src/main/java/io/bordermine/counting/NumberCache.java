@@ -24,9 +24,9 @@ final class NumberCache {
       return -1;
     }
     // Each multiplication joins adjacent groups of 1, 2 and 4 digits.
-    long pairs = (digits * (1 + (10 << 8)) >>> 8) & 0x00FF00FF00FF00FFL;
-    long halves = (pairs * (1 + (100 << 16)) >>> 16) & 0x0000FFFF0000FFFFL;
-    return (int) (halves * (1 + (10_000L << 32)) >>> 32);
+    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00FF00FF00FF00FFL;
+    long halves = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000FFFF0000FFFFL;
+    return (int) ((halves * (1 + (10_000L << 32))) >>> 32);
   }
 
   /** Caches the code of a name, if it is such a number. */

@@ -1,7 +1,6 @@
 package io.bordermine.counting;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.foreign.Arena;
@@ -30,14 +29,11 @@ final class PageBuffer {
 
   /** Copies the first {@code entryCount} entries to new memory of {@code arena}. */
   MemorySegment writeEntries(int entryCount, Arena arena) {
-    int escapeCount = 0;
-    for (int index = 0; index < entryCount; index++) {
-      narrowEntries[index] = (short) Math.min(entries[index], ESCAPE);
-      escapeCount += (ESCAPE - 1 - entries[index]) >>> 31;
-    }
+    int escapeCount = narrowEntries(entryCount);
     long offset = (long) Short.BYTES * entryCount;
     MemorySegment memory = arena.allocate(offset + (long) Integer.BYTES * escapeCount, Short.BYTES);
-    MemorySegment.copy(narrowEntries, 0, memory, JAVA_SHORT, 0, entryCount);
+    // The overloads for arrays generate a class at their first call, which slows startup.
+    MemorySegment.copy(MemorySegment.ofArray(narrowEntries), 0, memory, 0, offset);
     for (int index = 0; offset < memory.byteSize(); index++) {
       if (entries[index] >= ESCAPE) {
         memory.set(JAVA_INT_UNALIGNED, offset, entries[index]);
@@ -47,16 +43,24 @@ final class PageBuffer {
     return memory;
   }
 
+  /** Returns the number of escaped entries. */
+  private int narrowEntries(int entryCount) {
+    int escapeCount = 0;
+    for (int index = 0; index < entryCount; index++) {
+      narrowEntries[index] = (short) Math.min(entries[index], ESCAPE);
+      escapeCount += (ESCAPE - 1 - entries[index]) >>> 31;
+    }
+    return escapeCount;
+  }
+
   /** Returns an array that starts with the page's entries and is valid until the next call. */
   int[] readPage(Segment.Page page) {
     int entryCount = page.entryCount();
     MemorySegment memory = page.memory();
     reserveEntries(entryCount);
-    MemorySegment.copy(memory, JAVA_SHORT, 0, narrowEntries, 0, entryCount);
-    for (int index = 0; index < entryCount; index++) {
-      entries[index] = narrowEntries[index] & 0xFFFF;
-    }
     long offset = (long) Short.BYTES * entryCount;
+    MemorySegment.copy(memory, 0, MemorySegment.ofArray(narrowEntries), 0, offset);
+    widenEntries(entryCount);
     for (int index = 0; offset < memory.byteSize(); index++) {
       if (entries[index] == ESCAPE) {
         entries[index] = memory.get(JAVA_INT_UNALIGNED, offset);
@@ -64,5 +68,11 @@ final class PageBuffer {
       }
     }
     return entries;
+  }
+
+  private void widenEntries(int entryCount) {
+    for (int index = 0; index < entryCount; index++) {
+      entries[index] = narrowEntries[index] & 0xFFFF;
+    }
   }
 }

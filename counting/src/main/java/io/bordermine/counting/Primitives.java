@@ -164,7 +164,7 @@ sealed class Primitives permits VectorPrimitives {
                 // Without the C2 compiler, vector operations are far slower than scalar loops.
                 && !System.getProperty("java.vm.info", "").contains("emulated-client")
                 && VectorPrimitives.isSupported()
-            ? new VectorPrimitives()
+            ? VectorPrimitives.create()
             : new Primitives();
   }
 }

@@ -38,7 +38,11 @@ public final class Segment {
 
   /** Encodes {@code batch} and adds its new items to {@code dictionary}. */
   public static Segment encode(BasketBatch batch, ItemDictionary dictionary) {
-    int[] codes = dictionary.encodeNames(batch.packedNames());
+    return encode(batch, dictionary.encodeNames(batch.packedNames()));
+  }
+
+  /** Encodes {@code batch}, whose names have the dictionary {@code codes}. */
+  public static Segment encode(BasketBatch batch, int[] codes) {
     int[] offsets = batch.offsets();
     Segment segment = new Segment();
     PageBuffer buffer = new PageBuffer();

@@ -30,6 +30,11 @@ final class VectorPrimitives extends Primitives {
 
   private static final ShortVector FIRST_LANE = ShortVector.zero(SHORTS).withLane(0, (short) 1);
 
+  /** Returns the supertype, so that verifying the caller does not load this class. */
+  static Primitives create() {
+    return new VectorPrimitives();
+  }
+
   static boolean isSupported() {
     return INTS.vectorShape() == VectorShape.S_512_BIT
         || INTS.vectorShape() == VectorShape.S_256_BIT;

@@ -17,11 +17,12 @@ import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Holds baskets in memory and selects their frequent itemsets. */
 final class LocalMiner {
   private final ItemDictionary dictionary = new ItemDictionary();
-  private final List<Segment> segments = new ArrayList<>();
+  private final List<CompletableFuture<Segment>> encodings = new ArrayList<>();
   private final int maxItemsets;
   private final ScanContext context;
 
@@ -30,8 +31,11 @@ final class LocalMiner {
     this.context = context;
   }
 
+  /** Assigns codes in call order, so that the order of the result does not depend on threads. */
   void addBatch(BasketBatch batch) {
-    segments.add(Segment.encode(batch, dictionary));
+    int[] codes = dictionary.encodeNames(batch.packedNames());
+    encodings.add(
+        CompletableFuture.supplyAsync(() -> Segment.encode(batch, codes), context.executor()));
   }
 
   /**
@@ -41,6 +45,7 @@ final class LocalMiner {
    */
   ItemsetSelection selectItemsets(
       Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
+    List<Segment> segments = encodings.stream().map(CompletableFuture::join).toList();
     long basketCount = Segment.countBaskets(segments);
     long minCount = threshold.getMinCount(basketCount);
     ItemsetKind kind = filter.kind();

@@ -31,6 +31,10 @@ public final class FilterOptions {
       description = "Each word must occur in an item, ignoring case.")
   private String search = "";
 
+  public void setKind(ItemsetKind kind) {
+    this.kind = kind;
+  }
+
   public ItemsetFilter toFilter() {
     return new ItemsetFilter(
         kind, minLength, maxLength, include, exclude, List.of(), List.of(), search);

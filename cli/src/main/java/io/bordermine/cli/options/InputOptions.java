@@ -66,6 +66,10 @@ public final class InputOptions {
       description = "Separates several items in one cell of the item column.")
   private @Nullable Character itemSeparator;
 
+  public void setFormat(InputFormat format) {
+    this.format = format;
+  }
+
   /** Creates a reader of {@code file}, which is {@code -} for standard input. */
   public BasketReader createReader(Path file, ScanContext context) {
     Map<ColumnRole, String> columns = new HashMap<>();

@@ -37,6 +37,14 @@ public final class OutputOptions {
     void writeResult(OutputStream output) throws IOException;
   }
 
+  public void setFile(Path file) {
+    this.file = file;
+  }
+
+  public void setFormat(OutputFormat format) {
+    this.format = format;
+  }
+
   public OutputFormat getFormat() {
     if (format != null) {
       return format;

@@ -1,21 +1,25 @@
 package io.bordermine.cli.mine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +35,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** In these tests, a slash separates baskets and "7x" repeats one. */
 class MineCommandTest {
   @TempDir private Path directory;
-  private final StringWriter errorOutput = new StringWriter();
 
   @ParameterizedTest
   @CsvSource(
@@ -65,8 +68,58 @@ class MineCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"--kind=all", "--kind=closed", "--kind=maximal", "--rules"})
   void explainsEmptyResult(String option) throws IOException {
-    assertEquals(Set.of(), mineItemsets("tea/jam/rye", "--min-support=0.5 " + option));
-    assertTrue(errorOutput.toString().contains("in 3 baskets at minimum count 2"));
+    PrintStream standardError = System.err;
+    var errorOutput = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(errorOutput, true, UTF_8));
+    try {
+      assertEquals(Set.of(), mineItemsets("tea/jam/rye", "--min-support=0.5 " + option));
+    } finally {
+      System.setErr(standardError);
+    }
+    assertTrue(errorOutput.toString(UTF_8).contains("in 3 baskets at minimum count 2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INPUT --min-count 2 -o OUTPUT",
+        "--min-support=30% --output=OUTPUT INPUT --kind Maximal --format csv INPUT",
+        "INPUT --threads=3 --input-format basket-csv --min-count=1 --format=NDJSON -o=OUTPUT"
+      })
+  void parsesCommonArgumentsLikePicocli(String line) throws IOException {
+    Path input = Files.writeString(directory.resolve("baskets"), "tea jam\ntea jam\ntea rye\n");
+    Path output = directory.resolve("result");
+    String[] arguments =
+        Stream.of(("mine " + line).split(" "))
+            .map(word ->
+                word.replace("INPUT", input.toString()).replace("OUTPUT", output.toString()))
+            .toArray(String[]::new);
+    new CommandLine(new MineCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .execute(Arrays.copyOfRange(arguments, 1, arguments.length));
+    String expected = Files.readString(output);
+    Files.delete(output);
+    Objects.requireNonNull(MineCommand.parseCommonArguments(arguments)).run();
+    assertEquals(expected, Files.readString(output));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "query a --min-count 2",
+        "mine --min-count 2",
+        "mine a --help",
+        "mine a --rules b",
+        "mine a --min-count",
+        "mine a --min-count two",
+        "mine a --kind open",
+        "mine a -o b --output c",
+        "mine a -o --rules",
+        "mine @arguments",
+        "mine a -- b"
+      })
+  void leavesOtherArgumentsToPicocli(String line) {
+    assertNull(MineCommand.parseCommonArguments(line.split(" ")));
   }
 
   @Test
@@ -174,7 +227,6 @@ class MineCommandTest {
     MineCommand command = new MineCommand();
     new CommandLine(command)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setErr(new PrintWriter(errorOutput))
         .parseArgs(arguments.toArray(String[]::new));
     command.run();
     return output;

@@ -42,6 +42,18 @@ public record ItemsetFilter(
         MAX_REQUIREMENT_COUNT);
   }
 
+  /** Compares with {@link #NONE}, without the slow first call of a record's {@code equals}. */
+  boolean acceptsAll() {
+    return kind == NONE.kind
+        && minLength == NONE.minLength
+        && maxLength == NONE.maxLength
+        && include.isEmpty()
+        && exclude.isEmpty()
+        && includeCategories.isEmpty()
+        && excludeCategories.isEmpty()
+        && search.isEmpty();
+  }
+
   public static ItemsetFilter ofKind(ItemsetKind kind) {
     return new ItemsetFilter(
         kind, 1, Integer.MAX_VALUE, List.of(), List.of(), List.of(), List.of(), "");

@@ -42,7 +42,7 @@ public final class ItemsetSelection {
   }
 
   public ItemsetSelection filter(ItemsetFilter filter, ItemCatalog catalog) {
-    if (filter.equals(ItemsetFilter.NONE)) {
+    if (filter.acceptsAll()) {
       return this;
     }
     BitSet subsumed = source.getSubsumedRows(filter.kind());
