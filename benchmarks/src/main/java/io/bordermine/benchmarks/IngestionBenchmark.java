@@ -1,32 +1,33 @@
 package io.bordermine.benchmarks;
 
-import io.bordermine.client.BordermineClient;
-import io.bordermine.client.ClusterFile;
-import io.bordermine.client.RequestBody;
-import io.bordermine.workload.generator.BatchKey;
-import io.bordermine.workload.generator.Chain;
-import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Acknowledgement latency, CPU time and disk usage of one site. See journal/site-ingestion.md. */
+/**
+ * Acknowledgement latency, CPU time, memory and disk of one site. See journal/site-ingestion.md.
+ */
 @Command(
     mixinStandardHelpOptions = true,
-    description = "Loads the first site of an empty local cluster, then turns its window over.")
+    showDefaultValues = true,
+    description =
+        "Loads the first site of a local cluster, writes to it during cold queries, then turns its"
+            + " window over during warm queries. A later run continues with the next batch.")
 public final class IngestionBenchmark implements Callable<Integer> {
-  private static final int ROWS_PER_WINDOW = 3;
+  private static final int LOAD_ROW_COUNT = 3;
+  private static final int TURNOVER_ROW_COUNT = 6;
+  private static final Duration QUERY_PAUSE = Duration.ofSeconds(1);
 
   @Option(names = "--cluster", required = true)
   private Path clusterFile;
@@ -37,11 +38,17 @@ public final class IngestionBenchmark implements Callable<Integer> {
   @Option(names = "--batch-intervals", defaultValue = "1", description = "10-minute intervals.")
   private int batchIntervals;
 
-  @Option(names = "--clients", defaultValue = "1")
+  @Option(names = "--clients", defaultValue = "32", description = "Concurrent requests.")
   private int clientCount;
 
+  @Option(names = "--rate", defaultValue = "20", description = "Inserts a second after the load.")
+  private double insertRate;
+
+  @Option(names = "--supports", split = ",", description = "The thresholds to query.")
+  private List<String> supports = new ArrayList<>();
+
   @Option(names = "--turnovers", defaultValue = "0")
-  private int turnoverCount;
+  private double turnoverCount;
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new IngestionBenchmark()).execute(arguments));
@@ -49,79 +56,75 @@ public final class IngestionBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    int rowBatches = getWindowBatches() / ROWS_PER_WINDOW;
-    System.out.println("baskets\tbaskets/s\tprimary CPU s\treplica CPU s\tp50 ms\tp99 ms\tdisk MB");
-    try (BordermineClient client = BordermineClient.fromClusterFile(clusterFile)) {
-      for (int row = 0; row < (1 + turnoverCount) * ROWS_PER_WINDOW; row++) {
-        measureRow(client, row * rowBatches, rowBatches);
-      }
+    var writer = new MeasuredWriter(clusterFile, windowBaskets, batchIntervals, clientCount);
+    MeasuredWriter.printHeader();
+    while (writer.getNextBatch() < writer.getWindowBatches()) {
+      measureLoad(writer, Math.ceilDiv(writer.getWindowBatches(), LOAD_ROW_COUNT));
+    }
+    // The first write of a run loads the client's classes.
+    writer.writeNextBatch();
+    for (String support : supports) {
+      var query = CompletableFuture.supplyAsync(() -> timeQuery(writer, support));
+      writer.measureWrites(
+          support, insertRate, writer::generateBody, count -> count > 0 && query.isDone());
+      query.join();
+    }
+    int endBatch = writer.getNextBatch() + (int) (turnoverCount * writer.getWindowBatches());
+    while (writer.getNextBatch() < endBatch) {
+      measureTurnover(
+          writer,
+          Math.min(
+              endBatch - writer.getNextBatch(),
+              Math.ceilDiv(writer.getWindowBatches(), TURNOVER_ROW_COUNT)));
     }
     return 0;
   }
 
-  private int getWindowBatches() {
-    return Chain.WINDOW_INTERVALS / batchIntervals;
+  private void measureLoad(MeasuredWriter writer, int batchCount) throws Exception {
+    int first = writer.getNextBatch();
+    List<byte[]> bodies =
+        IntStream.range(first, first + batchCount)
+            .parallel()
+            .mapToObj(writer::generateBody)
+            .toList();
+    writer.measureWrites(
+        "load", Double.MAX_VALUE, batch -> bodies.get(batch - first), count -> count == batchCount);
   }
 
-  private void measureRow(BordermineClient client, int firstBatch, int batchCount)
-      throws Exception {
-    ClusterFile.SiteEntry site = ClusterFile.read(clusterFile).sites().getFirst();
-    Chain chain = new Chain(1, 1, windowBaskets);
-    List<byte[]> bodies =
-        IntStream.range(firstBatch, firstBatch + batchCount)
-            .parallel()
-            .mapToObj(batch -> BatchKey.createRegular(0, batch * batchIntervals, batchIntervals))
-            .map(key -> chain.generateBatch(key).toFimiText())
-            .toList();
-    long[] latencies = new long[batchCount];
-    List<Callable<Long>> writes = new ArrayList<>();
-    for (byte[] body : bodies) {
-      int batch = firstBatch + writes.size();
-      writes.add(() -> {
-        if (batch >= getWindowBatches()) {
-          client.expireBatch(site.id(), "batch-" + (batch - getWindowBatches()));
-        }
-        long sentNanos = System.nanoTime();
-        var reply = client.insertBatch(site.id(), "batch-" + batch, null, RequestBody.ofText(body));
-        latencies[batch - firstBatch] = System.nanoTime() - sentNanos;
-        return (long) reply.basketCount();
-      });
-    }
-    double primarySeconds = readCpuSeconds(site.primary());
-    double replicaSeconds = readCpuSeconds(site.replica());
-    long startNanos = System.nanoTime();
-    long basketCount = 0;
-    try (var clients = Executors.newFixedThreadPool(clientCount)) {
-      for (Future<Long> write : clients.invokeAll(writes)) {
-        basketCount += write.get();
+  private void measureTurnover(MeasuredWriter writer, int batchCount) throws Exception {
+    var finished = new AtomicBoolean();
+    try (var analysts = Executors.newCachedThreadPool()) {
+      List<Future<String>> summaries =
+          supports.stream()
+              .map(support -> analysts.submit(() -> repeatQuery(writer, support, finished)))
+              .toList();
+      try {
+        writer.measureWrites(
+            "turnover", insertRate, writer::generateBody, count -> count == batchCount);
+      } finally {
+        finished.set(true);
+      }
+      for (Future<String> summary : summaries) {
+        System.out.println(summary.get());
       }
     }
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    Arrays.sort(latencies);
-    File directory =
-        Path.of(findProcess(site.primary()).dataDirectory(), "sites", site.id()).toFile();
-    System.out.printf(
-        "%d\t%.0f\t%.2f\t%.2f\t%.1f\t%.1f\t%.0f%n",
-        basketCount,
-        basketCount / seconds,
-        readCpuSeconds(site.primary()) - primarySeconds,
-        readCpuSeconds(site.replica()) - replicaSeconds,
-        latencies[batchCount / 2] / 1e6,
-        latencies[batchCount * 99 / 100] / 1e6,
-        Arrays.stream(Objects.requireNonNull(directory.listFiles())).mapToLong(File::length).sum()
-            / 1e6);
   }
 
-  private double readCpuSeconds(String processId) throws IOException {
-    long pid = Long.parseLong(Files.readString(Path.of(findProcess(processId).pidFile())).strip());
-    return ProcessHandle.of(pid).orElseThrow().info().totalCpuDuration().orElseThrow().toMillis()
-        / 1e3;
+  private String repeatQuery(MeasuredWriter writer, String support, AtomicBoolean finished)
+      throws InterruptedException {
+    List<Double> seconds = new ArrayList<>();
+    do {
+      seconds.add(timeQuery(writer, support));
+      Thread.sleep(QUERY_PAUSE);
+    } while (!finished.get());
+    seconds.sort(null);
+    return "  %d queries at %s: median %.2f s, slowest %.2f s"
+        .formatted(seconds.size(), support, seconds.get(seconds.size() / 2), seconds.getLast());
   }
 
-  private ClusterFile.ProcessEntry findProcess(String processId) {
-    return ClusterFile.read(clusterFile).processes().stream()
-        .filter(process -> process.id().equals(processId))
-        .findFirst()
-        .orElseThrow();
+  private double timeQuery(MeasuredWriter writer, String support) {
+    long startNanos = System.nanoTime();
+    writer.getClient().runQuery(Map.of("minSupport", support), _ -> {});
+    return (System.nanoTime() - startNanos) / 1e9;
   }
 }

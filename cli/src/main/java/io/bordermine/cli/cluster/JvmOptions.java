@@ -27,16 +27,52 @@ final class JvmOptions {
   private static final String HEADER =
       "# Generated. Delete this line to keep your changes when the cluster is reconfigured.";
 
-  /** Keeps the heap close to the live data; see journal/process-model.md. */
+  /**
+   * Keeps the heap close to the live data; see journal/site-memory.md. The marking threshold must
+   * not lie below the occupancy that the free ratios maintain, or marking never stops.
+   */
   private static final List<String> SMALL_FOOTPRINT_OPTIONS =
       List.of(
+          "-Xms256m",
           "-XX:GCTimeRatio=2",
-          "-XX:MinHeapFreeRatio=5",
-          "-XX:MaxHeapFreeRatio=20",
-          "-XX:MaxNewSize=64m",
-          "-XX:G1PeriodicGCInterval=10000",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=30",
+          "-XX:InitiatingHeapOccupancyPercent=80",
           "-XX:-G1UseAdaptiveIHOP",
+          "-XX:MaxNewSize=48m",
+          "-XX:MaxTenuringThreshold=2",
+          "-XX:G1PeriodicGCInterval=10000",
           "-XX:TrimNativeHeapInterval=10000");
+
+  /** A node unloads few classes and changes few references; see acknowledgement-latency.md. */
+  private static final List<String> SHORT_PAUSE_OPTIONS =
+      List.of(
+          "-XX:-ClassUnloadingWithConcurrentMark",
+          // Without class unloading, reaching this size causes a full collection.
+          "-XX:MetaspaceSize=256m",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-G1UseConcRefinement");
+
+  /** At the request rate of one site, C2 spends more time on this code than it saves. */
+  private static final List<String> C1_ONLY_PACKAGES =
+      List.of(
+          "io.bordermine.runtime",
+          "io.bordermine.server",
+          "io.bordermine.site.ingestion",
+          "io.bordermine.site.replication",
+          "io.javalin",
+          "io.micrometer",
+          "io.netty",
+          "jakarta",
+          "java.lang.invoke",
+          "java.util.concurrent",
+          "jdk.internal.classfile",
+          "jdk.internal.loader",
+          "kotlin",
+          "org.eclipse",
+          "sun.nio.ch",
+          "sun.nio.fs",
+          "sun.util");
 
   private JvmOptions() {}
 
@@ -97,9 +133,16 @@ final class JvmOptions {
       ClusterConfiguration cluster, ProcessConfiguration process, double heapPercent) {
     List<String> options = new ArrayList<>(List.of(HEADER));
     options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
-    options.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:+UseG1GC", "-Xms64m"));
+    options.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:+UseG1GC"));
     if (cluster.listHostedSites(process.id()).size() == 1) {
       options.addAll(SMALL_FOOTPRINT_OPTIONS);
+      options.addAll(SHORT_PAUSE_OPTIONS);
+      options.add("-XX:CompileCommand=quiet");
+      // C2 stops at this limit, and C1 then compiles the method without profiling.
+      C1_ONLY_PACKAGES.forEach(
+          name -> options.add("-XX:CompileCommand=MaxNodeLimit," + name + ".*::*,1"));
+    } else {
+      options.add("-Xms64m");
     }
     if (process.role() == Role.SITE) {
       // The default would limit the off-heap baskets to the size of the heap.

@@ -77,6 +77,9 @@ public final class NodeCommand implements Callable<Integer> {
             metrics,
             services.notReadyReason());
     try (var _ = new HttpServer(options, services.routes())) {
+      if (process.role() == Role.SITE) {
+        ProcessExecutors.prioritizeRequestThreads();
+      }
       LoggerFactory.getLogger(NodeCommand.class).info("{} serves {}", processId, process.url());
       Thread.currentThread().join();
     }

@@ -1,13 +1,14 @@
 package io.bordermine.runtime.system;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static io.bordermine.runtime.system.ThreadScheduling.findThreads;
+import static io.bordermine.runtime.system.ThreadScheduling.increaseNiceness;
 
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
+import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,8 +20,16 @@ import java.util.stream.IntStream;
 
 /** The event loops and thread pools that all nodes of one process share. */
 public final class ProcessExecutors implements AutoCloseable {
-  /** Gives a background thread about a tenth of the CPU share of any other thread. */
+  /** Gives a background thread about a tenth of the CPU share of an event loop. */
   private static final int BACKGROUND_NICENESS = 10;
+
+  /** Gives a computing thread about a third of the CPU share of an event loop. */
+  private static final int COMPUTATION_NICENESS = 5;
+
+  /** Keeps a background thread at a fifth of the CPU share of a computing thread. */
+  private static final int ADDITIONAL_BACKGROUND_NICENESS = 2;
+
+  private static final Duration REQUEST_TIME_SLICE = Duration.ofNanos(500_000);
 
   private static final int DISK_THREADS_PER_LOOP = 4;
 
@@ -53,6 +62,23 @@ public final class ProcessExecutors implements AutoCloseable {
         loop, network, disk, diskExecutor, workers, backgroundWorkers, parallelism, random);
   }
 
+  /**
+   * Makes both worker pools, the optimizing compiler and concurrent marking yield to the threads
+   * that acknowledge writes and answer probes. Call it once in a process. See
+   * journal/acknowledgement-latency.md.
+   */
+  public static void prioritizeRequestThreads() throws IOException {
+    for (int thread : findThreads("worker-", "C2 ", "G1 Conc", "G1 Main", "Notification")) {
+      increaseNiceness(thread, COMPUTATION_NICENESS);
+    }
+    for (int thread : findThreads("background-")) {
+      increaseNiceness(thread, ADDITIONAL_BACKGROUND_NICENESS);
+    }
+    for (int thread : findThreads("http", "loop-", "disk-", "network-", "VM Thread", "GC Thread")) {
+      ThreadScheduling.setTimeSlice(thread, REQUEST_TIME_SLICE);
+    }
+  }
+
   @Override
   public void close() {
     loops.forEach(ThreadEventLoop::close);
@@ -78,20 +104,8 @@ public final class ProcessExecutors implements AutoCloseable {
     return pool;
   }
 
-  /** HotSpot ignores {@link Thread#setPriority} on Linux, where niceness is per thread. */
   private static void runAtLowPriority(Runnable task) {
-    if (System.getProperty("os.name").equals("Linux")) {
-      Linker linker = Linker.nativeLinker();
-      try {
-        linker
-            .downcallHandle(
-                linker.defaultLookup().findOrThrow("nice"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT))
-            .invoke(BACKGROUND_NICENESS);
-      } catch (Throwable e) {
-        throw new IllegalStateException("nice(" + BACKGROUND_NICENESS + ") failed", e);
-      }
-    }
+    increaseNiceness(ThreadScheduling.CURRENT_THREAD_ID, BACKGROUND_NICENESS);
     task.run();
   }
 }

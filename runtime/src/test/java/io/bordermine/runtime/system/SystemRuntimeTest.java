@@ -81,6 +81,22 @@ final class SystemRuntimeTest {
     }
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void nicenessIncreasesOnlyForMatchingThreadNames() throws Exception {
+    try (var selected = new ThreadEventLoop("selected-0");
+        var other = new ThreadEventLoop("unselected-0")) {
+      int niceness = readNiceness(selected);
+      assertEquals(niceness, readNiceness(other));
+      for (int thread : ThreadScheduling.findThreads("selected-")) {
+        ThreadScheduling.increaseNiceness(thread, 3);
+        ThreadScheduling.setTimeSlice(thread, Duration.ofMillis(1));
+      }
+      assertEquals(Math.min(19, niceness + 3), readNiceness(selected));
+      assertEquals(niceness, readNiceness(other));
+    }
+  }
+
   private static int readNiceness(Executor executor) throws Exception {
     var task = new FutureTask<>(() -> Files.readString(Path.of("/proc/thread-self/stat")));
     executor.execute(task);

@@ -1,0 +1,56 @@
+# Acknowledgements during a cold query
+
+## Problem
+
+The p99 of a 10-minute batch must stay below 50 ms on a one-core node that is scanning 7.5M baskets. It was 104 to 109 ms
+at 10 inserts and 10 expiries a second, and the cold query took 62 s. At 20 a second the query had not ended after 170 s.
+
+Setup: each copy pinned to its own core of a shared 32-core virtual machine (Linux with EEVDF and a 4 ms tick), with the
+options of a 4 GiB host; coordinator and client on two other cores; one ext4 disk; no TLS. The processes start just before
+the run, so the write path is as cold as it is at one batch in 10 minutes. Writes start on schedule.
+
+```sh
+IngestionBenchmark --cluster DIR/cluster.json --rate 10 --supports 5%,0.05%,0.005%
+```
+
+## Where the time went
+
+CPU seconds of the primary's threads over the three queries, from `/proc/PID/task/*/schedstat`:
+
+| Threads | Niceness | Before | After |
+|---|---|---|---|
+| Scans | 10, now 12 | 26.4 | 25.4 |
+| JIT compilers | 0; C2 now 5 | 21.7 | 15.5 |
+| G1: marking, refinement, pauses | 0; marking now 5 | 8.7, 4.7, 4.9 | 1.4, 0, 1.0 |
+| Workers, which count the new batches | 0, now 5 | 10.6 | 5.1 |
+| HTTP, event loop, network, disk | 0 | 17.8 for 941 inserts | 10.4 for 558 |
+
+The guess was that scans delay the write. They were the only computation that already yielded. The causes were these:
+
+- G1 marked without end. The free ratios kept the heap 80 to 95% full, and marking starts at 45%. Each of the 128 cycles
+  ended with a remark pause of 29 ms, mostly to unload classes and code. Safepoints took 10.9 s of 94 s.
+- A pause does not stop the compiler threads, so on one core it lasts up to twice its CPU time.
+- An insert and an expiry cost the primary about 18 ms of CPU in cold code, against under 2 ms for an insert in a bulk
+  load. They shared the core equally with the compiler, the marking thread and a worker.
+
+`fdatasync` of 12 KB took 1.5 ms, with a p99 of 6 to 14 ms.
+
+## Changes
+
+One run each, cumulative. A run has only about 300 inserts during the query at 0.005%, so its p99 is the fourth slowest.
+
+| Configuration | p50 ms | p99 ms | p99 ms at 0.05% | Query s | Safepoints s |
+|---|---|---|---|---|---|
+| Before (with a profiler attached) | 28 | 109 | 104 | 62 | 10.9 |
+| Marking from 80%, no class unloading, no concurrent refinement; niceness 7 for C2, marking and workers; huge pages | 18 | 59 | 70 | 34 | 2.1 |
+| Niceness 5 and 12; no huge pages; no C2 for request plumbing (C2: 17.1 s to 11.8 s) | 16 | 64 | 46 | 31 | 1.7 |
+| A short time slice for the request threads | 13 | 43 | 41 | 32 | 1.6 |
+
+## What failed
+
+| Option | Result |
+|---|---|
+| ZGC with `SoftMaxHeapSize=500m` | Its threads took 15 s, the query had not ended after 63 s, and the p99 at 0.05% was 56 ms. Reaching a safepoint took up to 489 ms. |
+| Compiling the request plumbing 20 times as early | The request threads took 8.2 s instead of 10.1 s, and C1 1.6 s more. The p99 was 59 ms against 64. |
+| `SCHED_IDLE` for scans | Against a busy loop on both cores, with compiled code, the p99 of 388 inserts was 50 ms at niceness 0, 25 ms at 10, 39 ms with `SCHED_IDLE`, and 21 ms at 10 with short slices; 34 ms on idle cores. The last four are within the noise. `SCHED_IDLE` has a weight of 3 against 1,024, so any other process would starve a query. |
+| No class unloading, by itself | Two full collections at startup, when the metaspace reached its initial threshold. `MetaspaceSize` prevents them. |
