@@ -124,7 +124,7 @@ public final class ReplayCommand implements Callable<Integer> {
         }
       }
     }
-    printProgress("finished the sites " + selectSiteIndexes());
+    printProgress("finished " + selectSiteIndexes().size() + " sites");
     return 0;
   }
 

@@ -183,8 +183,8 @@ final class Call {
       return null;
     }
     Predicate<SiteCopy> isSuspect = copy -> now - copy.heardNanos() > SUSPECT_SILENCE.toNanos();
-    if (!copies.stream().allMatch(isSuspect)) {
-      copies.removeIf(isSuspect);
+    if (copies.stream().anyMatch(isSuspect) && !copies.stream().allMatch(isSuspect)) {
+      copies = copies.stream().filter(isSuspect.negate()).toList();
     }
     SiteCopy asked = pending.askedCopy;
     String node = asked == null ? routing.preferredNodes()[site] : asked.getNode();

@@ -266,6 +266,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   public void onCopyChanged(SiteCopy copy) {
     int site = context.sites().findIndex(copy.status().getSite());
     if (site >= 0) {
+      context.sites().invalidateCopies(site);
       prober.markChanged(site);
       scheduleAdvance();
     }

@@ -12,6 +12,7 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class SiteDirectory {
   static final Duration UNREACHABLE_SILENCE = Duration.ofSeconds(10);
 
+  /** Silence and unchanged heartbeats raise no event, so cached copies also expire. */
+  private static final Duration MAX_CACHE_AGE = Duration.ofSeconds(1);
+
   private final EventLoop loop;
   private final ChildRegistry children;
   private final EpochVerifier epochs;
@@ -33,6 +37,11 @@ final class SiteDirectory {
   private final @Nullable String[] responsiveNodes;
   private final Membership membership;
   private final Map<String, Integer> indexes = new HashMap<>();
+
+  /** A cache, because every waiting query and call visits all sites many times a second. */
+  private final List<List<SiteCopy>> servingCopies;
+
+  private final long[] cacheExpiryNanos;
 
   SiteDirectory(
       EventLoop loop,
@@ -47,6 +56,8 @@ final class SiteDirectory {
     this.membership = membership;
     membership.getSites().forEach(site -> indexes.put(site, indexes.size()));
     this.responsiveNodes = listPrimaryNodes();
+    this.servingCopies = new ArrayList<>(Collections.nCopies(size(), List.of()));
+    this.cacheExpiryNanos = new long[size()];
   }
 
   /** Returns the live array of the node of each site that last answered a probe. */
@@ -90,10 +101,21 @@ final class SiteDirectory {
         .toArray(String[]::new);
   }
 
+  void invalidateCopies(int site) {
+    cacheExpiryNanos[site] = Long.MIN_VALUE;
+  }
+
   List<SiteCopy> getServingCopies(int site) {
-    List<SiteCopy> copies = new ArrayList<>(children.getCopies(getName(site)));
-    copies.removeIf(copy -> !isServing(site, copy));
-    return copies;
+    long now = loop.nanoTime();
+    if (now >= cacheExpiryNanos[site] || servingCopies.get(site).isEmpty()) {
+      cacheExpiryNanos[site] = now + MAX_CACHE_AGE.toNanos();
+      servingCopies.set(
+          site,
+          children.getCopies(getName(site)).stream()
+              .filter(copy -> isServing(site, copy))
+              .toList());
+    }
+    return servingCopies.get(site);
   }
 
   boolean isUnreachable(int site) {
