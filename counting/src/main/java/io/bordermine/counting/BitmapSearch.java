@@ -28,7 +28,7 @@ final class BitmapSearch {
   BitmapSearch(SearchGuide guide, int[] row, ScanContext context) {
     this.guide = guide;
     this.row = row;
-    this.writer = new BitmapWriter(row.length);
+    this.writer = new BitmapWriter(Primitives.getInstance(), row.length, getLevel(0).bitmaps);
     this.context = context;
   }
 
@@ -47,12 +47,12 @@ final class BitmapSearch {
 
   /** Searches below {@code extensions}. */
   void searchProjection(ProjectionReader reader, int basketCount, Extensions extensions) {
-    Bitmaps bitmaps = getLevel(0).bitmaps;
-    writer.beginBitmaps(extensions, basketCount, bitmaps);
+
+    writer.beginBitmaps(extensions, basketCount);
     while (reader.readBatch()) {
-      writer.writeBaskets(reader.batch, bitmaps);
+      writer.writeBaskets(reader.batch);
     }
-    writer.deselectRanks(extensions);
+    writer.finishBitmaps();
     searchLevel(0, extensions);
   }
 

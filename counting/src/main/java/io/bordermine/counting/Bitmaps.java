@@ -3,7 +3,7 @@ package io.bordermine.counting;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
-/** Bitmaps of equal length in one array, after the unused bitmaps of {@link BitmapWriter}. */
+/** Bitmaps of equal length in one array. */
 final class Bitmaps {
   static final int WORDS_PER_VECTOR = 8;
 
@@ -28,6 +28,6 @@ final class Bitmaps {
   }
 
   int getOffset(int index) {
-    return BitmapWriter.UNUSED_OFFSET_COUNT + (index + 1) * wordCount;
+    return index * wordCount;
   }
 }

@@ -2,6 +2,7 @@ package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** Follows a plan. A node is a plan index, and a rank is a plan item id plus 1. */
 final class PlanGuide implements SearchGuide {
@@ -17,6 +18,10 @@ final class PlanGuide implements SearchGuide {
   private final RowExtractor extractor = new RowExtractor();
   private final IntArrayList exemptItems = new IntArrayList();
   private int watermark;
+  private int[] childOffsets = new int[0];
+
+  /** Keeps the compiler from removing the reads of {@link #prefetchChildren}. */
+  int prefetchSum;
 
   PlanGuide(Plan plan, PlanScope scope, CandidateSink sink) {
     this.plan = plan;
@@ -28,15 +33,14 @@ final class PlanGuide implements SearchGuide {
   @Override
   public void visitRow(int node, int[] row, int[] ranks, int rankCount, Extensions extensions) {
     boolean uncounted = rankCount == 0 && getMinDepth(node) > 1;
-    for (int offset = plan.getChildStart(node), end = plan.getChildEnd(node);
-        offset < end;
-        offset++) {
-      int rank = plan.getChildItem(offset) + 1;
-      if (row[rank] != 0 || uncounted) {
-        reportCount(plan.getChild(offset), row[rank]);
-        addOperand(plan.getChild(offset), rank, extensions);
-        row[rank] = 0;
-      }
+    int childCount = selectChildren(node, row, uncounted ? 0 : 1);
+    prefetchChildren(childCount);
+    for (int index = 0; index < childCount; index++) {
+      int rank = plan.getChildItem(childOffsets[index]) + 1;
+      int child = plan.getChild(childOffsets[index]);
+      reportCount(child, row[rank]);
+      addOperand(child, rank, extensions);
+      row[rank] = 0;
     }
     if (watermark > 0 && rankCount > 0) {
       extractExemptCandidates(node, row);
@@ -51,6 +55,29 @@ final class PlanGuide implements SearchGuide {
     }
     if (candidates.size() >= CHUNK_SIZE) {
       flushCandidates();
+    }
+  }
+
+  /** Lists the offsets of the children with at least {@code minCount}, without branching on it. */
+  private int selectChildren(int node, int[] row, int minCount) {
+    int start = plan.getChildStart(node);
+    int end = plan.getChildEnd(node);
+    if (childOffsets.length < end - start) {
+      childOffsets = IntArrays.grow(childOffsets, end - start, 0);
+    }
+    int childCount = 0;
+    for (int offset = start; offset < end; offset++) {
+      childOffsets[childCount] = offset;
+      childCount += (minCount - 1 - row[plan.getChildItem(offset) + 1]) >>> 31;
+    }
+    return childCount;
+  }
+
+  /** Overlaps the cache misses that the visits of the children would take one after another. */
+  private void prefetchChildren(int childCount) {
+    for (int index = 1; index < childCount; index++) {
+      int offset = plan.getChildEnd(plan.getChild(childOffsets[index])) - 1;
+      prefetchSum += plan.getChildItem(offset) + plan.getChild(offset);
     }
   }
 

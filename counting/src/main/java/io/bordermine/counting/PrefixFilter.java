@@ -10,13 +10,13 @@ import java.util.Comparator;
  */
 final class PrefixFilter {
   /** Above this, testing the conditions costs more than searching all baskets. */
-  static final int MAX_CONDITION_COUNT = 20_000;
+  static final int MAX_CONDITION_COUNT = 8000;
 
   static final int CONDITION_LENGTH = 4;
 
   /**
-   * Four descending indexes of {@link #items} for each condition, which may repeat the last.
-   * Conditions with the same first item are adjacent.
+   * Four descending ranks for each condition, which may repeat the last. Conditions with the same
+   * first rank are adjacent.
    */
   final int[] conditions;
 
@@ -35,8 +35,6 @@ final class PrefixFilter {
         .sorted()
         .distinct()
         .forEach(rank -> items.add(rank, Extensions.NOT_VISITED));
-    Arrays.setAll(
-        conditions, index -> Arrays.binarySearch(items.ranks, 0, items.size, conditions[index]));
   }
 
   private static int[] listHighestRanks(Plan plan, long key) {

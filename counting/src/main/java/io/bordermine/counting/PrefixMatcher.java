@@ -1,6 +1,6 @@
 package io.bordermine.counting;
 
-import static io.bordermine.counting.PrefixFilter.CONDITION_LENGTH;
+import static io.bordermine.counting.BitmapWriter.TILE_WORD_COUNT;
 
 import java.util.Arrays;
 
@@ -10,53 +10,52 @@ import java.util.Arrays;
 final class PrefixMatcher {
   private static final Primitives PRIMITIVES = Primitives.getInstance();
 
-  /** The bitmaps of this many baskets and a few thousand items stay in the L2 cache. */
-  private static final int TILE_SIZE = 1024;
+  /** This many baskets stay in the writer's tile. */
+  private static final int GROUP_SIZE = BitmapWriter.FLUSH_THRESHOLD - 1;
 
   private final PrefixFilter filter;
   private final BitmapWriter writer;
-  private final Bitmaps bitmaps = new Bitmaps();
-  private final Projection tile = new Projection();
+  private final Projection group = new Projection();
   private final int[] sortBuffer = new int[Primitives.SORT_BUFFER_LENGTH];
-  private final int[] metConditions;
+  private final int[] matchedRanks;
   private final long[] intersections;
 
-  /** The rank whose prefix each basket of the tile emitted last, or 0 while it is unsorted. */
-  private final int[] lastRanks = new int[TILE_SIZE];
+  /** The rank whose prefix each basket of the group emitted last, or 0 while it is unsorted. */
+  private final int[] lastRanks = new int[GROUP_SIZE];
 
   PrefixMatcher(PrefixFilter filter, int rankCount) {
     this.filter = filter;
-    this.writer = new BitmapWriter(Math.max(rankCount, filter.items.getRankLimit()));
-    this.metConditions = new int[filter.conditions.length / CONDITION_LENGTH];
-    this.intersections = new long[metConditions.length * Bitmaps.countWords(TILE_SIZE)];
+    this.writer =
+        new BitmapWriter(
+            PRIMITIVES, Math.max(rankCount, filter.items.getRankLimit()), new Bitmaps());
+    this.matchedRanks = new int[filter.conditions.length / PrefixFilter.CONDITION_LENGTH];
+    this.intersections = new long[matchedRanks.length * TILE_WORD_COUNT];
   }
 
   /** Emits the accepted prefixes of unsorted baskets, and sorts only the baskets that have one. */
   void emitPrefixes(int[] entries, int[] basketStarts, int basketCount, PrefixSink sink) {
-    for (int first = 0; first < basketCount; first += TILE_SIZE) {
-      int end = Math.min(basketCount, first + TILE_SIZE);
-      tile.size = 0;
-      tile.appendEntries(entries, basketStarts[first], basketStarts[end] - basketStarts[first]);
-      writer.beginBitmaps(filter.items, end - first, bitmaps);
-      writer.writeBaskets(tile, bitmaps);
+    for (int first = 0; first < basketCount; first += GROUP_SIZE) {
+      int end = Math.min(basketCount, first + GROUP_SIZE);
+      group.size = 0;
+      group.appendEntries(entries, basketStarts[first], basketStarts[end] - basketStarts[first]);
+      writer.beginBitmaps(filter.items, end - first);
+      writer.writeBaskets(group);
       Arrays.fill(lastRanks, 0);
-      emitTile(entries, basketStarts, first, sink);
+      emitMatches(entries, basketStarts, first, sink);
     }
   }
 
-  private void emitTile(int[] entries, int[] basketStarts, int first, PrefixSink sink) {
-    int wordCount =
-        bitmaps.wordCount
-            * PRIMITIVES.findIntersections(
-                bitmaps, filter.conditions, metConditions, intersections);
-    for (int offset = 0; offset < wordCount; offset++) {
+  private void emitMatches(int[] entries, int[] basketStarts, int firstBasket, PrefixSink sink) {
+    int matchCount =
+        PRIMITIVES.findIntersections(writer.tile, filter.conditions, matchedRanks, intersections);
+    for (int offset = 0; offset < matchCount * TILE_WORD_COUNT; offset++) {
       for (long word = intersections[offset]; word != 0; word &= word - 1) {
-        int rank = filter.items.ranks[filter.conditions[metConditions[offset / bitmaps.wordCount]]];
-        int basket = offset % bitmaps.wordCount * Long.SIZE + Long.numberOfTrailingZeros(word);
-        int start = basketStarts[first + basket];
+        int rank = matchedRanks[offset / TILE_WORD_COUNT];
+        int basket = offset % TILE_WORD_COUNT * Long.SIZE + Long.numberOfTrailingZeros(word);
+        int start = basketStarts[firstBasket + basket];
         if (lastRanks[basket] == 0) {
           PRIMITIVES.sortValues(
-              entries, start + 1, basketStarts[first + basket + 1] - start - 1, sortBuffer);
+              entries, start + 1, basketStarts[firstBasket + basket + 1] - start - 1, sortBuffer);
         }
         if (lastRanks[basket] != rank) {
           lastRanks[basket] = rank;

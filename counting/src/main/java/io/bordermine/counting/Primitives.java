@@ -1,5 +1,6 @@
 package io.bordermine.counting;
 
+import static io.bordermine.counting.BitmapWriter.TILE_WORD_COUNT;
 import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
 
 import java.util.Arrays;
@@ -17,7 +18,7 @@ sealed class Primitives permits VectorPrimitives {
   /** {@link #countIntersections} may read bitmaps and write counts in groups of this size. */
   static final int COLUMN_COUNT = 4;
 
-  /** The number of values that {@link #copyRecord} reads and writes. */
+  /** The number of values that {@link #copyRecord} may read and write. */
   static final int SHORT_COPY_LENGTH = 32;
 
   /** Returns the fastest implementation that this JVM supports. */
@@ -38,10 +39,14 @@ sealed class Primitives permits VectorPrimitives {
     return count;
   }
 
-  /** Copies a record of at most 32 items to {@code offset}, without its last item. */
-  void copyRecord(short[] values, int start, int offset) {
-    System.arraycopy(values, start, values, offset, SHORT_COPY_LENGTH);
-    values[offset] = (short) (values[start] - 1);
+  /**
+   * Copies a short record of {@link ProjectionStore} and its suffix. Without a suffix, its last
+   * item becomes the suffix.
+   */
+  void copyRecord(short[] values, int start, int offset, int suffixLength) {
+    int length = values[start] + suffixLength;
+    System.arraycopy(values, start, values, offset, length + 1);
+    values[offset] = (short) (length - 1);
   }
 
   /** Converts records of {@link ProjectionStore} to entries. */
@@ -69,15 +74,20 @@ sealed class Primitives permits VectorPrimitives {
     return newSize;
   }
 
-  /** Implements {@link BitmapWriter#writeBaskets}. */
-  void setBits(int[] entries, int size, BitmapWriter writer, long[] words) {
-    int[] offsets = writer.offsets;
-    int basket = writer.basketCount - 1;
-    for (int index = 0; index < size; index++) {
+  /**
+   * Sets the bits of entries in the writer's tile, at least for the selected ranks. Returns {@code
+   * size}, or the index at which the tile may be full.
+   */
+  int setBits(int[] entries, int start, int size, BitmapWriter writer) {
+    long[] tile = writer.tile;
+    int end = Math.min(size, start + BitmapWriter.TILE_SIZE - writer.tileBasketCount);
+    int basket = writer.tileBasketCount - 1;
+    for (int index = start; index < end; index++) {
       basket -= Entries.getSeparatorMask(entries[index]);
-      words[offsets[entries[index]] + (basket >> 6)] |= 1L << basket;
+      tile[entries[index] * (BitmapWriter.TILE_SIZE / Long.SIZE) + (basket >> 6)] |= 1L << basket;
     }
-    writer.basketCount = basket + 1;
+    writer.tileBasketCount = basket + 1;
+    return end;
   }
 
   void copyValues(int[] source, int start, int[] target, int offset, int length) {
@@ -127,23 +137,23 @@ sealed class Primitives permits VectorPrimitives {
   }
 
   /**
-   * Takes groups of four bitmap {@code indexes}. Writes each non-empty intersection to {@code
-   * target} and the start of its group to {@code starts}, and returns their number.
+   * Intersects the bitmaps of each {@link PrefixFilter} condition in a {@link BitmapWriter}'s tile.
+   * Writes each non-empty intersection and its condition's first rank, and returns their number.
    */
-  int findIntersections(Bitmaps bitmaps, int[] indexes, int[] starts, long[] target) {
+  int findIntersections(long[] tile, int[] conditions, int[] firstRanks, long[] target) {
     int count = 0;
-    for (int start = 0; start < indexes.length; start += PrefixFilter.CONDITION_LENGTH) {
+    for (int start = 0; start < conditions.length; start += PrefixFilter.CONDITION_LENGTH) {
       long union = 0;
-      for (int offset = 0; offset < bitmaps.wordCount; offset++) {
+      for (int offset = 0; offset < TILE_WORD_COUNT; offset++) {
         long word = -1;
         for (int index = 0; index < PrefixFilter.CONDITION_LENGTH; index++) {
-          word &= bitmaps.words[bitmaps.getOffset(indexes[start + index]) + offset];
+          word &= tile[conditions[start + index] * TILE_WORD_COUNT + offset];
         }
-        target[count * bitmaps.wordCount + offset] = word;
+        target[count * TILE_WORD_COUNT + offset] = word;
         union |= word;
       }
       if (union != 0) {
-        starts[count++] = start;
+        firstRanks[count++] = conditions[start];
       }
     }
     return count;

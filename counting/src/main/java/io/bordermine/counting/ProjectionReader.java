@@ -3,7 +3,7 @@ package io.bordermine.counting;
 /** Reads a projection in batches of whole baskets, any number of times, on one thread. */
 final class ProjectionReader {
   /** Entries that pass through all steps together, within the L1 cache. */
-  private static final int MIN_BATCH_SIZE = 768;
+  private static final int MIN_BATCH_SIZE = 4096;
 
   final Projection batch = new Projection();
 
@@ -16,6 +16,7 @@ final class ProjectionReader {
   private int chunk;
   private int overflowIndex;
   private boolean exhausted;
+  private boolean severalBatches;
 
   ProjectionReader(ProjectionStore[] stores) {
     this.stores = stores;
@@ -24,6 +25,7 @@ final class ProjectionReader {
   /** Selects the projection of a single item. */
   void selectBucket(int bucketRank) {
     rank = bucketRank;
+    severalBatches = false;
     openStore(0);
   }
 
@@ -40,6 +42,10 @@ final class ProjectionReader {
       return false;
     }
     exhausted = rank == 0 || !fillBatch();
+    if (exhausted && !severalBatches) {
+      rank = 0; // The next pass finds it decoded.
+    }
+    severalBatches = true;
     return true;
   }
 
@@ -48,7 +54,7 @@ final class ProjectionReader {
     batch.size = 0;
     // A projection that is shorter than its row is one batch, which then lists the counted ranks.
     while (batch.size < Math.max(MIN_BATCH_SIZE, rank)) {
-      if (chunk != ProjectionStore.NO_CHUNK) {
+      if (chunk != ChunkLists.NO_CHUNK) {
         chunk = stores[storeIndex].readChunk(rank, chunk, batch);
       } else if (!stores[storeIndex].readOverflow(rank, overflowIndex++, batch)) {
         openStore(storeIndex + 1 < stores.length ? storeIndex + 1 : 0);

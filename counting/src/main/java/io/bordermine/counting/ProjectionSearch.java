@@ -12,6 +12,7 @@ import java.util.List;
 final class ProjectionSearch<G extends SearchGuide> {
   private final G guide;
   private final Extensions items;
+  private final ProjectionStore[] stores;
   private final ScanContext context;
   private final List<Level> levels = new ArrayList<>();
   private final int[] row;
@@ -21,11 +22,13 @@ final class ProjectionSearch<G extends SearchGuide> {
   private final ProjectionReader reader;
 
   private final BitmapSearch bitmapSearch;
+  private int searchedRank = PrefixSink.WHOLE_BASKET;
 
   ProjectionSearch(G guide, Extensions items, ProjectionStore[] stores, ScanContext context) {
     this.reader = new ProjectionReader(stores);
     this.guide = guide;
     this.items = items;
+    this.stores = stores;
     this.context = context;
     this.row = new int[items.getRankLimit()];
     this.reducer = new ProjectionReducer(row.length);
@@ -38,21 +41,32 @@ final class ProjectionSearch<G extends SearchGuide> {
 
   /** Searches the itemsets whose highest rank is that of the item at {@code index}. */
   void searchItem(int index) {
+    int rank = items.ranks[index];
+    for (ProjectionStore store : stores) {
+      store.advanceTo(rank, searchedRank);
+    }
     if (items.nodes[index] != Extensions.NOT_VISITED) {
-      reader.selectBucket(items.ranks[index]);
+      reader.selectBucket(rank);
       searchProjection(0, items, index);
     }
+    searchedRank = rank;
+  }
+
+  /** Returns the number of entries in the selected projection. */
+  private long countRow() {
+    long entryCount = 0;
+    while (reader.readBatch()) {
+      Entries.addToHistogram(reader.batch.entries, reader.batch.size, row);
+      entryCount += reader.batch.size;
+    }
+    return entryCount;
   }
 
   private void searchProjection(int depth, Extensions siblings, int siblingIndex) {
+    long entryCount = countRow();
     Level level = getLevel(depth);
     Extensions extensions = level.extensions;
     Projection batch = reader.batch;
-    long entryCount = 0;
-    while (reader.readBatch()) {
-      Entries.addToHistogram(batch.entries, batch.size, row);
-      entryCount += batch.size;
-    }
     if (entryCount == 0) {
       return;
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Partitions the pages of a scan, and loads a {@link ProjectionStore} for each partition. */
 final class StoreLoader {
+  private static final int MIN_PARTITION_SIZE = 1 << 19;
   private static final int MAX_PARTITION_SIZE = 1 << 27;
 
   /** One of this many pages predicts the size of a store, so that it is allocated once. */
@@ -21,7 +22,7 @@ final class StoreLoader {
     this.ranks = ranks;
     this.rankCount = rankCount;
     this.context = context;
-    long threadSize = countEntries(pages) / context.parallelism() + 1;
+    long threadSize = Math.max(countEntries(pages) / context.parallelism() + 1, MIN_PARTITION_SIZE);
     long partitionSize = threadSize / Math.ceilDiv(threadSize, MAX_PARTITION_SIZE);
     for (int start = 0, end = 0; start < pages.size(); start = end) {
       for (long size = 0; end < pages.size() && size <= partitionSize; end++) {
@@ -48,15 +49,12 @@ final class StoreLoader {
     if (expectedSize > maxSize) {
       return loadStore(pages, null);
     }
-    ProjectionStore store =
-        new ProjectionStore(
-            rankCount, (int) expectedSize, filter == null, context.parallelism() > 1);
+    ProjectionStore store = new ProjectionStore(rankCount, (int) expectedSize, filter == null);
     LimitedSink sink = new LimitedSink(store, maxSize);
     for (int index = 0; index < pages.size() && sink.size <= maxSize; ) {
       context.checkCancellation();
       index = sorter.sortBatch(pages, index, sink);
-      store.forwardBucket(PrefixSink.WHOLE_BASKET);
-      store.releaseBucket(PrefixSink.WHOLE_BASKET);
+      store.distributeBaskets();
     }
     return sink.size <= maxSize ? store : loadStore(pages, null);
   }

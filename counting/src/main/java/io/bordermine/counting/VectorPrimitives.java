@@ -1,7 +1,9 @@
 package io.bordermine.counting;
 
+import static io.bordermine.counting.BitmapWriter.TILE_WORD_COUNT;
 import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
 
+import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
@@ -28,7 +30,10 @@ final class VectorPrimitives extends Primitives {
     0xFFFF
   };
 
-  private static final ShortVector FIRST_LANE = ShortVector.zero(SHORTS).withLane(0, (short) 1);
+  private static final short[] COUNT_DECREMENTS =
+      Arrays.copyOf(new short[] {1}, SHORT_COPY_LENGTH + 1);
+
+  private static final int TILE_SHIFT = Integer.numberOfTrailingZeros(BitmapWriter.TILE_SIZE);
 
   /** Returns the supertype, so that verifying the caller does not load this class. */
   static Primitives create() {
@@ -73,27 +78,12 @@ final class VectorPrimitives extends Primitives {
 
   /** Discards the separators and most unselected ranks first, by the writer's signature. */
   @Override
-  void setBits(int[] entries, int size, BitmapWriter writer, long[] words) {
-    writer.reserveBuffers(entries.length);
-    setSelectedBits(
-        writer.rankBuffer,
-        writer.basketBuffer,
-        selectEntries(entries, size, writer),
-        writer.offsets,
-        words);
-  }
-
-  private static void setSelectedBits(
-      int[] ranks, int[] baskets, int count, int[] offsets, long[] words) {
-    for (int index = 0; index < count; index++) {
-      words[offsets[ranks[index]] + (baskets[index] >> 6)] |= 1L << baskets[index];
+  int setBits(int[] entries, int start, int size, BitmapWriter writer) {
+    if (writer.tile.length > Integer.MAX_VALUE / Long.SIZE) {
+      return super.setBits(entries, start, size, writer);
     }
-  }
-
-  private static int selectEntries(int[] entries, int size, BitmapWriter writer) {
     int[] signature = writer.signature;
-    int[] ranks = writer.rankBuffer;
-    int[] baskets = writer.basketBuffer;
+    int[] bitIndexes = writer.bitIndexes;
     IntVector.zero(INTS).intoArray(entries, size);
     IntVector low = IntVector.fromArray(INTS, signature, 0);
     IntVector high = IntVector.fromArray(INTS, signature, INTS.length());
@@ -102,9 +92,10 @@ final class VectorPrimitives extends Primitives {
       high = high.or(IntVector.fromArray(INTS, signature, 3 * INTS.length()));
     }
     IntVector prefixMasks = IntVector.fromArray(INTS, PREFIX_MASKS, 0);
-    int basket = writer.basketCount - 1;
+    int basket = writer.tileBasketCount - 1;
     int count = 0;
-    for (int index = 0; index < size; index += INTS.length()) {
+    int index = start;
+    for (; isBelow(index, size) && basket < BitmapWriter.FLUSH_THRESHOLD; index += INTS.length()) {
       IntVector values = IntVector.fromArray(INTS, entries, index);
       int separators = (int) values.eq(0).toLong();
       VectorMask<Integer> selected =
@@ -114,19 +105,27 @@ final class VectorPrimitives extends Primitives {
               .lanewise(VectorOperators.LSHR, values)
               .and(1)
               .eq(1);
-      values.compress(selected).intoArray(ranks, count);
+
       prefixMasks
           .and(separators)
           .lanewise(VectorOperators.BIT_COUNT)
           .add(basket)
+          .add(values.lanewise(VectorOperators.LSHL, TILE_SHIFT))
           .compress(selected)
-          .intoArray(baskets, count);
+          .intoArray(bitIndexes, count);
       count += selected.trueCount();
       basket += Integer.bitCount(separators);
     }
     // The padding of the last vector was counted as separators.
-    writer.basketCount = basket + 1 - (-size & (INTS.length() - 1));
-    return count;
+    writer.tileBasketCount = basket + 1 - Math.max(0, index - size);
+    setListedBits(bitIndexes, count, writer.tile);
+    return index;
+  }
+
+  private static void setListedBits(int[] bitIndexes, int count, long[] words) {
+    for (int index = 0; index < count; index++) {
+      words[bitIndexes[index] >> 6] |= 1L << bitIndexes[index];
+    }
   }
 
   @Override
@@ -196,8 +195,10 @@ final class VectorPrimitives extends Primitives {
   }
 
   @Override
-  void copyRecord(short[] values, int start, int offset) {
-    ShortVector.fromArray(SHORTS, values, start).sub(FIRST_LANE).intoArray(values, offset);
+  void copyRecord(short[] values, int start, int offset, int suffixLength) {
+    ShortVector.fromArray(SHORTS, values, start)
+        .sub(ShortVector.fromArray(SHORTS, COUNT_DECREMENTS, suffixLength))
+        .intoArray(values, offset);
     if (SHORTS.length() < SHORT_COPY_LENGTH) {
       ShortVector.fromArray(SHORTS, values, start + SHORTS.length())
           .intoArray(values, offset + SHORTS.length());
@@ -260,25 +261,26 @@ final class VectorPrimitives extends Primitives {
   }
 
   @Override
-  int findIntersections(Bitmaps bitmaps, int[] indexes, int[] starts, long[] target) {
-    long[] words = bitmaps.words;
+  int findIntersections(long[] tile, int[] conditions, int[] firstRanks, long[] target) {
     int count = 0;
-    for (int start = 0; isBelow(start, indexes.length); start += PrefixFilter.CONDITION_LENGTH) {
-      int first = bitmaps.getOffset(indexes[start]);
-      int second = bitmaps.getOffset(indexes[start + 1]);
-      int third = bitmaps.getOffset(indexes[start + 2]);
-      int fourth = bitmaps.getOffset(indexes[start + 3]);
+    for (int start = 0; isBelow(start, conditions.length); start += PrefixFilter.CONDITION_LENGTH) {
       LongVector union = LongVector.zero(LONGS);
-      for (int offset = 0; isBelow(offset, bitmaps.wordCount); offset += LONGS.length()) {
+      for (int offset = 0; offset < TILE_WORD_COUNT; offset += LONGS.length()) {
         LongVector intersection =
-            LongVector.fromArray(LONGS, words, first + offset)
-                .and(LongVector.fromArray(LONGS, words, second + offset))
-                .and(LongVector.fromArray(LONGS, words, third + offset))
-                .and(LongVector.fromArray(LONGS, words, fourth + offset));
-        intersection.intoArray(target, count * bitmaps.wordCount + offset);
+            LongVector.fromArray(LONGS, tile, conditions[start] * TILE_WORD_COUNT + offset)
+                .and(
+                    LongVector.fromArray(
+                        LONGS, tile, conditions[start + 1] * TILE_WORD_COUNT + offset))
+                .and(
+                    LongVector.fromArray(
+                        LONGS, tile, conditions[start + 2] * TILE_WORD_COUNT + offset))
+                .and(
+                    LongVector.fromArray(
+                        LONGS, tile, conditions[start + 3] * TILE_WORD_COUNT + offset));
+        intersection.intoArray(target, count * TILE_WORD_COUNT + offset);
         union = union.or(intersection);
       }
-      starts[count] = start;
+      firstRanks[count] = conditions[start];
       count += -union.compare(VectorOperators.NE, 0).trueCount() >>> 31;
     }
     return count;

@@ -1,6 +1,7 @@
 package io.bordermine.counting;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
 import java.util.Random;
@@ -51,7 +52,9 @@ class PrimitivesTest {
         short[] records = new short[400];
         int[] target = new int[400];
         primitives.encodeRanks(ranks, start, records, 40, Primitives.SHORT_COPY_LENGTH + length);
-        primitives.copyRecord(records, 40, 3);
+        records[40] = (short) (31 - length % 2);
+        primitives.copyRecord(records, 40, 3, length % 2);
+        assertEquals(30, records[3]);
         primitives.decodeRecords(records, 1, target, 2, 71 + length);
         return Arrays.copyOf(target, 73 + length);
       });
@@ -91,11 +94,14 @@ class PrimitivesTest {
           .forEach(rank -> selected.add(rank, rank));
       assertSameResult(primitives -> {
         Bitmaps bitmaps = new Bitmaps();
-        BitmapWriter writer = new BitmapWriter(rankCount);
-        writer.beginBitmaps(selected, 3 * size, bitmaps);
-        for (int batch = 0; batch < 3; batch++) {
-          primitives.setBits(entries.clone(), size, writer, bitmaps.words);
+        BitmapWriter writer = new BitmapWriter(primitives, rankCount, bitmaps);
+        Projection batch = new Projection();
+        batch.appendEntries(entries, 0, size);
+        writer.beginBitmaps(selected, 30 * size);
+        for (int index = 0; index < 30; index++) {
+          writer.writeBaskets(batch);
         }
+        writer.finishBitmaps();
         return Arrays.copyOfRange(
             bitmaps.words, bitmaps.getOffset(0), bitmaps.getOffset(selected.size));
       });
@@ -113,21 +119,21 @@ class PrimitivesTest {
       int first = bitmaps.getOffset(random.nextInt(7));
       int second = bitmaps.getOffset(random.nextInt(5));
       int row = random.nextInt(7);
-      int[] indexes = random.ints(40, 0, 8).toArray();
+      int[] indexes = random.ints(40, 0, length).toArray();
       assertSameResult(primitives -> {
         long[] intersection = new long[length + 1];
         primitives.intersectBitmaps(bitmaps.words, first, second, intersection, 1, length);
         long[] counts = new long[12];
         primitives.countIntersections(bitmaps, row, true, counts);
         counts[row] >>= Integer.SIZE;
-        int[] starts = new int[10];
+        int[] firstRanks = new int[10];
         long[] words = new long[10 * length];
-        int count = primitives.findIntersections(bitmaps, indexes, starts, words);
+        int count = primitives.findIntersections(bitmaps.words, indexes, firstRanks, words);
         return new Object[] {
           intersection,
           Arrays.copyOf(counts, row + 1),
-          Arrays.copyOf(starts, count),
-          Arrays.copyOf(words, count * length)
+          Arrays.copyOf(firstRanks, count),
+          Arrays.copyOf(words, count * BitmapWriter.TILE_WORD_COUNT)
         };
       });
     }
