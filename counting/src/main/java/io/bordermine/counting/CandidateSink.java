@@ -12,6 +12,11 @@ public interface CandidateSink {
    */
   default void listExemptItems(int parent, IntArrayList items) {}
 
+  /** Returns whether all candidates of {@code parent} are omitted, except the exempt ones. */
+  default boolean isRowOmitted(int parent) {
+    return false;
+  }
+
   /** Receives counts by candidate key. The scan reuses {@code candidates} after the call. */
   void acceptCandidates(CountList candidates);
 }

@@ -1,7 +1,9 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Counts the tracked itemsets and the candidates of one plan. Reuse an instance: it caches the
@@ -25,7 +27,7 @@ public final class PlanCounter {
   /** Counts all tracked itemsets and untracked items, and sends the candidates to {@code sink}. */
   public PlanCounts count(List<Segment> segments, CandidateSink sink, ScanContext context) {
     Scan scan = new Scan(segments, dictionary, context);
-    PlanCounts counts = countScope(scan, new PlanScope.Complete(plan), sink);
+    PlanCounts counts = countScope(scan, new PlanScope.Complete(plan, _ -> true), sink);
     int[] itemCounts = scan.countItems();
     for (int code : codes) {
       itemCounts[code] = 0;
@@ -63,6 +65,21 @@ public final class PlanCounter {
     CandidateCollector collector = new CandidateCollector(0);
     countScope(new Scan(segments, dictionary, context), scope, collector);
     return collector.getCandidates();
+  }
+
+  /**
+   * Sends the candidates of {@code parents}, which must include their ancestors, to {@code sink}.
+   */
+  public void countRows(
+      IntPredicate parents, List<Segment> segments, CandidateSink sink, ScanContext context) {
+    countScope(
+        new Scan(segments, dictionary, context), new PlanScope.Complete(plan, parents), sink);
+  }
+
+  /** Returns the count of each item id of the plan. */
+  public int[] countItems(List<Segment> segments, ScanContext context) {
+    int[] itemCounts = new Scan(segments, dictionary, context).countItems();
+    return Arrays.stream(codes, 1, codes.length).map(code -> itemCounts[code]).toArray();
   }
 
   private PlanCounts countScope(Scan scan, PlanScope scope, CandidateSink sink) {

@@ -42,10 +42,11 @@ final class PlanGuide implements SearchGuide {
       addOperand(child, rank, extensions);
       row[rank] = 0;
     }
-    if (watermark > 0 && rankCount > 0) {
+    int rowWatermark = sink.isRowOmitted(node) ? Integer.MAX_VALUE : watermark;
+    if (rowWatermark > 0 && rankCount > 0) {
       extractExemptCandidates(node, row);
     }
-    for (int index = 0, size = extractor.extractCounts(row, ranks, rankCount, watermark);
+    for (int index = 0, size = extractor.extractCounts(row, ranks, rankCount, rowWatermark);
         index < size;
         index++) {
       int item = extractor.getRank(index) - 1;

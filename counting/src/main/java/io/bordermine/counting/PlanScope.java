@@ -1,6 +1,7 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a plan that one scan counts. Arguments are plan indexes. */
@@ -23,8 +24,8 @@ interface PlanScope {
   /** Returns null if the scan needs all prefixes. */
   @Nullable PrefixFilter getPrefixFilter();
 
-  /** All tracked itemsets and all candidates. */
-  record Complete(Plan plan) implements PlanScope {
+  /** All items, and all extensions of the {@code visited} itemsets. */
+  record Complete(Plan plan, IntPredicate visited) implements PlanScope {
     @Override
     public @Nullable PrefixFilter getPrefixFilter() {
       return null;
@@ -47,7 +48,7 @@ interface PlanScope {
 
     @Override
     public boolean isVisited(int index) {
-      return true;
+      return visited.test(index);
     }
 
     @Override

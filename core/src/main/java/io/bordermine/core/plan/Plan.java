@@ -210,6 +210,13 @@ public final class Plan {
     return expanded.get(index);
   }
 
+  /** Returns the indexes that this plan expands and {@code base} does not. */
+  public BitSet findAddedExpansions(Plan base) {
+    BitSet added = BitSet.valueOf(expanded.toLongArray());
+    added.andNot(base.expanded);
+    return added;
+  }
+
   /** Returns the offset of the first child. Children are ordered by ascending item id. */
   public int getChildStart(int index) {
     return childOffsets[index];

@@ -10,8 +10,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.function.LongPredicate;
 
 /**
  * The counters of one plan: exact for tracked itemsets, untracked items and explicit candidates,
@@ -52,6 +50,10 @@ final class BorderCounts {
 
   long getQuota() {
     return quota;
+  }
+
+  int getTrackedCount(int index) {
+    return tracked.get(index);
   }
 
   long getExplicitCount() {
@@ -97,9 +99,10 @@ final class BorderCounts {
     }
   }
 
-  /** Makes the candidates implicit that are at most {@code watermark}, itself at most the quota. */
+  /** Makes the candidates implicit that are at most {@code watermark} and the quota. */
   void raiseWatermark(int watermark) {
-    explicit.retainAbove(watermark);
+    // An update can lift the watermark above the quota, but a reported excess must stay explicit.
+    explicit.retainAbove((int) Math.min(watermark, quota));
     implicit.raiseWatermark(watermark);
     retainedCount = explicit.size();
   }
@@ -169,15 +172,21 @@ final class BorderCounts {
     return Plan.computeExcess(previous + difference, quota) - Plan.computeExcess(previous, quota);
   }
 
-  /** Replaces the bounds of {@code keys} by their exact counts. Returns the change. */
-  Report resolveSuspects(long[] keys, SparseVector counts) {
-    VectorBuilder excesses = new VectorBuilder();
-    for (int index = 0; index < counts.size(); index++) {
-      excesses.add(counts.keys()[index], Plan.computeExcess(counts.values()[index], quota));
-    }
-    addCandidates(counts);
-    Arrays.stream(keys).forEach(implicit::removeSuspect);
-    return new Report(SparseVector.EMPTY, excesses.build(), SparseVector.EMPTY);
+  /**
+   * Stores the exact window {@code counts} of those candidates that are implicit. Returns the
+   * change.
+   */
+  Report resolveCandidates(SparseVector counts) {
+    SparseVector resolved =
+        counts.mapValues((key, count) ->
+            count > getWatermark() && explicit.addIfPresent(key, 0) == CandidateTable.ABSENT
+                ? count
+                : 0);
+    addCandidates(resolved);
+    return new Report(
+        SparseVector.EMPTY,
+        resolved.mapValues((_, count) -> Plan.computeExcess(count, quota)),
+        SparseVector.EMPTY);
   }
 
   /** Changes the quota. Returns the change of the excesses. */
@@ -195,31 +204,30 @@ final class BorderCounts {
     return new Report(SparseVector.EMPTY, excesses.build(), itemExcesses.build());
   }
 
-  Report createFullReport() {
-    return createReport(Plan.ROOT, _ -> true, Long.MAX_VALUE);
-  }
-
   private CountVisitor collectQuotaChanges(long oldQuota, VectorBuilder changes) {
     return (key, count) ->
         changes.add(key, Plan.computeExcess(count, quota) - Plan.computeExcess(count, oldQuota));
   }
 
   /**
-   * Reports the counts from plan index {@code firstIndex} on and the excesses of the candidates
-   * that {@code filter} accepts. It includes the item excesses if it includes the root.
+   * Reports the counts and excesses that {@code plan} has and {@code base} lacks. Only the empty
+   * plan lacks the root and the item excesses.
    */
-  Report createReport(int firstIndex, LongPredicate filter, long maxExcessCount) {
+  Report createReport(Plan base, Plan plan, long maxExcessCount) {
+    int firstIndex = base.getVersion() == Plan.EMPTY.getVersion() ? Plan.ROOT : base.size();
     VectorBuilder counts = new VectorBuilder();
     VectorBuilder excesses = new VectorBuilder();
     VectorBuilder itemExcesses = new VectorBuilder();
-    tracked.visitCountsAbove(
-        0, (index, count) -> counts.add(index, index < firstIndex ? 0 : count));
-    explicit.visitCountsAbove(
+    for (int index = firstIndex; index < plan.size(); index++) {
+      counts.add(index, tracked.get(index));
+    }
+    explicit.visitRows(
+        PlanRelations.findExtendedRows(base, plan),
         quota,
         (key, count) ->
             excesses.add(
                 key,
-                excesses.size() <= maxExcessCount && filter.test(key)
+                excesses.size() <= maxExcessCount && !PlanRelations.isJoin(base, key)
                     ? Plan.computeExcess(count, quota)
                     : 0));
     if (firstIndex == Plan.ROOT) {

@@ -7,6 +7,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The exact counts of the explicit candidates, as compressed sparse rows of 3 or 4 bytes an entry.
@@ -84,6 +85,22 @@ final class CandidateTable {
   void visitCountsAbove(long threshold, CountVisitor visitor) {
     for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
       blocks[blockIndex].visitCountsAbove(blockIndex, threshold, visitor);
+    }
+  }
+
+  /** Visits the counts above {@code threshold} of the candidates of {@code parents}. */
+  void visitRows(BitSet parents, long threshold, CountVisitor visitor) {
+    for (int parent = parents.nextSetBit(0); parent >= 0; parent = parents.nextSetBit(parent + 1)) {
+      Block block = getBlock(parent >> BLOCK_BITS);
+      int row = parent & (BLOCK_ROWS - 1);
+      for (int offset = block.offsets.get(row), end = block.offsets.get(row + 1);
+          offset < end;
+          offset++) {
+        int count = block.counts.get(offset);
+        if (count > threshold) {
+          visitor.visitCount(Plan.createKey(parent, block.items.get(offset)), count);
+        }
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.bordermine.counting.CountList;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -21,6 +22,7 @@ final class CountUpdate {
   private final PreparedPlan prepared;
   private final BorderCounts source;
   private final BorderCounts target;
+  private final BitSet omittedRows;
   private final Runnable limitEnforcer;
   private final ReportSum changes = new ReportSum();
 
@@ -29,13 +31,20 @@ final class CountUpdate {
    *
    * @param target a copy of {@code source}, or {@code source} itself for a sequential scan that is
    *     never cancelled
+   * @param omittedRows the parents whose implicit candidates lack bounds until {@link
+   *     #recountOmittedRows}
    * @param limitEnforcer runs after each chunk of candidates
    */
   CountUpdate(
-      PreparedPlan prepared, BorderCounts source, BorderCounts target, Runnable limitEnforcer) {
+      PreparedPlan prepared,
+      BorderCounts source,
+      BorderCounts target,
+      BitSet omittedRows,
+      Runnable limitEnforcer) {
     this.prepared = prepared;
     this.source = source;
     this.target = target;
+    this.omittedRows = omittedRows;
     this.limitEnforcer = limitEnforcer;
   }
 
@@ -44,6 +53,24 @@ final class CountUpdate {
     countSegments(added, 1, context);
     countSegments(removed, -1, context);
     return changes.computeSum();
+  }
+
+  /**
+   * Takes all segments of the updated window that contain an itemset of the omitted rows. Returns
+   * the change of the report.
+   */
+  Report recountOmittedRows(List<Segment> segments, ScanContext context) {
+    ReportSum excesses = new ReportSum();
+    ScanSink sink =
+        new ScanSink(
+            target::getWatermark,
+            candidates -> {
+              excesses.add(target.resolveCandidates(candidates));
+              limitEnforcer.run();
+            });
+    prepared.counter().countRows(omittedRows::get, segments, sink, context);
+    target.getImplicitBounds().removeSuspects(omittedRows);
+    return excesses.computeSum();
   }
 
   private void countSegments(List<Segment> segments, int sign, ScanContext context) {
@@ -89,6 +116,11 @@ final class CountUpdate {
     @Override
     public void listExemptItems(int parent, IntArrayList items) {
       source.listExplicitItems(parent, items);
+    }
+
+    @Override
+    public boolean isRowOmitted(int parent) {
+      return omittedRows.get(parent);
     }
 
     @Override

@@ -1,10 +1,12 @@
 package io.bordermine.site.border;
 
+import io.bordermine.core.plan.Plan;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 
 /**
  * Upper bounds on the counts of the candidates that are not explicit.
@@ -129,6 +131,12 @@ final class ImplicitBounds {
   /** Removes a key that is now tracked, explicit or known to be at most the watermark. */
   void removeSuspect(long key) {
     suspects.remove(key);
+    cachedMaxSuspectBound = UNKNOWN;
+  }
+
+  /** Does the same for all candidates of {@code parents}. */
+  void removeSuspects(BitSet parents) {
+    suspects.keySet().removeIf(key -> parents.get(Plan.getKeyParent(key)));
     cachedMaxSuspectBound = UNKNOWN;
   }
 

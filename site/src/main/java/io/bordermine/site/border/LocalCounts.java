@@ -9,6 +9,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -179,7 +181,7 @@ final class LocalCounts {
                       difference.removed(),
                       context,
                       removed -> {
-                        updateCounts(added, removed, context);
+                        updateCounts(added, removed, target, context);
                         return target;
                       }));
       return true;
@@ -191,14 +193,27 @@ final class LocalCounts {
     }
   }
 
-  /** An update must apply wholly, so only a long one, which works on a copy, is cancellable. */
-  private void updateCounts(List<Segment> added, List<Segment> removed, ScanContext context) {
+  /** An update must apply wholly, so one that is long or reads the window works on a copy. */
+  private void updateCounts(
+      List<Segment> added, List<Segment> removed, SitePosition target, ScanContext context) {
     long basketCount = Segment.countBaskets(added) + Segment.countBaskets(removed);
-    boolean inPlace = basketCount <= SHORT_MOVE_BASKETS;
+    BitSet surgeRows = Surge.findRows(prepared, counts, added, context);
+    boolean inPlace = basketCount <= SHORT_MOVE_BASKETS && surgeRows.isEmpty();
     BorderCounts updated = inPlace ? counts : counts.copy();
-    recordChange(
-        new CountUpdate(prepared, counts, updated, () -> enforceLimits(updated))
-            .applyBatches(added, removed, inPlace ? ScanContext.SEQUENTIAL : context));
+    CountUpdate update =
+        new CountUpdate(prepared, counts, updated, surgeRows, () -> enforceLimits(updated));
+    Report change = update.applyBatches(added, removed, inPlace ? ScanContext.SEQUENTIAL : context);
+    if (!surgeRows.isEmpty()) {
+      RequiredItems items = new RequiredItems(prepared, updated, surgeRows.stream());
+      recordChange(
+          window.scanOccurrences(
+              target.sequence(),
+              items,
+              "surge",
+              context,
+              segments -> update.recountOmittedRows(segments, context)));
+    }
+    recordChange(change);
     counts = updated;
     metrics.recordUpdate(basketCount);
   }
@@ -227,15 +242,18 @@ final class LocalCounts {
 
   private void resolveSuspects(ScanContext context) {
     long[] keys = counts.getImplicitBounds().listUrgentSuspects(counts.getQuota());
+    RequiredItems items =
+        new RequiredItems(prepared, counts, Arrays.stream(keys).mapToInt(Plan::getKeyParent));
     recordChange(
-        counts.resolveSuspects(
-            keys,
-            window.scanWindow(
+        counts.resolveCandidates(
+            window.scanOccurrences(
                 position.sequence(),
+                items,
                 "suspects",
                 context,
                 segments ->
                     prepared.counter().countCandidates(keys, segments, context).toVector())));
+    Arrays.stream(keys).forEach(counts.getImplicitBounds()::removeSuspect);
   }
 
   /** Replaces all counters by a scan of the window at {@code target}. */
@@ -249,7 +267,10 @@ final class LocalCounts {
             context,
             segments -> prepared.counter().count(segments, sink, context)));
     if (changeOrigin != null) {
-      recordChange(recounted.createFullReport().subtract(counts.createFullReport()));
+      recordChange(
+          recounted
+              .createReport(Plan.EMPTY, getPlan(), Long.MAX_VALUE)
+              .subtract(counts.createReport(Plan.EMPTY, getPlan(), Long.MAX_VALUE)));
     }
     counts = recounted;
     position = target;
@@ -287,12 +308,14 @@ final class LocalCounts {
     BorderCounts extended = counts.copy();
 
     int[] unknownIndexes = trackKnownItemsets(successor.plan(), extended);
-    if (unknownIndexes.length > 0
-        || !PlanRelations.includesExpansions(getPlan(), successor.plan())) {
+    BitSet scannedIndexes = successor.plan().findAddedExpansions(getPlan());
+    Arrays.stream(unknownIndexes).forEach(scannedIndexes::set);
+    if (!scannedIndexes.isEmpty()) {
       ScanSink sink = prepareScan(extended, successor, position);
       extended.addScanResult(
-          window.scanWindow(
+          window.scanOccurrences(
               position.sequence(),
+              new RequiredItems(successor, extended, scannedIndexes.stream()),
               "expansion",
               context,
               segments ->
@@ -321,10 +344,7 @@ final class LocalCounts {
 
   /** Reports the counts and the excesses that this plan has and {@code base} lacks. */
   Report reportExpansion(Plan base, long maxExcessCount) {
-    return counts.createReport(
-        base.getVersion() == Plan.EMPTY.getVersion() ? Plan.ROOT : base.size(),
-        key -> !PlanRelations.isJoin(base, key),
-        maxExcessCount);
+    return counts.createReport(base, getPlan(), maxExcessCount);
   }
 
   /** Returns a sink that adds candidates to {@code target} within the budget. */

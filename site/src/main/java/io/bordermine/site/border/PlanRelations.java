@@ -1,6 +1,7 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
+import java.util.BitSet;
 import java.util.List;
 
 /** Predicates that relate a plan to its successors. */
@@ -34,16 +35,24 @@ final class PlanRelations {
         return false;
       }
     }
-    return includesExpansions(plan, base);
+    return base.findAddedExpansions(plan).isEmpty();
   }
 
-  /** Returns whether {@code plan} expands every index that {@code other} expands. */
-  static boolean includesExpansions(Plan plan, Plan other) {
-    for (int index = other.size() - 1; index >= 0; index--) {
-      if (other.isExpanded(index) && !plan.isExpanded(index)) {
-        return false;
-      }
-    }
-    return true;
+  /**
+   * Returns a superset of the parents of the joins that {@code plan} has and {@code base} lacks.
+   */
+  static BitSet findExtendedRows(Plan base, Plan plan) {
+    BitSet prefixes = new BitSet();
+    plan.findAddedExpansions(base).stream().map(plan::getParent).forEach(prefixes::set);
+    BitSet rows = new BitSet();
+    prefixes.stream()
+        .forEach(prefix -> {
+          for (int offset = plan.getChildStart(prefix);
+              offset < plan.getChildEnd(prefix);
+              offset++) {
+            rows.set(plan.getChild(offset));
+          }
+        });
+    return rows;
   }
 }

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,12 +95,33 @@ final class Window {
   /** Applies {@code scanner} to the whole window at {@code sequence}. */
   <T> T scanWindow(
       long sequence, String cause, ScanContext context, Function<List<Segment>, T> scanner) {
+    return scanSegments(sequence, cause, context, UnaryOperator.identity(), scanner);
+  }
+
+  /** Applies {@code scanner} to a part of that window with all occurrences of {@code items}. */
+  <T> T scanOccurrences(
+      long sequence,
+      RequiredItems items,
+      String cause,
+      ScanContext context,
+      Function<List<Segment>, T> scanner) {
+    return scanSegments(
+        sequence, cause, context, batches -> items.selectSegments(batches, context), scanner);
+  }
+
+  private <T> T scanSegments(
+      long sequence,
+      String cause,
+      ScanContext context,
+      UnaryOperator<List<Segment>> selector,
+      Function<List<Segment>, T> scanner) {
     return readBatches(
         listBatches(sequence),
         context,
         batches -> {
-          metrics.recordScan(cause, Segment.countBaskets(batches));
-          return scanner.apply(batches);
+          List<Segment> selected = selector.apply(batches);
+          metrics.recordScan(cause, Segment.countBaskets(selected));
+          return scanner.apply(selected);
         });
   }
 

@@ -22,6 +22,12 @@ class BorderMaintenanceTest {
   private static final double QUOTA_SUPPORT = 0.1;
   private static final int ITEM_COUNT = 30;
   private static final int BATCH_COUNT = 100;
+  private static final PlanDelta NEW_ITEMS =
+      new PlanDelta(
+          QUOTA_SUPPORT,
+          List.of("new0", "new1"),
+          new long[0],
+          new int[] {ITEM_COUNT + 1, ITEM_COUNT + 2});
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final TestCoordinator coordinator = new TestCoordinator(1, 2048);
@@ -66,6 +72,37 @@ class BorderMaintenanceTest {
     assertEquals(before.getBasketCount(), getScannedBaskets("recount"));
     assertEquals(sale.getBasketCount(), getScannedBaskets("suspects"));
     assertRefreshWithoutScan(plan, sale, log.expireBatch(sale.sequence()));
+  }
+
+  @Test
+  void newItemsAreCountedOnlyInTheNewestSegments() {
+    SitePosition first = log.insertBatch(nCopies(20, Set.of("i0", "new0", "new1")));
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    coordinator.assertExpansion(plan, NEW_ITEMS);
+    assertEquals(20, getScannedBaskets("expansion"));
+    assertEquals(first.getBasketCount(), getScannedBaskets("recount"));
+  }
+
+  @Test
+  void oneOldOccurrenceOfANewItemIsCounted() {
+    log.insertBatch(List.of(Set.of("new0", "new1")));
+    log.insertBatch(nCopies(500, Set.of("i0")));
+    log.insertBatch(nCopies(179, Set.of("new0", "new1")));
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    coordinator.assertExpansion(plan, NEW_ITEMS);
+    assertEquals(log.getHead().getBasketCount(), getScannedBaskets("expansion"));
+  }
+
+  @Test
+  void surgeRecountsOnlyTheRowsOfItsItems() {
+    Plan plan =
+        coordinator.assertExpansion(coordinator.assertExpansion(Plan.EMPTY, items), NEW_ITEMS);
+    SitePosition before = log.getHead();
+    SitePosition launch = log.insertBatch(nCopies(300, Set.of("i0", "i1", "new0", "new1")));
+    coordinator.assertRefresh(plan, before, launch);
+    assertEquals(before.getBasketCount(), getScannedBaskets("recount"));
+    assertEquals(launch.getBasketCount(), getScannedBaskets("surge"));
+    assertRefreshWithoutScan(plan, launch, log.expireBatch(launch.sequence()));
   }
 
   @Test
