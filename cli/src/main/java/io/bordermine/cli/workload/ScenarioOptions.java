@@ -41,7 +41,7 @@ final class ScenarioOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "ordinary (default), sale, growth or faults.")
+      description = "ordinary (default), sale, growth, rollout or faults.")
   private Scenario.Workload workload = Scenario.Workload.ORDINARY;
 
   @Option(

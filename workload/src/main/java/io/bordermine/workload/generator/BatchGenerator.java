@@ -127,7 +127,7 @@ final class BatchGenerator {
           }
         }
       }
-      case LAUNCH -> {
+      case LAUNCH, ROLLOUT -> {
         for (int draw = 0; draw < LAUNCH_DRAWS; draw++) {
           addItem(Catalog.ITEM_COUNT + 1 + random.nextInt(LAUNCH_ITEM_COUNT));
         }

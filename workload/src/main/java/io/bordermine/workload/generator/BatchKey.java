@@ -19,6 +19,8 @@ public record BatchKey(Kind kind, int siteIndex, int firstInterval, int interval
     /** Adds 1% to a site's window, and makes about 4,950 border pairs locally frequent at 0.05%. */
     SALE,
     /** Adds 4% to a site's window, and brings 1,600 new items to a support of about 0.06%. */
-    LAUNCH
+    LAUNCH,
+    /** Has the baskets of {@link #LAUNCH} in a batch of the regular size. */
+    ROLLOUT
   }
 }

@@ -99,7 +99,7 @@ public final class Chain {
     long size = siteSizes[key.siteIndex()];
     int divisor =
         switch (key.kind()) {
-          case REGULAR -> WINDOW_INTERVALS;
+          case REGULAR, ROLLOUT -> WINDOW_INTERVALS;
           case SALE -> 100 * BatchKey.EVENT_INTERVALS;
           case LAUNCH -> 25 * BatchKey.EVENT_INTERVALS;
         };

@@ -82,6 +82,7 @@ public final class Replay implements AutoCloseable {
         beginPhase("lowered");
         beginPhaseAt(startNanos, 0.5, "new items");
       }
+      case ROLLOUT -> beginPhaseAt(startNanos, 0.25, "new items");
       case FAULTS -> {
         double share = 1.0 / (faults.size() + 1);
         for (int index = 0; index < faults.size(); index++) {

@@ -30,6 +30,7 @@ public record Scenario(
     ORDINARY,
     SALE,
     GROWTH,
+    ROLLOUT,
     FAULTS
   }
 

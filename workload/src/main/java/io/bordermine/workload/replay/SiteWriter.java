@@ -89,6 +89,10 @@ final class SiteWriter {
         Tasks.waitUntil(due, stop);
         due += periodNanos) {
       applyOperation(BatchKey.createRegular(siteIndex, nextInterval, 1), true);
+      if (scenario.workload() == Scenario.Workload.ROLLOUT
+          && due - startNanos >= scenario.computeOffsetNanos(0.25)) {
+        sendOperation(new BatchKey(BatchKey.Kind.ROLLOUT, siteIndex, nextInterval, 1), true);
+      }
       BatchKey oldest = window.getFirst();
       if (oldest.firstInterval() + oldest.intervalCount()
           <= nextInterval - Chain.WINDOW_INTERVALS) {
