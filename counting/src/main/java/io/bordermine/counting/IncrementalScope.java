@@ -45,10 +45,8 @@ final class IncrementalScope implements PlanScope {
       markReportedRow(Plan.getKeyParent(key));
       markOperandsOf(Plan.getKeyParent(key), Plan.getKeyItem(key));
     }
-    for (int index = 1; index < plan.size(); index++) {
-      if (plan.isExpanded(index)
-          && !base.isExpanded(index)
-          && !hasFlag(plan.getParent(index), CHILDREN_MARKED)) {
+    for (int index : plan.findAddedExpansions(base).stream().toArray()) {
+      if (!hasFlag(plan.getParent(index), CHILDREN_MARKED)) {
         markNewJoins(plan.getParent(index));
       }
     }

@@ -19,8 +19,7 @@ final class CandidateTable {
 
   private static final int BLOCK_BITS = 8;
   private static final int BLOCK_ROWS = 1 << BLOCK_BITS;
-  private static final Block EMPTY_BLOCK =
-      new Block(new PackedInts(BLOCK_ROWS + 1, 0), new PackedInts(0, 0), new PackedInts(0, 0));
+  private static final Block EMPTY_BLOCK = new Block(0, 0, 0);
 
   private Block[] blocks = new Block[0];
   private long size;
@@ -74,11 +73,7 @@ final class CandidateTable {
   /** Removes the counts at or below {@code watermark}. */
   void retainAbove(int watermark) {
     for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
-      VectorBuilder retained = new VectorBuilder();
-      blocks[blockIndex].visitCountsAbove(blockIndex, watermark, retained::add);
-      if (retained.size() < blocks[blockIndex].size()) {
-        setBlock(blockIndex, EMPTY_BLOCK.merge(retained.build(), 0, retained.size()));
-      }
+      setBlock(blockIndex, blocks[blockIndex].retainAbove(watermark));
     }
   }
 
@@ -160,6 +155,13 @@ final class CandidateTable {
 
   /** Only {@code counts} is modified, so copies of a table share the other two. */
   private record Block(PackedInts offsets, PackedInts items, PackedInts counts) {
+    Block(int size, int maxItem, int maxCount) {
+      this(
+          new PackedInts(BLOCK_ROWS + 1, size),
+          new PackedInts(size, maxItem),
+          new PackedInts(size, maxCount));
+    }
+
     int size() {
       return items.size();
     }
@@ -177,11 +179,7 @@ final class CandidateTable {
         maxCount |= (int) added.values()[index];
       }
       int mergedSize = size() + end - start;
-      Block merged =
-          new Block(
-              new PackedInts(BLOCK_ROWS + 1, mergedSize),
-              new PackedInts(mergedSize, maxItem),
-              new PackedInts(mergedSize, maxCount));
+      Block merged = new Block(mergedSize, maxItem, maxCount);
       int copiedEnd = 0;
       for (int row = 0, index = start; row < BLOCK_ROWS; row++) {
         int rowEnd = offsets.get(row + 1);
@@ -197,6 +195,28 @@ final class CandidateTable {
       }
       copyEntries(copiedEnd, size(), merged, end - start);
       return merged;
+    }
+
+    /** Returns this block without the counts at or below {@code watermark}. */
+    Block retainAbove(int watermark) {
+      int retainedSize = 0;
+      for (int offset = 0; offset < size(); offset++) {
+        retainedSize += counts.get(offset) > watermark ? 1 : 0;
+      }
+      if (retainedSize == size()) {
+        return this;
+      }
+      Block retained = new Block(retainedSize, items.getMaxValue(), counts.getMaxValue());
+      for (int row = 0, offset = 0, next = 0; row < BLOCK_ROWS; row++) {
+        for (int end = offsets.get(row + 1); offset < end; offset++) {
+          if (counts.get(offset) > watermark) {
+            retained.items.set(next, items.get(offset));
+            retained.counts.set(next++, counts.get(offset));
+          }
+        }
+        retained.offsets.set(row + 1, next);
+      }
+      return retained;
     }
 
     private void copyEntries(int start, int end, Block target, int displacement) {
