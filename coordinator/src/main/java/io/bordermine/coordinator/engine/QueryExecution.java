@@ -28,9 +28,6 @@ sealed class QueryExecution extends Execution permits WatchExecution {
   private static final Duration GROWTH_DELAY = Duration.ofSeconds(1);
   private static final Duration SLOW_SITE_DELAY = Duration.ofMillis(1800);
 
-  /** A site that counts more changed baskets than this is busy with a bulk load, not slow. */
-  private static final long MAX_ROUTINE_CHANGES = 20_000;
-
   private final QueryEngine.Query query;
   private final Threshold threshold;
   private final Consumer<Answer> onAnswer;
@@ -185,11 +182,10 @@ sealed class QueryExecution extends Execution permits WatchExecution {
         || !sites.hasBeenReachableFor(site, SLOW_SITE_DELAY)) {
       return false;
     }
-    long changes =
-        Cuts.countChanges(session.getProber().getVerified(site))
-            - Cuts.countChanges(tier.getCounts().getCut()[site]);
+    // A site that counts a bulk load is busy, not slow.
     return getFreshSequence(site) < 0
-        || (tier.isRefreshOverdue(site) && changes <= MAX_ROUTINE_CHANGES);
+        || (tier.isRefreshOverdue(site)
+            && !tier.needsBulkRefresh(site, session.getProber().getVerified(site)));
   }
 
   private void sendApproximationIfChanged() {

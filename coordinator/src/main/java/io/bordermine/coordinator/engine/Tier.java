@@ -23,6 +23,12 @@ final class Tier {
   /** Above this plan size, refreshes and results take noticeable time. */
   static final int LARGE_PLAN_SIZE = 200_000;
 
+  /** A refresh over more changed baskets than this is a bulk refresh, which can take seconds. */
+  private static final long MAX_ROUTINE_CHANGES = 20_000;
+
+  /** Queries that the tier could answer as it is wait at most this long for its successor. */
+  private static final Duration MAX_BULK_DEFERRAL = Duration.ofSeconds(4);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(700);
   private static final Duration LARGE_PLAN_RETRY_DELAY = Duration.ofSeconds(3);
   private static final long MAX_FOREGROUND_REPLY_BYTES = 4 << 20;
@@ -35,11 +41,13 @@ final class Tier {
   private final int constructedInfrequentCount;
   private final BitSet staleSites = new BitSet();
   private final BitSet refreshingSites = new BitSet();
+  private final BitSet bulkRefreshingSites = new BitSet();
   private final long[] refreshStartNanos;
   private final List<Reply> queuedReplies = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
   private @Nullable TierSnapshot snapshot;
   private @Nullable Milestone milestone;
+  private @Nullable Long deferralEndNanos;
   private long currentAtMillis;
   private long lastUseNanos;
   private boolean decoding;
@@ -142,6 +150,28 @@ final class Tier {
         && context.nanoTime() - refreshStartNanos[site] > 3 * routing.retryDelay().toNanos();
   }
 
+  /** Returns whether {@code site} has a bulk load to count before it reaches {@code position}. */
+  boolean needsBulkRefresh(int site, SitePosition position) {
+    return Cuts.countChanges(position) - Cuts.countChanges(counts.getCut()[site])
+        > MAX_ROUTINE_CHANGES;
+  }
+
+  /** Leaves further bulk refreshes to a successor, which has to count the same baskets anyway. */
+  void deferBulkRefreshes() {
+    if (deferralEndNanos == null) {
+      deferralEndNanos = context.nanoTime() + MAX_BULK_DEFERRAL.toNanos();
+    }
+  }
+
+  /** Returns whether the deferral is in effect and an earlier bulk refresh is still in progress. */
+  boolean isDrainingBulkRefreshes() {
+    return isDeferring() && !bulkRefreshingSites.isEmpty();
+  }
+
+  private boolean isDeferring() {
+    return deferralEndNanos != null && context.nanoTime() - deferralEndNanos < 0;
+  }
+
   void markStale(int site) {
     staleSites.set(site);
   }
@@ -151,14 +181,20 @@ final class Tier {
     Call call = null;
     for (int site = staleSites.nextSetBit(0); site >= 0; site = staleSites.nextSetBit(site + 1)) {
       SitePosition counted = counts.getCut()[site];
+      boolean isBulk = needsBulkRefresh(site, prober.getVerified(site));
+      if (isBulk && isDeferring()) {
+        continue;
+      }
+      staleSites.clear(site);
       if (!refreshingSites.get(site) && prober.getVerified(site).sequence() > counted.sequence()) {
         call = call == null ? createRefreshCall() : call;
         call.addSite(site, counted, prober.getVerified(site));
         refreshingSites.set(site);
+        bulkRefreshingSites.set(site, isBulk);
         refreshStartNanos[site] = context.nanoTime();
       }
     }
-    staleSites.clear();
+
     if (call != null) {
       calls.removeIf(Call::isComplete);
       calls.add(call);
@@ -226,6 +262,7 @@ final class Tier {
       int site = context.sites().findIndex(range.getSite());
       counts.setPosition(site, Positions.decode(range.getTo()));
       refreshingSites.clear(site);
+      bulkRefreshingSites.clear(site);
       staleSites.set(site);
     }
     snapshot = null;

@@ -58,6 +58,7 @@ final class TierSet {
         if (replaced != null) {
           result.setLastUseNanos(replaced.getLastUseNanos());
           successors.put(replaced, result);
+          replaced.deferBulkRefreshes();
         }
       }
     }
@@ -103,9 +104,17 @@ final class TierSet {
 
   /**
    * Returns the expansion that replaces {@code tier}, and starts one for {@code minCount} if none
-   * runs.
+   * runs. Returns null if the caller must ask again later.
    */
-  Expansion requestGrowth(Tier tier, long minCount, boolean background) {
+  @Nullable Expansion requestGrowth(Tier tier, long minCount, boolean background) {
+    if (!background) {
+      tier.deferBulkRefreshes();
+    }
+    // A site would finish its refresh, undo it to reach the pinned cut, and repeat it afterwards.
+    if (tier.isDrainingBulkRefreshes()) {
+      return null;
+    }
+
     // Background work on a large tier takes far longer than the few polls that a query needs.
     expansions.stream()
         .filter(expansion ->

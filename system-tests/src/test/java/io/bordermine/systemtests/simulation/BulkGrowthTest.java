@@ -1,0 +1,84 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.Threshold;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A tier grows for a new item while the sites receive that item in large batches. */
+class BulkGrowthTest extends SimulatedClusterTest {
+  private static final String STEPS = "bordermine.expansion.steps";
+  private static final String REFRESHES = "bordermine.site.refreshes";
+
+  @BeforeEach
+  void buildTier() {
+    startCluster(2);
+    insertAtEverySite("20000x rye");
+    client.queryCounts("0.2");
+    runSeconds(20);
+  }
+
+  @Test
+  void growthStartsAfterTheBulkRefreshesInProgress() {
+    long stepCount = cluster.sumCounter(STEPS);
+    dropRequests(Request::hasRefresh);
+    AnswerStream query = insertNewItemAndQuery();
+    client.insertBatch(1, "21000x tea");
+    dropRequests(
+        request -> request.hasRefresh() && request.getRanges(0).getSite().equals("site-001"));
+    runSeconds(2);
+    assertEquals(stepCount, cluster.sumCounter(STEPS));
+    dropRequests(_ -> false);
+    cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
+    assertEquals(42_000, query.getCounts().get("tea"));
+  }
+
+  @Test
+  void stalledGrowthDefersBulkRefreshesForALimitedTime() {
+    dropRequests(Request::hasExpand);
+    AnswerStream query = insertNewItemAndQuery();
+    long refreshCount = cluster.sumCounter(REFRESHES);
+    client.insertBatch(1, "21000x rye");
+    runSeconds(2);
+    assertEquals(refreshCount, cluster.sumCounter(REFRESHES));
+    assertEquals(61_000, client.queryCounts("0.5").get("rye"));
+    assertFalse(query.hasEnded());
+    dropRequests(_ -> false);
+    cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
+    assertEquals(21_000, query.getCounts().get("tea"));
+  }
+
+  private AnswerStream insertNewItemAndQuery() {
+    client.insertBatch(0, "21000x tea");
+    AnswerStream query =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            Threshold.parseSupport("0.2"),
+            AllowLag.NONE,
+            SimulatedCluster.TIMEOUT);
+    cluster.simulation.runFor(Duration.ofMillis(300));
+    return query;
+  }
+
+  private void dropRequests(Predicate<Request> filter) {
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.service().equals(Uplink.SERVICE)
+                && message.target().startsWith("site-")
+                && filter.test(
+                    assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
+                        .getRequest()));
+  }
+}
