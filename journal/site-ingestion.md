@@ -70,7 +70,39 @@ primary, the JIT compilers take about 17 s, the kernel 10 s (syncs, sockets, thr
 Jetty with Javalin 4 s. No Java method exceeds 3%. The remaining cost is for each request, so only fewer requests
 can remove it: batches of a day reach 940,000 baskets a CPU second. A request with several batches was not built.
 
+## Small batches, second attempt
+
+Setup: the primary pinned to a core that nothing else used, 32 clients, 12,960 batches into fresh processes. The target is
+5.0 s for a third. Equal runs differ by about 10%, so most options ran side by side in two clusters.
+
+| Change, cumulative | Primary CPU s | Replica CPU s |
+|---|---|---|
+| Before | 19.2, 10.3, 9.2 | 6.8, 3.9, 3.8 |
+| No C2 for request plumbing (compilers: 12.6 s to 8.2 s); the [collector options](acknowledgement-latency.md) (1.9 s to 0.9 s); huge pages | 16.4, 8.5, 6.9 | 5.4, 3.4, 2.3 |
+| No huge pages; C2 at niceness 5; find or add a name in one probe (mean of 2) | 11.1, 6.1, 5.5 | 4.7, 2.7, 2.5 |
+| Pooled Zstandard contexts, cached HTTP timers, no `String.format` for a segment name (median of 4) | 11.4, 5.8, 5.1 | 4.5, 2.6, 2.1 |
+| Huge pages (2 runs; 12 and 20% less in the last third than the run beside it) | 11.9, 5.3, 4.6 | 4.5, 2.1, 2.0 |
+
+In a small batch 45% of the items are new names. The block lookup missed each of them, and the fallback then probed
+twice more. One probe that also inserts cut parsing from 308 to about 215 microseconds in a loop. Creating a Zstandard
+context took 13 to 15 microseconds, on each side. The machine was also less loaded from the third row on, which may
+explain part of that step: starting a process took 1.7 to 2.0 s instead of 2.2 s.
+
+The first third is warm-up. The compilers take 6.5 s of the 22 s of a load, and Jetty is interpreted for the first few
+thousand requests. So a compiled primary loads 545,000 baskets a CPU second, but a whole load from a cold start makes
+345,000, or 250,000 with the replica's time. The benchmark process takes about 20 s, generation included.
+
+| Failed option | Primary CPU s | Beside it |
+|---|---|---|
+| One parser at a time, so that 32 request threads do not starve the compilers | 12.7, 6.9, 5.7 | 12.4, 6.2, 5.3 |
+| Compiling the plumbing 5 times as early | 13.8, 5.6, 4.7 | 11.2, 5.9, 5.3 |
+| `InlineSmallCode=600`; `Tier4InvocationThreshold=600` | 10.1, 6.2, 4.9; 9.1, 5.5, 4.8 | Within the noise |
+
+The first of these seemed to gain a quarter, against a run with a profiler attached. Only the side-by-side run refuted it.
+
 ## Acknowledgement latency
+
+The causes and later figures are in [acknowledgement-latency.md](acknowledgement-latency.md).
 
 One client sends 580 baskets on a new connection, then waits 20 ms.
 

@@ -15,6 +15,9 @@ public final class BasketBatchBuilder {
   /** Filling a {@link NumberCache} pays off only if names repeat this often. */
   private static final int MIN_ITEMS_PER_CACHED_NAME = 4;
 
+  /** With new names this frequent, a lookup that also adds them is faster. */
+  private static final int MAX_ITEMS_PER_NEW_NAME = 8;
+
   private final BatchLimits limits;
   private ByteStringIndex codes;
   private @Nullable NumberCache numberCache;
@@ -22,6 +25,9 @@ public final class BasketBatchBuilder {
   private byte[] nameBytes;
   private int[] nameOffsets;
   private int nameCount;
+
+  /** The name count at the start of the last {@link #findCodes}. */
+  private int previousNameCount;
 
   /** For each code, the 1-based number of the last basket that contains it. */
   private int[] lastBaskets;
@@ -131,7 +137,8 @@ public final class BasketBatchBuilder {
   /**
    * Looks up many items faster than {@link #addItem} does. Item {@code i} lies between the offsets
    * {@code delimiters[i]} and {@code delimiters[i + 1]}. Its result is a code for {@link
-   * #addCodes}, or -1 if it needs {@code addItem}.
+   * #addCodes}, or -1 if it needs {@code addItem}. New names may receive codes, so all items must
+   * be added.
    */
   public void findCodes(byte[] bytes, int[] delimiters, int count, int[] results) {
     if (numberCount < nameCount - nameCount / 16) {
@@ -139,10 +146,16 @@ public final class BasketBatchBuilder {
     } else if (numberCache == null && itemCount > MIN_ITEMS_PER_CACHED_NAME * nameCount) {
       numberCache = new NumberCache();
     }
-    if (numberCache == null) {
-      codes.findKeys(bytes, delimiters, 1, count, results);
-    } else {
+    boolean expectsNewNames =
+        nameCount == 0 || MAX_ITEMS_PER_NEW_NAME * (nameCount - previousNameCount) > count;
+    previousNameCount = nameCount;
+    if (numberCache != null) {
       numberCache.findCodes(bytes, delimiters, count, results);
+    } else if (expectsNewNames && permitsPackedNames(count)) {
+      codes.findOrAddKeys(bytes, delimiters, 1, count, results);
+      appendPackedNames();
+    } else {
+      codes.findKeys(bytes, delimiters, 1, count, results);
     }
     items = IntArrays.grow(items, itemCount + count);
     offsets = IntArrays.grow(offsets, basketCount + count + 2);
@@ -175,6 +188,35 @@ public final class BasketBatchBuilder {
     return index;
   }
 
+  /** Only {@link #addItem} reports a name above a limit, because its caller knows the line. */
+  private boolean permitsPackedNames(int count) {
+    return limits.maxItemBytes() >= ByteStringIndex.MAX_PACKED_LENGTH
+        && count <= limits.maxDistinctItems() - nameCount;
+  }
+
+  private void appendPackedNames() {
+    int endCode = codes.size();
+    reserveNames(endCode - nameCount, 2 * Long.BYTES * (endCode - nameCount));
+    for (int code = nameCount; code < endCode; code++) {
+      int start = nameOffsets[code];
+      completeName(start, codes.unpackKey(code, nameBytes, start));
+    }
+  }
+
+  private void reserveNames(int count, int byteCount) {
+    nameBytes = ByteArrays.grow(nameBytes, nameOffsets[nameCount] + byteCount);
+    if (nameCount + count > lastBaskets.length) {
+      lastBaskets = IntArrays.grow(lastBaskets, nameCount + count);
+      nameOffsets = Arrays.copyOf(nameOffsets, lastBaskets.length + 1);
+    }
+  }
+
+  private int completeName(int start, int length) {
+    numberCount += NumberCache.parseNumber(nameBytes, start, length) >= 0 ? 1 : 0;
+    nameOffsets[nameCount + 1] = start + length;
+    return nameCount++;
+  }
+
   private void addCode(int code) {
     if (itemCount == items.length) {
       items = IntArrays.grow(items, itemCount + 1);
@@ -192,13 +234,7 @@ public final class BasketBatchBuilder {
   private int addName(byte[] bytes, int offset, int length) {
     limits.checkNewItem(length, nameCount + 1);
     int start = nameOffsets[nameCount];
-    if (start + length > nameBytes.length) {
-      nameBytes = ByteArrays.grow(nameBytes, start + length);
-    }
-    if (nameCount == lastBaskets.length) {
-      lastBaskets = IntArrays.grow(lastBaskets, nameCount + 1);
-      nameOffsets = Arrays.copyOf(nameOffsets, lastBaskets.length + 1);
-    }
+    reserveNames(1, length);
     int usedBits = 0;
     for (int index = 0; index < length; index++) {
       nameBytes[start + index] = bytes[offset + index];
@@ -212,9 +248,7 @@ public final class BasketBatchBuilder {
       throw createEncodingError();
     }
     codes.addKey(bytes, offset, length);
-    numberCount += NumberCache.parseNumber(bytes, offset, length) >= 0 ? 1 : 0;
-    nameOffsets[nameCount + 1] = start + length;
-    return nameCount++;
+    return completeName(start, length);
   }
 
   private static BordermineException createEncodingError() {

@@ -13,7 +13,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * two words, so its lookup compares no bytes. A longer key is represented by a hash.
  */
 final class ByteStringIndex {
-  private static final int MAX_PACKED_LENGTH = 15;
+  static final int MAX_PACKED_LENGTH = 15;
+
+  private static final long NON_ASCII_BITS = 0x8080808080808080L;
   private static final int MIN_CAPACITY = 64;
 
   /** A sparser table saves fewer probes than it adds cache misses. */
@@ -80,6 +82,51 @@ final class ByteStringIndex {
     verifyKeys(keyCount, packedKeys, indexes);
   }
 
+  /**
+   * Like {@link #findKeys}, but adds absent keys, which is faster when many are. The result is -1
+   * unless the key has 1 to {@link #MAX_PACKED_LENGTH} ASCII bytes.
+   */
+  void findOrAddKeys(byte[] bytes, int[] delimiters, int gap, int keyCount, int[] indexes) {
+    reserveKeys(keyCount);
+    packedKeys = LongArrays.grow(packedKeys, 2 * keyCount, 0);
+    packKeys(bytes, delimiters, gap, keyCount, packedKeys, indexes);
+    for (int key = 0; key < keyCount; key++) {
+      long low = packedKeys[2 * key];
+      long high = packedKeys[2 * key + 1];
+      boolean packed = (high >>> 56 & MAX_PACKED_LENGTH) != 0;
+      indexes[key] =
+          packed && ((low | high) & NON_ASCII_BITS) == 0
+              ? findOrAddKey(low, high, indexes[key])
+              : -1;
+    }
+  }
+
+  /** Writes the key first, so that a free slot matches too and only a collision branches. */
+  private int findOrAddKey(long low, long high, int firstSlot) {
+    words[2 * size] = low;
+    words[2 * size + 1] = high;
+    for (int slot = firstSlot; ; slot = (slot + 1) & (slots.length - 1)) {
+      int freeMask = (slots[slot] - 1) >> 31;
+      int index = slots[slot] - 1 + ((size + 1) & freeMask);
+      if (((words[2 * index] ^ low) | (words[2 * index + 1] ^ high)) == 0) {
+        slots[slot] = index + 1;
+        size -= freeMask;
+        return index;
+      }
+    }
+  }
+
+  /** Writes 16 bytes that start with the packed key {@code index}, and returns its length. */
+  int unpackKey(int index, byte[] target, int offset) {
+    WORDS.set(target, offset, words[2 * index]);
+    WORDS.set(target, offset + Long.BYTES, words[2 * index + 1]);
+    return (int) (words[2 * index + 1] >>> 56);
+  }
+
+  int size() {
+    return size;
+  }
+
   private void packKeys(
       byte[] bytes, int[] delimiters, int gap, int keyCount, long[] keys, int[] hashes) {
     for (int key = 0; key < keyCount; key++) {
@@ -108,16 +155,20 @@ final class ByteStringIndex {
     }
   }
 
-  /** Adds an absent key. */
-  void addKey(byte[] bytes, int offset, int length) {
-    if (size == longKeys.length) {
-      longKeys = Arrays.copyOf(longKeys, 2 * size);
+  private void reserveKeys(int keyCount) {
+    if (size + keyCount > longKeys.length) {
+      longKeys = Arrays.copyOf(longKeys, HashCommon.nextPowerOfTwo(size + keyCount));
       words = Arrays.copyOf(words, 2 * longKeys.length);
       slots = new int[SLOTS_PER_KEY * longKeys.length];
       for (int index = 0; index < size; index++) {
         assignSlot(index);
       }
     }
+  }
+
+  /** Adds an absent key. */
+  void addKey(byte[] bytes, int offset, int length) {
+    reserveKeys(1);
     if (length > MAX_PACKED_LENGTH) {
       longKeys[size] = Arrays.copyOfRange(bytes, offset, offset + length);
     }

@@ -89,6 +89,17 @@ class FimiParserTest {
   }
 
   @Test
+  void limitsDistinctItemsAcrossBlocksOfNewNames() {
+    String text = String.join("\n", IntStream.range(0, 3000).mapToObj(i -> "item-" + i).toList());
+    byte[] bytes = text.getBytes(UTF_8);
+    assertEquals(
+        splitBaskets(text), listBaskets(FimiParser.parse(bytes, new BatchLimits(20, 1, 3000))));
+    assertError(
+        "line 2001: the number of distinct items in a batch is 2001, but the limit is 2000",
+        () -> FimiParser.parse(bytes, new BatchLimits(20, 1, 2000)));
+  }
+
+  @Test
   void namesLineThatExceedsLimit() {
     BatchLimits limits = new BatchLimits(3, 2, 4);
     assertError(

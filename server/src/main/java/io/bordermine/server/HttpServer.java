@@ -20,6 +20,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -47,6 +48,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final Options options;
   private final Routes routes = new Routes();
+  private final Map<Map.Entry<String, Integer>, Timer> latencyTimers = new ConcurrentHashMap<>();
   private final RequestGuard guard;
   private final Javalin javalin;
 
@@ -196,11 +198,16 @@ public final class HttpServer implements AutoCloseable {
   private void recordLatency(Context context, Float millis) {
     String route = context.attribute(ROUTE_ATTRIBUTE);
     if (route != null) {
-      Timer.builder("bordermine.http.request")
-          .tags("route", route, "status", Integer.toString(context.statusCode()))
-          .serviceLevelObjectives(LATENCY_BUCKETS)
-          .register(options.metrics())
+      latencyTimers
+          .computeIfAbsent(Map.entry(route, context.statusCode()), this::createLatencyTimer)
           .record(Duration.ofNanos((long) (millis * 1e6)));
     }
+  }
+
+  private Timer createLatencyTimer(Map.Entry<String, Integer> routeAndStatus) {
+    return Timer.builder("bordermine.http.request")
+        .tags("route", routeAndStatus.getKey(), "status", routeAndStatus.getValue().toString())
+        .serviceLevelObjectives(LATENCY_BUCKETS)
+        .register(options.metrics());
   }
 }

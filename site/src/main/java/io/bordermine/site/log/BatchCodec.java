@@ -27,6 +27,12 @@ public final class BatchCodec {
   /** The level's value for large inputs. Shorter matches in codes cost both time and space. */
   private static final int MIN_MATCH_BYTES = 7;
 
+  private static final ContextPool<ZstdCompressCtx> COMPRESSORS =
+      new ContextPool<>(
+          () -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL).setMinMatch(MIN_MATCH_BYTES));
+  private static final ContextPool<ZstdDecompressCtx> DECOMPRESSORS =
+      new ContextPool<>(ZstdDecompressCtx::new);
+
   private BatchCodec() {}
 
   static byte[] encodeBatch(BasketBatch batch) {
@@ -39,12 +45,14 @@ public final class BatchCodec {
     ByteBuffer counts = ByteBuffer.allocate(COUNTS_SIZE);
     counts.putInt(basketLengths.length).putInt(names.size());
     parts.add(counts.putInt(names.getBytes().length).putInt(symbols.length).array());
-    try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
-      compressor.setLevel(COMPRESSION_LEVEL).setMinMatch(MIN_MATCH_BYTES);
+    ZstdCompressCtx compressor = COMPRESSORS.acquireContext();
+    try {
       addIntegers(basketLengths, compressor, parts);
       addIntegers(computeLengths(names.getOffsets()), compressor, parts);
       addFrame(names.getBytes(), compressor, parts);
       addIntegers(symbols, compressor, parts);
+    } finally {
+      COMPRESSORS.releaseContext(compressor);
     }
     ByteBuffer payload = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
     parts.forEach(payload::put);
@@ -94,7 +102,8 @@ public final class BatchCodec {
 
   /** Decodes a payload, or throws if it is malformed. */
   public static BasketBatch decodeBatch(byte[] payload) throws IOException {
-    try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
+    ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
+    try {
       ByteBuffer input = ByteBuffer.wrap(payload);
       int basketCount = input.getInt();
       int nameCount = input.getInt();
@@ -119,6 +128,8 @@ public final class BatchCodec {
       return new BasketBatch(names, offsets, items);
     } catch (ZstdException | BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IOException("malformed batch payload of " + payload.length + " bytes", e);
+    } finally {
+      DECOMPRESSORS.releaseContext(decompressor);
     }
   }
 

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
@@ -37,7 +36,9 @@ final class SegmentFiles {
   }
 
   static String formatName(long segment) {
-    return String.format(Locale.ROOT, "%012d.log", segment);
+    // String.format would take as long as reading a record.
+    String digits = Long.toString(segment);
+    return "0".repeat(12 - digits.length()) + digits + ".log";
   }
 
   static boolean isSegmentName(String name) {
