@@ -40,8 +40,8 @@ public final class ItemsetMiner {
     int[] codes = rankItems(itemCounts, minCount);
     limit.checkTotal(codes.length - 1);
     Extensions items = new Extensions();
-    for (int rank = 1; rank < codes.length; rank++) {
-      items.add(rank, maxLength > 1 ? rank : Extensions.NOT_VISITED);
+    for (int rank = 1; maxLength > 1 && rank < codes.length; rank++) {
+      items.add(rank, rank);
     }
     List<ThresholdGuide> guides =
         scan.searchItemsets(

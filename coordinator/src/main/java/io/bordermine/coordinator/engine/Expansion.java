@@ -45,9 +45,10 @@ final class Expansion {
   private List<SharedPlan> plansInUse;
   private @Nullable Call call;
   private @Nullable Speculation speculation;
-  private @Nullable Prediction prediction;
+
   private @Nullable Tier result;
   private @Nullable BordermineException failure;
+  private boolean predicted;
   private boolean background;
   private boolean finished;
 
@@ -96,20 +97,17 @@ final class Expansion {
 
     continueWith(
         speculation.start(),
-        predicted -> {
-          speculation = null;
-          predicted.ifPresentOrElse(this::countPrediction, this::planNextStep);
-        });
+        prediction -> prediction.ifPresentOrElse(this::countPrediction, this::planNextStep));
   }
 
-  private void countPrediction(Prediction predicted) {
-    prediction = predicted;
+  private void countPrediction(Prediction prediction) {
+    predicted = true;
     planner.narrowMargin();
-    sendStep(new Step(predicted.delta(), SharedPlan.EMPTY, predicted.plan()));
+    sendStep(new Step(prediction.delta(), SharedPlan.EMPTY, prediction.plan()));
   }
 
   @Nullable Prediction getPrediction() {
-    return prediction;
+    return speculation != null ? speculation.getEstimates() : null;
   }
 
   Goal getGoal() {
@@ -137,17 +135,17 @@ final class Expansion {
   }
 
   boolean isWaitingFor(int site) {
-    return speculation != null
-        ? speculation.isWaitingFor(site)
-        : call != null && call.isPending(site);
+    return call != null
+        ? call.isPending(site)
+        : speculation != null && speculation.isWaitingFor(site);
   }
 
   /** Gives the remaining steps the priority of a query. */
   void prioritize() {
-    if (background && speculation != null) {
-      speculation.prioritize();
-    } else if (background && call != null) {
+    if (background && call != null) {
       call.prioritize();
+    } else if (background && speculation != null) {
+      speculation.prioritize();
     }
     background = false;
   }
@@ -188,7 +186,7 @@ final class Expansion {
   }
 
   private void planStepAfter(CompletableFuture<?> previousStep) {
-    boolean endsWhenExact = prediction != null && !background;
+    boolean endsWhenExact = predicted && !background;
     continueWith(
         previousStep.thenApplyAsync(
             _ -> prepareStep(endsWhenExact), context.runtime().backgroundWorkers()),

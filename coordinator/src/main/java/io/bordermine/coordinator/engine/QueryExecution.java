@@ -24,7 +24,7 @@ sealed class QueryExecution extends Execution permits WatchExecution {
   /** Without any tier, the first answer waits this long for a current cut. */
   private static final Duration EMPTY_ANSWER_DELAY = Duration.ofMillis(250);
 
-  private static final Duration APPROXIMATION_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration APPROXIMATION_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration GROWTH_DELAY = Duration.ofSeconds(1);
   private static final Duration SLOW_SITE_DELAY = Duration.ofMillis(1800);
 

@@ -43,6 +43,10 @@ final class SampleSums {
       IntArrayList descriptors,
       FloatArrayList supports,
       List<String> itemNames) {
+    private Selection(List<String> itemNames) {
+      this(new LongArrayList(), new IntArrayList(), new FloatArrayList(), itemNames);
+    }
+
     int size() {
       return hashes.size();
     }
@@ -53,6 +57,23 @@ final class SampleSums {
 
     int getItemCode(int ordinal) {
       return descriptors.getInt(ordinal) >>> LENGTH_BITS;
+    }
+
+    Selection selectFrequent(double minSupport) {
+      Selection frequent = new Selection(itemNames);
+      for (int ordinal = 0; ordinal < size(); ordinal++) {
+        if (supports.getFloat(ordinal) >= minSupport) {
+          frequent.add(
+              hashes.getLong(ordinal), descriptors.getInt(ordinal), supports.getFloat(ordinal));
+        }
+      }
+      return frequent;
+    }
+
+    private void add(long hash, int descriptor, float support) {
+      hashes.add(hash);
+      descriptors.add(descriptor);
+      supports.add(support);
     }
 
     private Selection append(Selection other) {
@@ -139,10 +160,7 @@ final class SampleSums {
     return Math.sqrt(variance) / sumWeights();
   }
 
-  /**
-   * Returns the itemsets whose estimated caps sum to {@code minSupport}, once all samples are
-   * added.
-   */
+  /** Removes all samples, and returns the itemsets whose caps would sum to {@code minSupport}. */
   CompletableFuture<Selection> selectItemsets(double minSupport, Executor executor) {
     List<String> itemNames = List.copyOf(itemCodes.keySet());
     List<CompletableFuture<Selection>> parts =
@@ -153,11 +171,13 @@ final class SampleSums {
             .toList();
     return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(
-            _ ->
-                parts.stream()
-                    .map(CompletableFuture::resultNow)
-                    .reduce(Selection::append)
-                    .orElseThrow(),
+            _ -> {
+              samples.clear();
+              return parts.stream()
+                  .map(CompletableFuture::resultNow)
+                  .reduce(Selection::append)
+                  .orElseThrow();
+            },
             executor);
   }
 
@@ -192,18 +212,17 @@ final class SampleSums {
         shares[slot] += share;
       }
     }
-    Selection selection =
-        new Selection(new LongArrayList(), new IntArrayList(), new FloatArrayList(), itemNames);
+    Selection selection = new Selection(itemNames);
     for (int slot = 0; slot <= mask; slot++) {
       if (quotaSupport + excesses[slot] > minSupport) {
-        selection.hashes().add(hashes[slot]);
-        selection.descriptors().add(descriptors[slot]);
+
         // If most samples report an itemset, the others are probably just below the quota. If
         // few do, it is probably a regional itemset that the others do not sell.
         float share = shares[slot];
-        selection
-            .supports()
-            .add((float) (excesses[slot] + quotaSupport * (share + (1 - share) * share * share)));
+        selection.add(
+            hashes[slot],
+            descriptors[slot],
+            (float) (excesses[slot] + quotaSupport * (share + (1 - share) * share * share)));
       }
     }
     return selection;

@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Speculation {
   private static final Logger LOGGER = LoggerFactory.getLogger(Speculation.class);
   private static final int SKETCH_SIZE = 64;
+  private static final int SKETCHED_BASKETS = 400_000;
 
   /** Dividing sites into strata takes quadratic time. */
   private static final int MAX_SKETCHED_SITES = 1000;
@@ -36,16 +38,17 @@ final class Speculation {
   /** The fastest of this many sites provides the sample of a stratum. */
   private static final int SITES_PER_STRATUM = 2;
 
-  /**
-   * The quota within a sample, which sets the sample's size. Rarer itemsets never leave the site.
-   */
+  /** The quota within a sample, which sets the sample's size. */
   private static final int SAMPLE_QUOTA = 16;
+
+  /** Lower counts would be rounded to the quota. Rarer itemsets never leave the site. */
+  private static final int MIN_SAMPLE_COUNT = 19;
 
   /** Sampling pays only if a site's window is at least this many samples. */
   private static final int MIN_WINDOW_RATIO = 2;
 
   /** The estimates of a million itemsets are rarely further than this below their supports. */
-  private static final double STANDARD_ERRORS = 5.5;
+  private static final double STANDARD_ERRORS = 5;
 
   private static final double MIN_QUOTA_RATIO = 1.1;
 
@@ -60,6 +63,7 @@ final class Speculation {
   private SampleRound round;
   private boolean background;
   private boolean cancelled;
+  private volatile @Nullable Prediction estimates;
 
   Speculation(
       SessionContext context, Expansion.Goal goal, SitePosition[] cut, Call.Routing routing) {
@@ -88,8 +92,8 @@ final class Speculation {
     SampleTask.Builder task =
         SampleTask.newBuilder()
             .setMinSupport(quotaSupport)
-            .setMinCount(SAMPLE_QUOTA + 1)
-            .setMaxBaskets(sampleSize)
+            .setMinCount(MIN_SAMPLE_COUNT)
+            .setMaxBaskets(sketchSize > 0 ? SKETCHED_BASKETS : sampleSize)
             .setMaxItemsets(goal.limits().maxReportedCandidates())
             .setSketchSize(sketchSize);
     return new SampleRound(
@@ -150,7 +154,7 @@ final class Speculation {
 
   /** Widens the plan if that makes it complete, because one missed itemset costs another scan. */
   private double computeMinSupport(SampleSums sums) {
-    double threshold = Floor.at(goal.minCount(), Cuts.countBaskets(cut)).support();
+    double threshold = getThreshold();
     double widened = threshold - STANDARD_ERRORS * sums.computeStandardError(threshold);
     // With few samples, the margin would admit nearly all that any of them reports.
     return widened > MIN_QUOTA_RATIO * quotaSupport
@@ -161,9 +165,26 @@ final class Speculation {
   private Optional<Prediction> buildPrediction(SampleSums.Selection selection) {
     int size = selection.size();
     LOGGER.debug("Floor {}: selected {} itemsets", goal.floor().support(), size);
-    return size > 0 && size <= goal.limits().maxTrackedItemsets() / 4
-        ? Optional.of(new PredictionBuilder(selection).build(quotaSupport))
-        : Optional.empty();
+    if (size == 0 || size > goal.limits().maxTrackedItemsets() / 4) {
+      return Optional.empty();
+    }
+    // The frequent itemsets are about half of the plan, so their estimates are ready sooner.
+    context
+        .runtime()
+        .workers()
+        .execute(() ->
+            estimates =
+                new PredictionBuilder(selection.selectFrequent(getThreshold()))
+                    .build(quotaSupport));
+    return Optional.of(new PredictionBuilder(selection).build(quotaSupport));
+  }
+
+  private double getThreshold() {
+    return Floor.at(goal.minCount(), Cuts.countBaskets(cut)).support();
+  }
+
+  @Nullable Prediction getEstimates() {
+    return estimates;
   }
 
   boolean isWaitingFor(int site) {

@@ -15,7 +15,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Computes the summaries from which the coordinator predicts a plan. */
 final class Sampler {
@@ -35,14 +34,29 @@ final class Sampler {
   }
 
   CompletableFuture<Reply.Builder> submitTo(ScanScheduler.Job job) {
-    return task.getSketchSize() > 0
-        ? job.submitScan(this::sketchItems)
-        : job.submitScan(Integer.toUnsignedLong(task.getMaxItemsets()), this::mineSample);
+    return job.submitScan(
+        task.getSketchSize() > 0 ? 0 : Integer.toUnsignedLong(task.getMaxItemsets()),
+        this::createReply);
   }
 
-  private Reply.Builder sketchItems(ScanContext context) {
-    ItemsetTree.CountedPlan items =
-        scanWindow(context, segments -> mineSegments(segments, 1, context));
+  private Reply.Builder createReply(ScanContext context) {
+    int maxBaskets = Math.clamp(Integer.toUnsignedLong(task.getMaxBaskets()), 0, Integer.MAX_VALUE);
+    Segment sample =
+        window.scanWindow(
+            range.getTo().getSequence(),
+            "sample",
+            context,
+            segments -> Segment.sample(segments, maxBaskets));
+    try {
+      return task.getSketchSize() > 0
+          ? encodeSketch(mineSample(sample, 1, context))
+          : encodeItemsets(mineSample(sample, Integer.MAX_VALUE, context));
+    } finally {
+      sample.release();
+    }
+  }
+
+  private Reply.Builder encodeSketch(ItemsetTree.CountedPlan items) {
     double[] cells = new double[task.getSketchSize()];
     for (int index = 1; index < items.counts().length; index++) {
       int hash = HashCommon.murmurHash3(items.delta().itemNames().get(index - 1).hashCode());
@@ -56,35 +70,23 @@ final class Sampler {
     return reply;
   }
 
-  private Reply.Builder mineSample(ScanContext context) {
-    int maxBaskets = Math.clamp(Integer.toUnsignedLong(task.getMaxBaskets()), 0, Integer.MAX_VALUE);
-    Segment sample = scanWindow(context, segments -> Segment.sample(segments, maxBaskets));
-    try {
-      ItemsetTree.CountedPlan mined = mineSegments(List.of(sample), Integer.MAX_VALUE, context);
-      long[] counts = mined.counts();
-      Arrays.setAll(counts, index -> (counts[index] + 1) & -COUNT_STEP);
-      return Reply.newBuilder()
-          .addRanges(range)
-          .setSamplePlan(PlanCodec.encode(mined.delta()))
-          .setCounts(VectorCodec.encode(SparseVector.fromDense(counts, 0)));
-    } finally {
-      sample.release();
-    }
+  private Reply.Builder encodeItemsets(ItemsetTree.CountedPlan mined) {
+    long[] counts = mined.counts();
+    Arrays.setAll(counts, index -> (counts[index] + 1) & -COUNT_STEP);
+    return Reply.newBuilder()
+        .addRanges(range)
+        .setSamplePlan(PlanCodec.encode(mined.delta()))
+        .setCounts(VectorCodec.encode(SparseVector.fromDense(counts, 0)));
   }
 
-  private <T> T scanWindow(ScanContext context, Function<List<Segment>, T> scanner) {
-    return window.scanWindow(range.getTo().getSequence(), "sample", context, scanner);
-  }
-
-  private ItemsetTree.CountedPlan mineSegments(
-      List<Segment> segments, int maxLength, ScanContext context) {
+  private ItemsetTree.CountedPlan mineSample(Segment sample, int maxLength, ScanContext context) {
     long minCount =
         Math.max(
             Math.max(1, Integer.toUnsignedLong(task.getMinCount())),
-            (long) Math.ceil(task.getMinSupport() * Segment.countBaskets(segments)));
+            (long) Math.ceil(task.getMinSupport() * sample.getBasketCount()));
     long maxItemsets = Integer.toUnsignedLong(task.getMaxItemsets());
     return ItemsetMiner.mine(
-            segments, window.getDictionary(), minCount, maxLength, maxItemsets, context)
+            List.of(sample), window.getDictionary(), minCount, maxLength, maxItemsets, context)
         .toPlan();
   }
 }
