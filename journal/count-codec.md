@@ -65,6 +65,28 @@ On real processes with four sites of 7.5M baskets on average, the engine's plan 
 with its probe, as the mean of 356. The sites' own means were 2,819, 5,342, 8,852, 13,233. Bytes grow more slowly than a
 site's size: the site nearest to the mean size (7.1M baskets) sent 8,852.
 
+With the margin of small tiers narrowed from 30% to 20% and a stratified prediction, the plan for 0.05% has 33,700 itemsets
+at 96 sites. The cost is that thresholds between 0.034% and 0.039% use the large tier.
+
+## Plans and the second pass over expansions
+
+One site of 7.4M baskets and a predicted plan of 1,307,064 itemsets.
+
+| Bytes | Before | After | Change |
+|---|---|---|---|
+| Plan | 858,133 | 541,546 | A child names the rank of the sibling that it joins, not its item |
+| Plan | 541,546 | 461,391 | Row gaps and first columns have their own streams |
+| Excesses | 549,079 | 493,845 | The same |
+| Counts | 1,212,845 | | Nothing helped enough, see below |
+
+Predicting a count from its parent, sibling and grandparent (`P * S / G`) would give 1,066,154 bytes, the difference to the
+smaller subset 1,176,143, and the difference to the previous count 1,226,026. Most of a count's bits are Poisson noise.
+
+Summing 600 such replies took 6.4 s on six loaded cores, which is on the cold query's path once the scans are fast. The
+coder's table lookups formed one dependency chain, so long streams are now cut into four lanes. Decoding the counts went from
+23 to 15-17 ms, the excesses from 17 to 10-11 ms, and the sum of 600 to 5.4 s. I had expected three times the speed; the rest is
+allocation, about 60 MB a reply. A loop over eight lanes was no faster than the unrolled four, within a noise of 25%.
+
 ## Wrong guesses and what was not built
 
 - Zero-order entropy was taken for the lower limit. Zstandard was already below it, because neighbouring itemsets come from

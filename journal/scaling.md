@@ -98,6 +98,19 @@ processes of the primaries, and the coordinator uses one whole core. Which of th
 **Aggregators stay off by default.** At 600 sites a flat coordinator needs a seventh of a core, and aggregators gained
 no latency at the real rate. Their better compressed figure is confounded with the version and the load.
 
+## The leader's event loop at 6,000 sites
+
+To profile the control path alone: 6,000 sites with 3M baskets, queries at 1%, link limits, the compressed rate, and all
+processes on six cores. I expected the probes to dominate. They took 7%. 79% of the loop rebuilt each site's list of serving
+copies, because every waiting query asked five times a second which sites were unreachable. Slower answers meant more
+waiting queries, which explains the collapse to 30 s above. The lists are now cached until a copy changes, or for a second.
+
+| | Warm p50 / p99, ms | Burst, ms | First answer p99, ms |
+|---|---|---|---|
+| Before | 4,354 / 8,146 | 6,897 | 1,776 |
+| Only the unreachable sites cached | 861 / 3,176 | 984 | 732 |
+| All lists cached | 731 / 2,020 | 1,011 | 569 |
+
 ## Not measured
 
 Aggregators at 6,000 sites and larger fan-ins; the medium `sale`, `growth` and `faults` workloads and

@@ -24,7 +24,7 @@ On one core and one site of 7.5M baskets, where nothing else differs, the level-
 predicted step 7.5 s (`border-maintenance.md`). Bytes from an average site fell from about 3.5 MB to 1.8 MB, because a
 tracked itemset needs no key.
 
-## Design
+## First design: random sites
 
 Up to 48 sites, drawn in proportion to their size, each mine a sample in which the quota is 16 baskets (490,000 baskets
 at 0.005%) and report what exceeds it. What the coordinator must predict is not the frequent itemsets but those whose
@@ -48,7 +48,53 @@ A collision could only spoil a guess: the builder admits only joins, and the cap
 
 The prediction also fills `estimate` in an approximate answer. At 600 sites it was ready after 6.3 s: 3.3 s for 42
 samples, 1.9 s to add them, 1.1 s to arrange the plan. That misses the target of 5 s, so the first 16 samples now give a
-preview. `full-scale.md` has the result.
+preview. It reached 90.8% and 89.2% precision in two runs, against a target of 90%.
+
+## Second design: strata
+
+I assumed that the estimator was biased, and replayed it offline: 96 samples of a chain of 600 sites (seed 5), against
+supports counted over 145M baskets of all sites. The bias was only 2%. The error came from which sites were drawn: in 2 of
+11 draws a region was missing or far underweighted, with 42 samples as well as with 24.
+
+Each site now first sends a sketch: 64 sums of the signed square roots of its item supports. A nearest-neighbour path
+orders the sites, and is cut into 24 sections of equal weight. No stratum mixed two of the generator's regions in nine
+trials, and nothing in the method knows their number. Two sites of each stratum are asked, and the first reply counts with
+the stratum's weight.
+
+| Offline, at 0.005% | Precision, % | Recall, % |
+|---|---|---|
+| 16 random sites | 89.6 to 92.5 | 94.1 to 95.6 |
+| 24 random sites | 87.5 to 94.1 | 92.2 to 96.3 |
+| 42 random sites | 90.5 and 94.3 | 94.6 and 96.9 |
+| 16 strata | 95.7 to 95.9 | 95.4 to 95.9 |
+| 24 strata | 96.4 to 96.6 | 95.6 to 95.9 |
+| 32 strata | 96.6 to 96.7 | 96.1 to 96.4 |
+
+With regions out of the way the remaining error is Poisson noise, whose size is known. One missed itemset costs a whole
+repair step, so the plan is widened until a miss is rare. 922,000 itemsets had caps that sum to the threshold.
+
+| 24 strata, three trials | Plan | Missed |
+|---|---|---|
+| Down to the floor (87% of the threshold) | 1.16M | 230 to 266 |
+| 3 standard errors below the threshold | 1.08M | 955 to 1,129 |
+| 4 | 1.16M | 104 to 128 |
+| 5 | 1.24M | 4 to 9 |
+
+That table uses each itemset's own error. The engine uses five times the error at the threshold for all itemsets, which is
+wider for regional ones. With few sites that margin would admit everything, so they keep the floor and repair. A query also
+no longer waits for the repair of the margin: it is answered once the plan is exact at its own threshold.
+
+| Further change | Own gain |
+|---|---|
+| Sample counts rounded to multiples of 4 | 970 to 600 KB a sample |
+| Plans coded by sibling rank (`count-codec.md`) | With the above, 1.97 to 1.21 MB a sample |
+| Scatter each sample by hash and sum one partition at a time in the cache | Adding 24 samples on 6 cores: 1.1 to 2.3 s before, 0.4 to 1.2 s after |
+| Estimates built from the frequent half of the selection, beside the plan | Half the itemsets to arrange; not timed apart |
+
+- **Failed: a faster plan builder** with one hash table and one lookup in each pass. It took 0.90 instead of 0.99 s in a fresh
+  JVM, which is the case that matters, and was 40 lines longer. It was removed.
+- **A mistake that only the cluster showed.** The first sketch mined the items of the whole window with a length limit
+  of 1. The miner still sorted and projected every basket, so the round took 4.7 to 5.9 s on 96 sites instead of 0.2 s.
 
 ## Not built: pipelined steps
 
