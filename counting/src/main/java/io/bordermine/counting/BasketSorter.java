@@ -49,7 +49,7 @@ final class BasketSorter {
   }
 
   private void emitBaskets(int basketCount, PrefixSink sink) {
-    // Two loops, because a vector load of values that were just stored one by one stalls.
+    // Two loops, because a vector load stalls on values that were just stored one by one.
     for (int basket = 0; basket < basketCount; basket++) {
       sortBasket(basket);
     }

@@ -39,8 +39,8 @@ final class BitmapSearch {
       joinCount += extensions.nodes[index] == Extensions.NOT_VISITED ? 1 : index;
     }
     long wordCount = Bitmaps.countWords(basketCount);
-    return joinCount * (wordCount / WORDS_PER_VECTOR + INTERSECTION_OVERHEAD)
-            <= (long) ENTRY_COST * entryCount
+    long vectorCost = wordCount / WORDS_PER_VECTOR * Primitives.getInstance().getIntersectionCost();
+    return joinCount * (vectorCost + INTERSECTION_OVERHEAD) <= (long) ENTRY_COST * entryCount
         // Bounds the memory when few of many extensions are visited.
         && (wordCount - WORDS_PER_VECTOR) * extensions.size <= entryCount;
   }

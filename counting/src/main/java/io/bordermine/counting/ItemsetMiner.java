@@ -64,12 +64,11 @@ public final class ItemsetMiner {
       counts[node] = itemCounts[codes[node]];
     }
     for (ThresholdGuide guide : guides) {
-      int shift = node - codes.length;
+
       guide.lastRanks.getElements(0, ranks, node, guide.counts.size());
       guide.counts.getElements(0, counts, node, guide.counts.size());
-      for (int parent : guide.parents.toIntArray()) {
-        parents[node++] = parent < codes.length ? parent : parent + shift;
-      }
+      guide.copyParents(parents, node);
+      node += guide.counts.size();
     }
     return new ItemsetTree(dictionary.getNames(codes), parents, ranks, counts);
   }

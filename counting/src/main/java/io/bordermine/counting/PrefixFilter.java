@@ -9,7 +9,7 @@ import java.util.Comparator;
  * condition has the highest ranks of an itemset, so it holds for every superset.
  */
 final class PrefixFilter {
-  /** Above this, testing the conditions costs more than searching all baskets. */
+  /** Above this, testing the conditions costs more than projecting all baskets. */
   static final int MAX_CONDITION_COUNT = 8000;
 
   static final int CONDITION_LENGTH = 4;

@@ -26,6 +26,11 @@ sealed class Primitives permits VectorPrimitives {
     return Selection.INSTANCE;
   }
 
+  /** Returns the time of intersecting 512 bits, relative to one vector population count. */
+  int getIntersectionCost() {
+    return 4;
+  }
+
   /**
    * Writes the index of each separator, then {@code size}, and returns the number of separators.
    */

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** One thread's depth-first search: gather a prefix's projection, count it, reduce it, recurse. */
+/** One thread's depth-first search: gather a prefix's projection, count it, recurse. */
 final class ProjectionSearch<G extends SearchGuide> {
   private final G guide;
   private final Extensions items;
@@ -18,7 +18,7 @@ final class ProjectionSearch<G extends SearchGuide> {
   private final int[] row;
   private final ProjectionReducer reducer;
 
-  /** The projection of the current prefix, before it is reduced. */
+  /** Reads the projection of the current prefix. */
   private final ProjectionReader reader;
 
   private final BitmapSearch bitmapSearch;

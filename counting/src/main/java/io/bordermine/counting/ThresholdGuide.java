@@ -40,6 +40,14 @@ final class ThresholdGuide implements SearchGuide {
     }
   }
 
+  /** Copies {@link #parents} to {@code offset}, where this guide's nodes then start. */
+  void copyParents(int[] target, int offset) {
+    for (int index = 0; index < parents.size(); index++) {
+      int parent = parents.getInt(index);
+      target[offset + index] = parent < firstNode ? parent : parent - firstNode + offset;
+    }
+  }
+
   private int getLength(int node) {
     return node < firstNode ? 1 : 1 + getLength(parents.getInt(node - firstNode));
   }

@@ -46,6 +46,11 @@ final class VectorPrimitives extends Primitives {
   }
 
   @Override
+  int getIntersectionCost() {
+    return LONGS.vectorShape() == VectorShape.S_512_BIT ? 1 : super.getIntersectionCost();
+  }
+
+  @Override
   void encodeRanks(int[] source, int start, short[] target, int offset, int length) {
     int index = 0;
     do {

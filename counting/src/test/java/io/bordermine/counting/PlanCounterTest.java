@@ -1,6 +1,7 @@
 package io.bordermine.counting;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -13,9 +14,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanCounterTest {
 
@@ -59,6 +63,45 @@ class PlanCounterTest {
       assertCandidates(
           baskets, plan, listCandidates(base, plan), watermark, collector.getCandidates());
     }
+  }
+
+  /** The sizes give a filter, a filter that accepts too many prefixes, and no filter. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, PrefixFilter.MAX_CONDITION_COUNT, 2 * PrefixFilter.MAX_CONDITION_COUNT})
+  void countsListedItemsetsInSeveralPartitions(int itemsetCount) {
+    Random random = new Random(itemsetCount);
+    TestBaskets baskets = new TestBaskets();
+    baskets.addBatch(
+        IntStream.range(0, 2000)
+            .mapToObj(_ ->
+                random
+                    .doubles(1 + random.nextInt(20))
+                    .mapToObj(x -> "i" + (int) (Math.pow(x, 4) * 3000))
+                    .toList())
+            .toList());
+    Plan plan =
+        Plan.EMPTY.extend(
+            ItemsetMiner.mine(
+                    baskets.segments, baskets.dictionary, 2, 1_000_000, ScanContext.SEQUENTIAL)
+                .toPlan()
+                .delta());
+    assertTrue(plan.size() > itemsetCount);
+    int[] indexes = random.ints(0, plan.size()).distinct().limit(itemsetCount).toArray();
+    int copyCount = 70;
+    TreeMap<Long, Long> expected = new TreeMap<>();
+    for (int index : indexes) {
+      expected.put(
+          (long) index, copyCount * baskets.countItemset(TestBaskets.getItemset(plan, index)));
+    }
+    PlanCounts actual =
+        new PlanCounter(plan, baskets.dictionary)
+            .countAdded(
+                plan,
+                indexes,
+                Collections.nCopies(copyCount, baskets.segments.getFirst()),
+                new CandidateCollector(0),
+                new ScanContext(ForkJoinPool.commonPool(), 3, () -> false));
+    assertCountsAbove(0, expected, actual.tracked());
   }
 
   private static Plan extendRandomly(Plan base, Random random) {

@@ -74,6 +74,13 @@ final class JvmOptions {
           "sun.nio.fs",
           "sun.util");
 
+  /** Compiles each vector loop early and only once; see journal/counting-kernel.md. */
+  private static final List<String> SCAN_WARMUP_OPTIONS =
+      List.of(
+          "-XX:InlineSmallCode=600",
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,io.bordermine.counting.VectorPrimitives::*,0.02");
+
   private JvmOptions() {}
 
   static Path getFile(Path directory, String processId) {
@@ -147,6 +154,7 @@ final class JvmOptions {
     if (process.role() == Role.SITE) {
       // The default would limit the off-heap baskets to the size of the heap.
       options.add("-XX:MaxDirectMemorySize=16t");
+      options.addAll(SCAN_WARMUP_OPTIONS);
     }
     return options;
   }
