@@ -101,9 +101,9 @@ add_vector_module() {
 
 # Compile a method with long loops when it is called again, instead of once for each loop.
 mine_compiler_options=(-XX:+IgnoreUnrecognizedVMOptions -XX:+UnlockDiagnosticVMOptions
-  -XX:CompileCommand=quiet -XX:+SkipTier2IfPossible -XX:InlineSmallCode=600 -XX:LoopUnrollLimit=20
-  -XX:Tier0InvokeNotifyFreqLog=2 -XX:Tier2InvokeNotifyFreqLog=3 -XX:Tier3InvokeNotifyFreqLog=5
-  -XX:Tier0BackedgeNotifyFreqLog=15 -XX:Tier2BackedgeNotifyFreqLog=20
+  -XX:CompileCommand=quiet -XX:+SkipTier2IfPossible -XX:InlineSmallCode=600
+  -XX:Tier0InvokeNotifyFreqLog=3 -XX:Tier2InvokeNotifyFreqLog=8 -XX:Tier3InvokeNotifyFreqLog=8
+  -XX:Tier0BackedgeNotifyFreqLog=14 -XX:Tier2BackedgeNotifyFreqLog=20
   -XX:Tier3BackedgeNotifyFreqLog=20
   -XX:Tier3InvocationThreshold=2000 -XX:Tier3MinInvocationThreshold=2
   -XX:Tier3CompileThreshold=10000 -XX:Tier4InvocationThreshold=100000

@@ -16,7 +16,7 @@ import tools.jackson.core.io.JsonStringEncoder;
  * reads it neither as a formula nor as a number, and no item text needs to be altered.
  */
 public final class RowEncoder {
-  private static final int BLOCK_BYTES = 1 << 18;
+  static final int BLOCK_BYTES = 1 << 18;
   private static final int ESTIMATED_ROW_BYTES = 64;
 
   private final int rowCount;
@@ -32,6 +32,8 @@ public final class RowEncoder {
 
   /** Escaped items by column and id, filled on demand. A race only encodes an item twice. */
   private final @Nullable Fragment[][] encodedItems;
+
+  private final CellCache[] ratioCaches;
 
   public static RowEncoder forNdjson(ResultColumns result) {
     return new RowEncoder(result, false, "}\n", "}\n");
@@ -55,6 +57,7 @@ public final class RowEncoder {
     header = Fragment.encodeText(csv ? names + rowEnd : "");
     prefixes = new Fragment[columns.length];
     encodedItems = new Fragment[columns.length][0];
+    ratioCaches = new CellCache[columns.length];
     String quote = csv ? "\"" : "";
     String cellEnd = "";
     for (int index = 0; index < columns.length; index++) {
@@ -65,6 +68,9 @@ public final class RowEncoder {
         prefix += quote + "[";
         cellEnd = "]" + quote;
         encodedItems[index] = new Fragment[lists.labels().length];
+      } else if (columns[index] instanceof Column.Ratios ratios) {
+        ratioCaches[index] =
+            new CellCache(ratios, row -> formatRatio(ratios.values().applyAsDouble(row)));
       }
       prefixes[index] = Fragment.encodeText(prefix);
     }
@@ -112,8 +118,8 @@ public final class RowEncoder {
         appendItems(lists, encodedItems[index], row, buffer);
       } else if (column instanceof Column.Counts counts) {
         buffer.appendCount(counts.values()[row]);
-      } else if (column instanceof Column.Ratios ratios) {
-        buffer.appendFragment(Fragment.encodeText(formatRatio(ratios.values().applyAsDouble(row))));
+      } else {
+        buffer.appendFragment(ratioCaches[index].formatCell(row));
       }
     }
     buffer.appendFragment(row == rowCount - 1 ? lastRowSuffix : rowSuffix);
@@ -130,7 +136,7 @@ public final class RowEncoder {
       }
       buffer.appendFragment(fragment);
     }
-    buffer.removeLastByte();
+    buffer.removeLastBytes(1);
   }
 
   /** Returns the item as a JSON string followed by a comma. */

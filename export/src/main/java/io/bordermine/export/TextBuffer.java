@@ -49,8 +49,8 @@ final class TextBuffer {
     size = NumberOutput.outputLong(count, bytes, size);
   }
 
-  void removeLastByte() {
-    size--;
+  void removeLastBytes(int byteCount) {
+    size -= byteCount;
   }
 
   private void ensureRemaining(int byteCount) {

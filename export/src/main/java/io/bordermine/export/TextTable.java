@@ -1,5 +1,6 @@
 package io.bordermine.export;
 
+import io.bordermine.export.TextBuffer.Fragment;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,6 +22,8 @@ final class TextTable {
   private static final int MEASURED_ROW_COUNT = 1000;
 
   private static final int MAX_PADDED_WIDTH = 60;
+  private static final String ITEM_SEPARATOR = ", ";
+  private static final Fragment LINE_END = Fragment.encodeText("\n");
   private static final MathContext PRECISION = new MathContext(4);
 
   /** Control characters, line separators and bidirectional overrides. */
@@ -34,33 +37,56 @@ final class TextTable {
         result.getColumns().stream()
             .sorted(Comparator.comparing(column -> column instanceof Column.ItemLists))
             .toList();
+    List<Column> paddedColumns = columns.subList(0, columns.size() - 1);
     List<IntFunction<String>> formatters =
-        columns.stream().map(TextTable::createFormatter).toList();
-    int[] widths = columns.stream().mapToInt(column -> column.name().length()).toArray();
+        paddedColumns.stream().map(TextTable::createFormatter).toList();
+    int[] widths = paddedColumns.stream().mapToInt(column -> column.name().length()).toArray();
     for (int row = 0; row < Math.min(result.getRowCount(), MEASURED_ROW_COUNT); row++) {
       for (int index = 0; index < widths.length; index++) {
         int width = formatters.get(index).apply(row).length();
         widths[index] = Math.clamp(width, widths[index], MAX_PADDED_WIDTH);
       }
     }
-    Writer writer = new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8));
-    StringBuilder line = new StringBuilder();
-    for (int row = -1; row < result.getRowCount(); row++) {
-      line.setLength(0);
-      for (int index = 0; index < widths.length; index++) {
-        String cell = row < 0 ? columns.get(index).name() : formatters.get(index).apply(row);
-        int padding = Math.max(0, widths[index] - cell.length());
-        if (index == widths.length - 1) {
-          line.append(cell).append('\n');
-        } else if (columns.get(index) instanceof Column.ItemLists) {
-          line.append(cell).repeat(' ', padding + 2);
-        } else {
-          line.repeat(' ', padding).append(cell).append("  ");
-        }
-      }
-      writer.append(line);
+    // Every result has an item list, so the last column is one.
+    var lastColumn = (Column.ItemLists) columns.getLast();
+    TextBuffer buffer = new TextBuffer(0);
+    CellCache[] paddedCells = new CellCache[widths.length];
+    for (int index = 0; index < paddedCells.length; index++) {
+      Column column = columns.get(index);
+      IntFunction<String> formatter = formatters.get(index);
+      int width = widths[index];
+      paddedCells[index] = new CellCache(column, row -> padCell(column, formatter.apply(row), width));
+      buffer.appendFragment(Fragment.encodeText(padCell(column, column.name(), width)));
     }
-    writer.flush();
+    buffer.appendFragment(Fragment.encodeText(lastColumn.name() + "\n"));
+    Fragment[] items =
+        Arrays.stream(lastColumn.labels())
+            .map(label -> Fragment.encodeText(escapeItem(label) + ITEM_SEPARATOR))
+            .toArray(Fragment[]::new);
+    for (int row = 0; row < result.getRowCount(); row++) {
+      appendRow(paddedCells, lastColumn, items, row, buffer);
+      if (buffer.getSize() >= RowEncoder.BLOCK_BYTES) {
+        buffer.drainTo(output);
+      }
+    }
+    buffer.drainTo(output);
+  }
+
+  private static void appendRow(
+      CellCache[] paddedCells, Column.ItemLists lists, Fragment[] items, int row, TextBuffer buffer) {
+    for (CellCache cells : paddedCells) {
+      buffer.appendFragment(cells.formatCell(row));
+    }
+    for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
+      buffer.appendFragment(items[lists.items()[index]]);
+    }
+    buffer.removeLastBytes(ITEM_SEPARATOR.length());
+    buffer.appendFragment(LINE_END);
+  }
+
+  private static String padCell(Column column, String cell, int width) {
+    String padding = " ".repeat(Math.max(0, width - cell.length()));
+    return (column instanceof Column.ItemLists ? cell + padding : padding + cell) + "  ";
   }
 
   private static IntFunction<String> createFormatter(Column column) {
@@ -71,13 +97,13 @@ final class TextTable {
         String[] labels =
             Arrays.stream(lists.labels()).map(TextTable::escapeItem).toArray(String[]::new);
         yield row -> {
-          StringJoiner cell = new StringJoiner(", ");
-          for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
-            cell.add(labels[lists.items()[index]]);
-          }
-          return cell.toString();
-        };
-      }
+            StringJoiner cell = new StringJoiner(ITEM_SEPARATOR);
+            for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
+              cell.add(labels[lists.items()[index]]);
+            }
+            return cell.toString();
+          };
+}
     };
   }
 
