@@ -128,18 +128,17 @@ add_mine_options() {
     previous=$argument
   done
   core_count=$(nproc 2>/dev/null || echo 2)
+  options+=("${mine_compiler_options[@]}")
   if ((byte_count < small_input_bytes)); then
     cache_option=-XX:AOTCache=${mine_cache:?}
-    options+=("${mine_compiler_options[@]}")
+    # The recorded profiles trigger compilations that a tiny input does not need.
     ((byte_count > 1 << 20)) || options+=(-XX:-AOTReplayTraining)
-    ((core_count > 1)) || options+=(-Xbatch)
   else
     add_vector_module
-    options+=(-XX:CompileCommand=quiet -XX:InlineSmallCode=600
-      '-XX:CompileCommand=CompileThresholdScaling,io.bordermine.counting.VectorPrimitives::*,0.02')
-    ((core_count > 1)) || options+=(-XX:-TieredCompilation -Xbatch -XX:CompileThreshold=40000)
-    if [[ $OSTYPE == linux* ]]; then options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr); fi
+    options+=('-XX:CompileCommand=CompileThresholdScaling,*.VectorPrimitives::*,0.002'
+      -XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
   fi
   # Reusing a small young generation avoids page faults.
-  ((core_count > 1)) || options+=(-XX:-UseParallelGC -XX:+UseSerialGC -Xmn16m)
+  options+=("-Xmn$((16 * core_count))m")
+  ((core_count > 1)) || options+=(-Xbatch -XX:-UseParallelGC -XX:+UseSerialGC)
 }

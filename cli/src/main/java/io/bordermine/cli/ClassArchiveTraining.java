@@ -34,7 +34,8 @@ final class ClassArchiveTraining {
       StrictJson.writeFile(file, ClusterSettings.DEFAULT);
       StrictJson.readFile(file, ClusterSettings.class);
       Files.writeString(file, "1 2 3\n2 3 4\n".repeat(100));
-      Main.runCommand("mine", file.toString(), "--min-support=1%");
+      Main.runCommand("mine", file.toString(), "--min-support=1%", "--format=ndjson");
+      Main.runCommand("mine", file.toString(), "--top-k=3", "--threads=2");
     } finally {
       Files.delete(file);
     }

@@ -1,14 +1,10 @@
 package io.bordermine.export;
 
 import io.bordermine.export.TextBuffer.Fragment;
-import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -55,7 +51,8 @@ final class TextTable {
       Column column = columns.get(index);
       IntFunction<String> formatter = formatters.get(index);
       int width = widths[index];
-      paddedCells[index] = new CellCache(column, row -> padCell(column, formatter.apply(row), width));
+      paddedCells[index] =
+          new CellCache(column, row -> padCell(column, formatter.apply(row), width));
       buffer.appendFragment(Fragment.encodeText(padCell(column, column.name(), width)));
     }
     buffer.appendFragment(Fragment.encodeText(lastColumn.name() + "\n"));
@@ -73,7 +70,11 @@ final class TextTable {
   }
 
   private static void appendRow(
-      CellCache[] paddedCells, Column.ItemLists lists, Fragment[] items, int row, TextBuffer buffer) {
+      CellCache[] paddedCells,
+      Column.ItemLists lists,
+      Fragment[] items,
+      int row,
+      TextBuffer buffer) {
     for (CellCache cells : paddedCells) {
       buffer.appendFragment(cells.formatCell(row));
     }
@@ -97,13 +98,13 @@ final class TextTable {
         String[] labels =
             Arrays.stream(lists.labels()).map(TextTable::escapeItem).toArray(String[]::new);
         yield row -> {
-            StringJoiner cell = new StringJoiner(ITEM_SEPARATOR);
-            for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
-              cell.add(labels[lists.items()[index]]);
-            }
-            return cell.toString();
-          };
-}
+          StringJoiner cell = new StringJoiner(ITEM_SEPARATOR);
+          for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
+            cell.add(labels[lists.items()[index]]);
+          }
+          return cell.toString();
+        };
+      }
     };
   }
 
