@@ -27,9 +27,6 @@ final class ChunkLists {
   private volatile int[] nextChunks;
   private volatile int[] chunkEnds;
 
-  /** Keeps the compiler from removing the reads of {@link #prefetchBucket}. */
-  int prefetchSum;
-
   private final int chunkShift;
   private final int[] firstChunks;
   private int chunkCount = 1;
@@ -86,7 +83,7 @@ final class ChunkLists {
       return chunk;
     }
     if (chunkCount == nextChunks.length) {
-      int capacity = chunkCount + chunkCount / 2;
+      int capacity = chunkCount + Math.ceilDiv(chunkCount, 4);
       nextChunks = Arrays.copyOf(nextChunks, capacity);
       chunkEnds = Arrays.copyOf(chunkEnds, capacity);
       values = Arrays.copyOf(values, Math.multiplyExact(capacity + 1, chunkSize));
@@ -104,8 +101,10 @@ final class ChunkLists {
     }
   }
 
-  /** Reads each cache line, which overlaps more misses than the loops that use the values. */
-  void prefetchBucket(int bucket) {
+  /**
+   * Sums a value of each cache line, which overlaps more misses than the loops that use the values.
+   */
+  int prefetchBucket(int bucket) {
     short[] array = values;
     int sum = 0;
     for (int chunk = firstChunks[bucket]; chunk != NO_CHUNK; chunk = nextChunks[chunk]) {
@@ -114,7 +113,7 @@ final class ChunkLists {
         sum += array[offset];
       }
     }
-    prefetchSum = sum;
+    return sum;
   }
 
   int getFirstChunk(int bucket) {

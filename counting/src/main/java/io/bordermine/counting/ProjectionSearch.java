@@ -12,7 +12,7 @@ import java.util.List;
 final class ProjectionSearch<G extends SearchGuide> {
   private final G guide;
   private final Extensions items;
-  private final ProjectionStore[] stores;
+  private final StoreCursor cursor;
   private final ScanContext context;
   private final List<Level> levels = new ArrayList<>();
   private final int[] row;
@@ -22,13 +22,12 @@ final class ProjectionSearch<G extends SearchGuide> {
   private final ProjectionReader reader;
 
   private final BitmapSearch bitmapSearch;
-  private int searchedRank = PrefixSink.WHOLE_BASKET;
 
-  ProjectionSearch(G guide, Extensions items, ProjectionStore[] stores, ScanContext context) {
-    this.reader = new ProjectionReader(stores);
+  ProjectionSearch(G guide, Extensions items, StoreCursor cursor, ScanContext context) {
+    this.reader = new ProjectionReader(cursor.stores);
     this.guide = guide;
     this.items = items;
-    this.stores = stores;
+    this.cursor = cursor;
     this.context = context;
     this.row = new int[items.getRankLimit()];
     this.reducer = new ProjectionReducer(row.length);
@@ -42,14 +41,12 @@ final class ProjectionSearch<G extends SearchGuide> {
   /** Searches the itemsets whose highest rank is that of the item at {@code index}. */
   void searchItem(int index) {
     int rank = items.ranks[index];
-    for (ProjectionStore store : stores) {
-      store.advanceTo(rank, searchedRank);
-    }
+    cursor.openRank(rank);
     if (items.nodes[index] != Extensions.NOT_VISITED) {
       reader.selectBucket(rank);
       searchProjection(0, items, index);
     }
-    searchedRank = rank;
+    cursor.closeRank(rank);
   }
 
   /** Returns the number of entries in the selected projection. */

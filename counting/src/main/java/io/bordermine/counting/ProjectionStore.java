@@ -4,6 +4,9 @@ import static io.bordermine.counting.ChunkLists.NO_CHUNK;
 import static io.bordermine.counting.Primitives.SHORT_COPY_LENGTH;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,15 @@ final class ProjectionStore implements PrefixSink {
   private final @Nullable LongArrayList[] overflowRanges;
 
   /** The lowest rank whose bucket is complete. */
-  private int completedRank;
+  private volatile int completedRank;
+
+  /** Keeps the compiler from removing the reads of a prefetch. */
+  int prefetchSum;
+
+  /** Guards every modification once threads share the store. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private final Queue<Integer> finishedRanks = new ConcurrentLinkedQueue<>();
 
   /**
    * Creates an empty store, which grows beyond {@code expectedEntryCount} if it must.
@@ -68,7 +79,7 @@ final class ProjectionStore implements PrefixSink {
         new ChunkLists(
             rankCount + groupCount,
             Math.min(rankCount, MIN_GROUPED_RANK) + groupCount,
-            expectedEntryCount + expectedEntryCount / (forwarding ? 32 : 3));
+            expectedEntryCount);
   }
 
   @Override
@@ -122,25 +133,51 @@ final class ProjectionStore implements PrefixSink {
     releaseRank(WHOLE_BASKET);
   }
 
-  /**
-   * Completes the bucket of {@code rank}, which the caller may then read without a lock. The only
-   * method that may modify a store which threads share.
-   *
-   * @param releasedRank the bucket that the caller has finished reading
-   */
-  synchronized void advanceTo(int rank, int releasedRank) {
-    releaseRank(releasedRank);
-    while (completedRank > rank) {
-      completedRank--;
-      if (targetBuckets[completedRank] != completedRank) {
-        splitGroup(completedRank);
-      }
-      if (forwarding) {
-        buckets.prefetchBucket(completedRank);
-        forwardRecords(completedRank);
-        forwardOverflow(completedRank);
-      }
+  void advanceIfUnlocked(int lowestRank) {
+    if (completedRank > lowestRank && !lock.isLocked()) {
+      advanceTo(lowestRank);
     }
+  }
+
+  /** See {@link ChunkLists#prefetchBucket}. */
+  int prefetchRank(int rank) {
+    return buckets.prefetchBucket(rank);
+  }
+
+  /** Permits the reuse of a completed bucket's memory. */
+  void finishRank(int rank) {
+    finishedRanks.add(rank);
+  }
+
+  /** Completes the buckets from {@code lowestRank} up. Thread-safe. */
+  void advanceTo(int lowestRank) {
+    if (completedRank <= lowestRank) {
+      return;
+    }
+    lock.lock();
+    try {
+      for (Integer rank; (rank = finishedRanks.poll()) != null; ) {
+        releaseRank(rank);
+      }
+      for (int rank = completedRank - 1; rank >= lowestRank; rank--) {
+        if (targetBuckets[rank] != rank) {
+          splitGroup(rank);
+        }
+        if (forwarding) {
+          prefetchSum += buckets.prefetchBucket(rank);
+          forwardRecords(rank);
+          forwardOverflow(rank);
+        }
+        completedRank = rank;
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Lets a young collection free the large array, even if this object has been promoted. */
+  void discardBuckets() {
+    buckets.values = new short[0];
   }
 
   private void releaseRank(int rank) {
@@ -153,7 +190,7 @@ final class ProjectionStore implements PrefixSink {
     for (int rank = highestRank; targetBuckets[rank] == group; rank--) {
       targetBuckets[rank] = rank;
     }
-    buckets.prefetchBucket(group);
+    prefetchSum += buckets.prefetchBucket(group);
     forwardRecords(group);
     buckets.releaseBucket(group);
   }

@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +72,21 @@ final class Scan {
     }
     ProjectionStore[] stores =
         new StoreLoader(pages, ranks, items.getRankLimit(), context).loadStores(filter);
-    for (ProjectionSearch<G> search :
-        context.runLoop(
-            items.size - 1,
-            () -> new ProjectionSearch<>(guideFactory.get(), items, stores, context),
-            (search, index) -> search.searchItem(items.size - 1 - index))) {
-      guides.add(search.getGuide());
+    AtomicInteger threadCount = new AtomicInteger();
+    try {
+      for (ProjectionSearch<G> search :
+          context.runLoop(
+              items.size - 1,
+              () ->
+                  new ProjectionSearch<>(
+                      guideFactory.get(), items, new StoreCursor(stores, threadCount), context),
+              (search, index) -> search.searchItem(items.size - 1 - index))) {
+        guides.add(search.getGuide());
+      }
+    } finally {
+      for (ProjectionStore store : stores) {
+        store.discardBuckets();
+      }
     }
     return guides;
   }

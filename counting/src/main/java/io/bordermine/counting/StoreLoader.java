@@ -49,7 +49,10 @@ final class StoreLoader {
     if (expectedSize > maxSize) {
       return loadStore(pages, null);
     }
-    ProjectionStore store = new ProjectionStore(rankCount, (int) expectedSize, filter == null);
+    // Threads hold several ranks at a time, and the estimate for a filter is less precise.
+    long reserve = expectedSize / (filter != null ? 3 : context.parallelism() > 1 ? 12 : 32);
+    ProjectionStore store =
+        new ProjectionStore(rankCount, (int) (expectedSize + reserve), filter == null);
     LimitedSink sink = new LimitedSink(store, maxSize);
     for (int index = 0; index < pages.size() && sink.size <= maxSize; ) {
       context.checkCancellation();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,21 +50,20 @@ class ProjectionStoreTest {
         store.distributeBaskets();
       }
     }
-    record Worker(ProjectionReader reader, IntArrayList ranks) {}
+    record Worker(ProjectionReader reader, StoreCursor cursor) {}
+    ProjectionStore[] stores = {store};
+    AtomicInteger threadCount = new AtomicInteger();
     new ScanContext(ForkJoinPool.commonPool(), 3, () -> false)
         .runLoop(
             rankCount - 1,
-            () ->
-                new Worker(
-                    new ProjectionReader(new ProjectionStore[] {store}),
-                    IntArrayList.of(PrefixSink.WHOLE_BASKET)),
+            () -> new Worker(new ProjectionReader(stores), new StoreCursor(stores, threadCount)),
             (worker, index) -> {
               int rank = rankCount - 1 - index;
-              store.advanceTo(rank, worker.ranks().topInt());
-              worker.ranks().push(rank);
+              worker.cursor().openRank(rank);
               assertEquals(
                   expected.getOrDefault(rank, List.of()).stream().sorted().toList(),
                   readSortedPrefixes(worker.reader(), rank));
+              worker.cursor().closeRank(rank);
             });
   }
 
