@@ -87,7 +87,9 @@ final class Expansion {
 
   void start() {
     if (isGrowth) {
-      if (!background) {
+      if (!background && requireNonNull(replacedTier).hasHadBulkRefresh()) {
+        planner.omitMargin();
+      } else if (!background) {
         planner.narrowMargin();
       }
       planNextStep();

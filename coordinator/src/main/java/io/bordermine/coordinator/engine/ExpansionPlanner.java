@@ -97,6 +97,16 @@ final class ExpansionPlanner {
     targetFactor = NARROW_TARGET_FACTOR;
   }
 
+  /**
+   * Leaves the whole margin to background growth. A bulk load moves itemsets of all items into it,
+   * and polling those would cost far more than the few that a query needs.
+   */
+  void omitMargin() {
+    targetFactor =
+        (double) floor.getMaintainedCount(counts.getBasketCount())
+            / floor.getCount(counts.getBasketCount());
+  }
+
   private long getTargetCount() {
     return Math.min(minCount, floor.scaleCount(targetFactor, counts.getBasketCount()));
   }

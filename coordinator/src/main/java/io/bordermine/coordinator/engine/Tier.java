@@ -50,6 +50,7 @@ final class Tier {
   private @Nullable Long deferralEndNanos;
   private long currentAtMillis;
   private long lastUseNanos;
+  private boolean bulkRefreshed;
   private boolean decoding;
   private boolean closed;
 
@@ -156,6 +157,10 @@ final class Tier {
         > MAX_ROUTINE_CHANGES;
   }
 
+  boolean hasHadBulkRefresh() {
+    return bulkRefreshed;
+  }
+
   /** Leaves further bulk refreshes to a successor, which has to count the same baskets anyway. */
   void deferBulkRefreshes() {
     if (deferralEndNanos == null) {
@@ -191,6 +196,7 @@ final class Tier {
         call.addSite(site, counted, prober.getVerified(site));
         refreshingSites.set(site);
         bulkRefreshingSites.set(site, isBulk);
+        bulkRefreshed |= isBulk;
         refreshStartNanos[site] = context.nanoTime();
       }
     }

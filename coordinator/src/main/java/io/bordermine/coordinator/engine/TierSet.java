@@ -116,11 +116,12 @@ final class TierSet {
     }
 
     // Background work on a large tier takes far longer than the few polls that a query needs.
+    // After a bulk refresh, its pinned cut may also lack the itemsets to poll.
     expansions.stream()
         .filter(expansion ->
             expansion.getReplacedTier() == tier
                 && expansion.getGoal().background()
-                && tier.size() > Tier.LARGE_PLAN_SIZE)
+                && (tier.size() > Tier.LARGE_PLAN_SIZE || tier.hasHadBulkRefresh()))
         .forEach(Expansion::cancel);
     Expansion.Goal goal =
         new Expansion.Goal(tier.getFloor(), minCount, context.settings(), background);

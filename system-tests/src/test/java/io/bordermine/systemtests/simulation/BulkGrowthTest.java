@@ -11,12 +11,14 @@ import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A tier grows for a new item while the sites receive that item in large batches. */
 class BulkGrowthTest extends SimulatedClusterTest {
+  private static final String POLLS = "bordermine.polled.itemsets";
   private static final String STEPS = "bordermine.expansion.steps";
   private static final String REFRESHES = "bordermine.site.refreshes";
 
@@ -56,6 +58,16 @@ class BulkGrowthTest extends SimulatedClusterTest {
     dropRequests(_ -> false);
     cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
     assertEquals(21_000, query.getCounts().get("tea"));
+  }
+
+  @Test
+  void growthAfterABulkRefreshDoesNotPollTheMargin() {
+    long pollCount = cluster.sumCounter(POLLS);
+    // The caps of jam add up to between 1.1 and 1.15 times the floor count.
+    client.insertBatch(0, "21000x tea / 8000x jam");
+    client.insertBatch(1, "4600x jam");
+    assertEquals(Map.of("rye", 40_000L, "tea", 21_000L), client.queryCounts("0.2"));
+    assertEquals(pollCount + 1, cluster.sumCounter(POLLS));
   }
 
   private AnswerStream insertNewItemAndQuery() {
