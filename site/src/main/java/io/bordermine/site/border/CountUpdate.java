@@ -86,9 +86,7 @@ final class CountUpdate {
     }
   }
 
-  /**
-   * Returns about a quarter of the quota of {@code basketCount} baskets, or 0 for a small batch.
-   */
+  /** Returns about the quota of {@code basketCount} baskets, or 0 for a small batch. */
   private int computeMaxOmittedCount(long basketCount) {
     if (target.getWatermark() == 0) {
       return 0;
@@ -96,7 +94,7 @@ final class CountUpdate {
     long margin = Math.max(0, target.getQuota() - target.getImplicitBounds().getCommonBound());
     return (int)
         Math.min(
-            Math.ceilDiv(prepared.plan().getQuota(2 * basketCount), 8), margin / MARGIN_DIVISOR);
+            Math.ceilDiv(prepared.plan().getQuota(2 * basketCount), 2), margin / MARGIN_DIVISOR);
   }
 
   private final class Sink implements CandidateSink {
