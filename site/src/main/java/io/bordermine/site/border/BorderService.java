@@ -66,7 +66,7 @@ public final class BorderService {
     this.log = log;
     metrics = new BorderMetrics(meters, settings.site());
     uplink = new Uplink(runtime, settings.parents(), new UplinkListener());
-    requests = new RequestTracker(runtime, settings.site(), settings.shared().scheduler, metrics);
+    requests = new RequestTracker(runtime, settings.site(), settings.shared(), metrics);
     runner = createRunner();
     metrics.registerCounter("bordermine.cross.site.sent.bytes", uplink, Uplink::getSentBytes);
     metrics.registerCounter(

@@ -35,6 +35,7 @@ final class PlanMaintenance {
   private static final double MAX_CHECKPOINT_LAG = 0.004;
 
   private final NodeRuntime runtime;
+  private final String site;
   private final SharedResources shared;
   private final Window window;
   private final PlanRegistry registry;
@@ -42,8 +43,13 @@ final class PlanMaintenance {
   private long cachedSequence;
 
   PlanMaintenance(
-      NodeRuntime runtime, SharedResources shared, Window window, PlanRegistry registry) {
+      NodeRuntime runtime,
+      String site,
+      SharedResources shared,
+      Window window,
+      PlanRegistry registry) {
     this.runtime = runtime;
+    this.site = site;
     this.shared = shared;
     this.window = window;
     this.registry = registry;
@@ -79,7 +85,7 @@ final class PlanMaintenance {
   private void updateWindow(long sequence) {
     if (windowUpdate.isDone() && sequence != cachedSequence) {
       cachedSequence = sequence;
-      Job job = shared.scheduler.createJob(runtime, true);
+      Job job = shared.createJob(runtime, site, true);
       // A batch that fails to load is read again by the scan that needs it.
       windowUpdate =
           supplyAsync(() -> window.evictExpired(sequence), runtime.workers())
@@ -124,7 +130,7 @@ final class PlanMaintenance {
   }
 
   private void startJob(PlanSlot slot, Function<Job, CompletableFuture<?>> operation) {
-    Job job = shared.scheduler.createJob(runtime, true);
+    Job job = shared.createJob(runtime, site, true);
     slot.maintenanceJob = job;
     var _ =
         operation

@@ -29,7 +29,7 @@ final class RequestTracker {
 
   private final NodeRuntime runtime;
   private final String site;
-  private final ScanScheduler scheduler;
+  private final SharedResources shared;
   private final BorderMetrics metrics;
   private final Map<Key, Attempt> attempts = new LinkedHashMap<>();
   private final Map<Key, SentReply> sentReplies = new RecentMap<>(SENT_REPLY_CAPACITY);
@@ -45,10 +45,10 @@ final class RequestTracker {
 
   private record SentReply(Uplink.Link link, long arrivalNanos) {}
 
-  RequestTracker(NodeRuntime runtime, String site, ScanScheduler scheduler, BorderMetrics metrics) {
+  RequestTracker(NodeRuntime runtime, String site, SharedResources shared, BorderMetrics metrics) {
     this.runtime = runtime;
     this.site = site;
-    this.scheduler = scheduler;
+    this.shared = shared;
     this.metrics = metrics;
   }
 
@@ -70,7 +70,7 @@ final class RequestTracker {
         && runtime.loop().nanoTime() - sent.arrivalNanos < 0) {
       return;
     }
-    Job job = scheduler.createJob(runtime, request.getBackground());
+    Job job = shared.createJob(runtime, site, request.getBackground());
     attempts.put(key, new Attempt(link, request, job));
     var _ =
         task.apply(job)

@@ -34,6 +34,12 @@ final class ScanScheduler {
   /** Bounds the search for the smallest task in a process with thousands of sites. */
   private static final int MAX_SEARCHED_TASKS = 16;
 
+  /**
+   * A scan gets this multiple of its copy's share of the threads: half of the copies are standbys,
+   * and the largest scan should not finish last. More threads would only cost CPU time.
+   */
+  private static final int THREAD_OVERCOMMIT = 3;
+
   private final SequencedSet<Task<?>> foregroundQueue = new LinkedHashSet<>();
   private final SequencedSet<Task<?>> backgroundQueue = new LinkedHashSet<>();
   private volatile @Nullable Task<?> oldestForegroundTask;
@@ -41,18 +47,22 @@ final class ScanScheduler {
   private int runningCount;
   private int runningForegroundCount;
 
-  Job createJob(NodeRuntime runtime, boolean background) {
-    return new Job(runtime, background);
+  /** Creates a job for a copy that holds {@code basketFraction} of the process's baskets. */
+  Job createJob(NodeRuntime runtime, double basketFraction, boolean background) {
+    long threadCount = (long) Math.ceil(THREAD_OVERCOMMIT * basketFraction * runtime.parallelism());
+    return new Job(runtime, Math.clamp(threadCount, 1, runtime.parallelism()), background);
   }
 
   /** The priority and the cancellation of one request or maintenance operation. */
   final class Job {
     private final NodeRuntime runtime;
+    private final int threadCount;
     private final List<Task<?>> tasks = new ArrayList<>();
     private volatile boolean background;
     private volatile boolean cancelled;
 
-    private Job(NodeRuntime runtime, boolean background) {
+    private Job(NodeRuntime runtime, int threadCount, boolean background) {
+      this.threadCount = threadCount;
       this.runtime = runtime;
       this.background = background;
     }
@@ -126,20 +136,18 @@ final class ScanScheduler {
   private void runNextTask(NodeRuntime runtime) {
     Task<?> task;
     int foregroundIncrement;
-    int threadCount;
     synchronized (this) {
       SequencedSet<Task<?>> queue = getRunnableQueue();
       if (queue.isEmpty() || runningCount >= runtime.parallelism()) {
         return;
       }
-      threadCount = Math.max(1, runtime.parallelism() / queue.size());
       task = queue.removeFirst();
       foregroundIncrement = task.job.background ? 0 : 1;
       runningCount++;
       runningForegroundCount += foregroundIncrement;
       dispatchTasks(runtime);
     }
-    boolean completed = task.run(threadCount);
+    boolean completed = task.run();
     synchronized (this) {
       runningCount--;
       runningForegroundCount -= foregroundIncrement;
@@ -175,15 +183,15 @@ final class ScanScheduler {
     }
 
     /** Returns false if the task was preempted. */
-    boolean run(int threadCount) {
+    boolean run() {
       try {
         result.complete(
             body.apply(
                 new ScanContext(
                     job.runtime.backgroundWorkers(),
-                    threadCount,
+                    job.threadCount,
                     () -> {
-                      runSmallerTask(threadCount);
+                      runSmallerTask();
                       return job.cancelled || isPreempted();
                     })));
       } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
@@ -195,7 +203,7 @@ final class ScanScheduler {
       return true;
     }
 
-    private void runSmallerTask(int threadCount) {
+    private void runSmallerTask() {
       Task<?> smaller = smallestForegroundTask;
       if (smaller == null
           || job.background
@@ -210,7 +218,7 @@ final class ScanScheduler {
         suspended = true;
         dispatchTasks(job.runtime);
       }
-      boolean completed = smaller.run(threadCount);
+      boolean completed = smaller.run();
       long endNanos = job.runtime.loop().nanoTime();
       synchronized (ScanScheduler.this) {
         suspended = false;

@@ -1,6 +1,7 @@
 package io.bordermine.site.border;
 
 import io.bordermine.counting.ItemDictionary;
+import io.bordermine.runtime.NodeRuntime;
 
 /** What all site copies of one process share: item names, decoded plans and the scan queue. */
 public final class SharedResources {
@@ -20,5 +21,9 @@ public final class SharedResources {
   /** Lets copies write checkpoints from a window of {@code minCheckpointBaskets} baskets on. */
   public SharedResources(long minCheckpointBaskets) {
     this.minCheckpointBaskets = minCheckpointBaskets;
+  }
+
+  ScanScheduler.Job createJob(NodeRuntime runtime, String site, boolean background) {
+    return scheduler.createJob(runtime, budgetShares.getBasketFraction(site), background);
   }
 }

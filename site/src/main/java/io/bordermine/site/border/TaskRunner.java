@@ -42,7 +42,7 @@ final class TaskRunner {
     window = new Window(log, shared.dictionary, metrics);
     budget = new MemoryBudget(settings.memoryBudgetBytes());
     registry = new PlanRegistry(runtime, shared.plans, window, budget, metrics, chainRequester);
-    maintenance = new PlanMaintenance(runtime, shared, window, registry);
+    maintenance = new PlanMaintenance(runtime, settings.site(), shared, window, registry);
   }
 
   /** Starts any task but a probe, on the event loop. The log must contain {@code range}. */

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.counting.ScanContext;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.border.ScanScheduler.Job;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SharedResourcesTest {
@@ -23,15 +25,39 @@ class SharedResourcesTest {
   private final List<String> events = new ArrayList<>();
 
   @Test
+  void scanThreadsFollowWindowSize() {
+    shared.budgetShares.updateShare("small", 1);
+    shared.budgetShares.updateShare("large", 99);
+    NodeRuntime parallel =
+        new NodeRuntime(
+            runtime.loop(),
+            runtime.network(),
+            runtime.disk(),
+            runtime.workers(),
+            runtime.workers(),
+            runtime.backgroundWorkers(),
+            8,
+            runtime.random());
+    assertEquals(
+        List.of(1, 8),
+        Stream.of("small", "large")
+            .map(site ->
+                simulation.waitFor(
+                    shared.createJob(parallel, site, false).submitScan(ScanContext::parallelism),
+                    TestCoordinator.TIMEOUT))
+            .toList());
+  }
+
+  @Test
   void foregroundAndPromotedScansRunFirst() {
-    Job promoted = shared.scheduler.createJob(runtime, true);
-    Job cancelled = shared.scheduler.createJob(runtime, false);
+    Job promoted = shared.createJob(runtime, "site", true);
+    Job cancelled = shared.createJob(runtime, "site", false);
     List<CompletableFuture<Boolean>> results =
         List.of(
-            submitEvent(shared.scheduler.createJob(runtime, true), "background"),
+            submitEvent(shared.createJob(runtime, "site", true), "background"),
             submitEvent(cancelled, "cancelled"),
             submitEvent(promoted, "promoted"),
-            submitEvent(shared.scheduler.createJob(runtime, false), "foreground"));
+            submitEvent(shared.createJob(runtime, "site", false), "foreground"));
     promoted.promoteToForeground();
     cancelled.cancel();
     assertTrue(results.get(1).isCancelled());
@@ -41,7 +67,7 @@ class SharedResourcesTest {
 
   @Test
   void foregroundScanPreemptsARunningBackgroundScan() {
-    Job background = shared.scheduler.createJob(runtime, true);
+    Job background = shared.createJob(runtime, "site", true);
     simulation.waitFor(
         background.submitScan(
             context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index))),
@@ -64,8 +90,7 @@ class SharedResourcesTest {
   private void runForegroundUnits(long itemsetCount) {
     var _ =
         shared
-            .scheduler
-            .createJob(runtime, false)
+            .createJob(runtime, "site", false)
             .submitScan(
                 itemsetCount,
                 context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index)));
@@ -76,7 +101,7 @@ class SharedResourcesTest {
     events.add("unit " + index);
     if (events.size() == 1) {
       CompletableFuture<Boolean> foreground =
-          submitEvent(shared.scheduler.createJob(runtime, false), "foreground");
+          submitEvent(shared.createJob(runtime, "site", false), "foreground");
       simulation.runFor(Duration.ofMillis(50));
       assertFalse(foreground.isDone());
     }
