@@ -14,8 +14,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * The baskets of one batch as immutable off-heap dictionary codes.
  *
- * <p>A new segment has one reference, and releasing the last reference frees its memory. A scan
- * that reads a freed segment fails with {@link IllegalStateException}.
+ * <p>A new segment has one reference, and releasing the last reference frees its memory, or leaves
+ * a small one to the garbage collector. A scan of a released segment fails with {@link
+ * IllegalStateException}.
  */
 public final class Segment {
   /** The largest number of items in one basket. */
@@ -26,15 +27,25 @@ public final class Segment {
   /** Adjacent baskets are correlated, so a sample skips pages only if about this many remain. */
   private static final int MIN_SAMPLED_PAGES = 2048;
 
+  /**
+   * Closing a shared arena waits for a handshake with every thread, which low-priority scans delay
+   * by up to 300 ms. Smaller batches expire too often for that; see journal/scaling.md.
+   */
+  private static final int MIN_SHARED_ARENA_ITEMS = 1 << 15;
+
   private static final Cleaner CLEANER = Cleaner.create();
 
-  private final Arena arena = Arena.ofShared();
-  private final Cleaner.Cleanable deallocation = CLEANER.register(this, arena::close);
+  private final Arena arena;
+  private final Cleaner.Cleanable deallocation;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<Page> pages = new ArrayList<>(1);
   private int basketCount;
 
-  private Segment() {}
+  @SuppressWarnings("MustBeClosedChecker") // The last release or the cleaner closes the arena.
+  private Segment(boolean small) {
+    arena = small ? Arena.ofAuto() : Arena.ofShared();
+    deallocation = small ? () -> {} : CLEANER.register(this, arena::close);
+  }
 
   /** Encodes {@code batch} and adds its new items to {@code dictionary}. */
   public static Segment encode(BasketBatch batch, ItemDictionary dictionary) {
@@ -44,7 +55,7 @@ public final class Segment {
   /** Encodes {@code batch}, whose names have the dictionary {@code codes}. */
   public static Segment encode(BasketBatch batch, int[] codes) {
     int[] offsets = batch.offsets();
-    Segment segment = new Segment();
+    Segment segment = new Segment(offsets[batch.getBasketCount()] < MIN_SHARED_ARENA_ITEMS);
     PageBuffer buffer = new PageBuffer();
     for (int first = 0, end = 0; first < batch.getBasketCount(); first = end) {
       int entryCount = 0;
@@ -78,7 +89,7 @@ public final class Segment {
   /** Returns a new segment of evenly spaced baskets: about {@code maxBaskets}, or all. */
   public static Segment sample(List<Segment> segments, int maxBaskets) {
     long totalCount = countBaskets(segments);
-    Segment sample = new Segment();
+    Segment sample = new Segment(false);
     PageBuffer input = new PageBuffer();
     PageBuffer output = new PageBuffer();
     int entryCount = 0;
@@ -129,6 +140,7 @@ public final class Segment {
   static List<Page> listPages(List<Segment> segments) {
     List<Page> pages = new ArrayList<>();
     for (Segment segment : segments) {
+      segment.addReferences(0); // Fails for a released segment.
       pages.addAll(segment.pages);
     }
     return pages;

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentTest {
   @Property(tries = 60, seed = "3")
@@ -42,15 +44,16 @@ class SegmentTest {
     assertArrayEquals(new long[2], countItemsets(baskets, Segment.sample(List.of(), 10)));
   }
 
-  @Test
-  void freesMemoryWithLastReference() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void isUnreadableAfterLastReference(int basketCount) {
     TestBaskets baskets = new TestBaskets();
-    baskets.addBatch(List.of(List.of("tea", "jam", "tea")));
+    baskets.addBatch(Collections.nCopies(basketCount, List.of("tea", "jam", "tea")));
     Segment segment = baskets.segments.getFirst();
-    assertEquals(6, segment.getByteSize());
+    assertEquals(6L * basketCount, segment.getByteSize());
     segment.retain();
     segment.release();
-    assertArrayEquals(new long[] {1, 0}, countItemsets(baskets, segment));
+    assertArrayEquals(new long[] {basketCount, 0}, countItemsets(baskets, segment));
     segment.release();
     assertThrows(IllegalStateException.class, () -> countItemsets(baskets, segment));
     assertThrows(IllegalStateException.class, segment::retain);
