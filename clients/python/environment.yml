@@ -6,11 +6,11 @@ dependencies:
   - hatchling
   - httpx
   - mlxtend
-  - mypy
+  - mypy=1.20
   - pandas
   - pandas-stubs
   - pip
   - pyarrow
   - pytest
   - python-build
-  - ruff
+  - ruff=0.16
