@@ -60,7 +60,7 @@ final class BitmapSearch {
     Level level = getLevel(depth);
     Level child = getLevel(depth + 1);
     level.countedIndex = -1;
-    for (int index = 1; index < siblings.size; index++) {
+    for (int index = siblings.size - 1; index > 0; index--) {
       if (siblings.nodes[index] != Extensions.NOT_VISITED) {
         int joinCount = guide.getMinDepth(siblings.nodes[index]) == 1 ? index : 0;
         if (joinCount > 0) {
@@ -81,11 +81,10 @@ final class BitmapSearch {
 
   private void countJoins(Level level, Extensions siblings, int index) {
 
-    if (index != level.countedIndex + 1) {
-      level.countedIndex = index;
+    if (index != level.countedIndex) {
+      level.countedIndex = index - 1;
       level.counts = LongArrays.grow(level.counts, index + Primitives.COLUMN_COUNT, 0);
-      Primitives.getInstance()
-          .countIntersections(level.bitmaps, index, index + 1 < siblings.size, level.counts);
+      Primitives.getInstance().countIntersections(level.bitmaps, index - 1, level.counts);
     }
     int shift = (index - level.countedIndex) * Integer.SIZE;
     for (int other = 0; other < index; other++) {

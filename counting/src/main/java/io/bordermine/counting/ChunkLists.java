@@ -12,7 +12,7 @@ final class ChunkLists {
   /** Ends a list of chunks. */
   static final int NO_CHUNK = 0;
 
-  private static final int MIN_CHUNK_SIZE = 2 * SHORT_COPY_LENGTH;
+  private static final int MIN_CHUNK_SIZE = 4 * SHORT_COPY_LENGTH;
   private static final int MAX_CHUNK_SIZE = 4096;
   private static final int VALUES_PER_CACHE_LINE = 32;
 

@@ -118,17 +118,16 @@ sealed class Primitives permits VectorPrimitives {
   }
 
   /**
-   * Counts the intersections of the bitmap at {@code index} with each one before it. With {@code
-   * withNext}, the high halves of {@code counts} receive the same for the next bitmap.
+   * Counts the intersections of the bitmap at {@code index} with each one before it. The high
+   * halves of {@code counts} receive the same for the next bitmap.
    */
-  void countIntersections(Bitmaps bitmaps, int index, boolean withNext, long[] counts) {
+  void countIntersections(Bitmaps bitmaps, int index, long[] counts) {
     int first = bitmaps.getOffset(index);
     int length = bitmaps.wordCount;
     for (int other = 0; other <= index; other++) {
       int second = bitmaps.getOffset(other);
       long count = other < index ? countIntersection(bitmaps.words, first, second, length) : 0;
-      long nextCount =
-          withNext ? countIntersection(bitmaps.words, first + length, second, length) : 0;
+      long nextCount = countIntersection(bitmaps.words, first + length, second, length);
       counts[other] = count | nextCount << Integer.SIZE;
     }
   }

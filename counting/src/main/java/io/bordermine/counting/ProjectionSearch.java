@@ -101,7 +101,7 @@ final class ProjectionSearch<G extends SearchGuide> {
   private void searchExtensions(int depth) {
     Level level = getLevel(depth);
     level.indexOccurrences();
-    for (int index = 1; index < level.extensions.size; index++) {
+    for (int index = level.extensions.size - 1; index > 0; index--) {
       if (level.extensions.nodes[index] != Extensions.NOT_VISITED) {
         level.gatherPrefixes(index, reader.selectBuffer());
         searchProjection(depth + 1, level.extensions, index);

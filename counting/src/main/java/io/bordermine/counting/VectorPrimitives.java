@@ -134,8 +134,8 @@ final class VectorPrimitives extends Primitives {
   }
 
   @Override
-  void countIntersections(Bitmaps bitmaps, int index, boolean withNext, long[] counts) {
-    for (int other = 0; isBelow(other, withNext ? index + 1 : index); other += COLUMN_COUNT) {
+  void countIntersections(Bitmaps bitmaps, int index, long[] counts) {
+    for (int other = 0; isBelow(other, index + 1); other += COLUMN_COUNT) {
       countBlock(
           bitmaps.words,
           bitmaps.getOffset(index),

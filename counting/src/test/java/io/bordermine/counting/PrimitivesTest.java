@@ -124,7 +124,7 @@ class PrimitivesTest {
         long[] intersection = new long[length + 1];
         primitives.intersectBitmaps(bitmaps.words, first, second, intersection, 1, length);
         long[] counts = new long[12];
-        primitives.countIntersections(bitmaps, row, true, counts);
+        primitives.countIntersections(bitmaps, row, counts);
         counts[row] >>= Integer.SIZE;
         int[] firstRanks = new int[10];
         long[] words = new long[10 * length];
