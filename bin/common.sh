@@ -101,7 +101,8 @@ add_vector_module() {
 
 # Compile a method with long loops when it is called again, instead of once for each loop.
 mine_compiler_options=(-XX:+IgnoreUnrecognizedVMOptions -XX:+UnlockDiagnosticVMOptions
-  -XX:CompileCommand=quiet -XX:+SkipTier2IfPossible -XX:InlineSmallCode=600
+  -XX:CompileCommand=quiet -XX:+SkipTier2IfPossible
+  -XX:InlineSmallCode=600 -XX:-PartialPeelLoop -XX:LoopMaxUnroll=8
   -XX:Tier0InvokeNotifyFreqLog=3 -XX:Tier2InvokeNotifyFreqLog=8 -XX:Tier3InvokeNotifyFreqLog=8
   -XX:Tier0BackedgeNotifyFreqLog=14 -XX:Tier2BackedgeNotifyFreqLog=20
   -XX:Tier3BackedgeNotifyFreqLog=20

@@ -216,9 +216,11 @@ final class ByteStringIndex {
   }
 
   static long readWord(byte[] bytes, int offset) {
-    if (offset <= bytes.length - 8) {
-      return (long) WORDS.get(bytes, offset);
-    }
+    return offset <= bytes.length - 8 ? (long) WORDS.get(bytes, offset) : readLastBytes(bytes, offset);
+  }
+
+  /** A separate method keeps {@link #readWord} small enough to be inlined. */
+  private static long readLastBytes(byte[] bytes, int offset) {
     long word = 0;
     for (int index = bytes.length - 1; index >= offset; index--) {
       word = word << 8 | (bytes[index] & 0xFF);

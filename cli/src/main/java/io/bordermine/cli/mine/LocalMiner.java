@@ -1,5 +1,6 @@
 package io.bordermine.cli.mine;
 
+import java.util.concurrent.CancellationException;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
@@ -21,10 +22,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** Holds baskets in memory and selects their frequent itemsets. */
 final class LocalMiner {
+  private static final int MIN_WARM_UP_PARALLELISM = 4;
+  private static final int WARM_UP_RUN_COUNT = 6;
+  private static final int WARM_UP_BASKET_COUNT = 5_000;
+  private static final int WARM_UP_MIN_COUNT = 3;
+  private static final int WARM_UP_MAX_ITEMSETS = 200_000;
+
   private final ItemDictionary dictionary = new ItemDictionary();
   private final List<CompletableFuture<Segment>> encodings = new ArrayList<>();
   private final int maxItemsets;
   private final ScanContext context;
+  private volatile boolean inputComplete;
 
   LocalMiner(int maxItemsets, ScanContext context) {
     this.maxItemsets = maxItemsets;
@@ -36,6 +44,23 @@ final class LocalMiner {
     int[] codes = dictionary.encodeNames(batch.packedNames());
     encodings.add(
         CompletableFuture.supplyAsync(() -> Segment.encode(batch, codes), context.executor()));
+    if (encodings.size() == 2 && context.parallelism() >= MIN_WARM_UP_PARALLELISM) {
+      CompletableFuture<Segment> firstEncoding = encodings.getFirst();
+      context.executor().execute(() -> warmUpKernel(firstEncoding.join()));
+    }
+  }
+
+  /** Mines a sample and discards the result, so that the JIT compiles while the input is read. */
+  private void warmUpKernel(Segment segment) {
+    List<Segment> sample = List.of(Segment.sample(List.of(segment), WARM_UP_BASKET_COUNT));
+    var warmUpContext = new ScanContext(Runnable::run, 1, () -> inputComplete);
+    try {
+      for (int run = 0; run < WARM_UP_RUN_COUNT; run++) {
+        ItemsetMiner.mine(sample, dictionary, WARM_UP_MIN_COUNT, WARM_UP_MAX_ITEMSETS, warmUpContext).toTable();
+      }
+    } catch (BordermineException | CancellationException e) {
+      // The sample has too many itemsets, or the real scan has started.
+    }
   }
 
   /**
@@ -45,6 +70,7 @@ final class LocalMiner {
    */
   ItemsetSelection selectItemsets(
       Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
+    inputComplete = true;
     List<Segment> segments = encodings.stream().map(CompletableFuture::join).toList();
     long basketCount = Segment.countBaskets(segments);
     long minCount = threshold.getMinCount(basketCount);
