@@ -140,6 +140,6 @@ add_mine_options() {
       -XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
   fi
   # Reusing a small young generation avoids page faults.
-  options+=("-Xmn$((16 * core_count))m")
+  options+=("-Xmn$((16 * (core_count < 8 ? core_count : 8)))m")
   ((core_count > 1)) || options+=(-Xbatch -XX:-UseParallelGC -XX:+UseSerialGC)
 }

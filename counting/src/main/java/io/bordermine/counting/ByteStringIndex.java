@@ -216,7 +216,9 @@ final class ByteStringIndex {
   }
 
   static long readWord(byte[] bytes, int offset) {
-    return offset <= bytes.length - 8 ? (long) WORDS.get(bytes, offset) : readLastBytes(bytes, offset);
+    return offset <= bytes.length - 8
+        ? (long) WORDS.get(bytes, offset)
+        : readLastBytes(bytes, offset);
   }
 
   /** A separate method keeps {@link #readWord} small enough to be inlined. */

@@ -57,7 +57,11 @@ sealed class Primitives permits VectorPrimitives {
   /** Converts records of {@link ProjectionStore} to entries. */
   void decodeRecords(short[] source, int start, int[] target, int offset, int length) {
     for (int index = 0; index < length; index++) {
-      target[offset + index] = Math.max((source[start + index] & 0xFFFF) - RANK_BIAS, 0);
+      target[offset + index] = source[start + index] & 0xFFFF;
+    }
+    // C2 vectorizes this loop only without the widening.
+    for (int index = offset; index < offset + length; index++) {
+      target[index] = Math.max(target[index] - RANK_BIAS, 0);
     }
   }
 

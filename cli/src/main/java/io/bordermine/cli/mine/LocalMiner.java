@@ -1,6 +1,5 @@
 package io.bordermine.cli.mine;
 
-import java.util.concurrent.CancellationException;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
@@ -18,6 +17,7 @@ import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /** Holds baskets in memory and selects their frequent itemsets. */
@@ -56,7 +56,9 @@ final class LocalMiner {
     var warmUpContext = new ScanContext(Runnable::run, 1, () -> inputComplete);
     try {
       for (int run = 0; run < WARM_UP_RUN_COUNT; run++) {
-        ItemsetMiner.mine(sample, dictionary, WARM_UP_MIN_COUNT, WARM_UP_MAX_ITEMSETS, warmUpContext).toTable();
+        ItemsetMiner.mine(
+                sample, dictionary, WARM_UP_MIN_COUNT, WARM_UP_MAX_ITEMSETS, warmUpContext)
+            .toTable();
       }
     } catch (BordermineException | CancellationException e) {
       // The sample has too many itemsets, or the real scan has started.
