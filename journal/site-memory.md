@@ -50,7 +50,37 @@ the first run the two copies made 17 scans instead of 8 or 9, and the acknowledg
 ms over 30 batches without a cold query). Collection pauses with the default options were at most 53 ms in the runs above.
 
 Wrong guess: that a lower niceness would help. Side by side, the query took 74 s at niceness 10 and 76 s at 3, and that at
-0.05% took 23 s at both. The cause has not been profiled.
+0.05% took 23 s at both. The cause was found later: see [acknowledgement-latency.md](acknowledgement-latency.md).
+
+## Turnover
+
+`IngestionBenchmark --supports 0.05%,0.005% --rate 30 --turnovers 0.1667`, each copy on its own core with the options of a
+4 GiB host. This is 18,000 times the real rate. It saturates the primary, and drift grows the large tier every few seconds.
+One run each; the kernel and the border also changed between them.
+
+Native memory tracking shows about 350 MiB outside the heap, which stays level: 164 to 195 for baskets and buffers, 42 for
+code, 46 for classes, and the collector's tables. That leaves about 670 MiB for the heap, so all changes concern it.
+
+| Change, cumulative | Cold query, primary MiB | Turnover, primary and replica MiB |
+|---|---|---|
+| A kernel with one 175 MB array for each scan; huge pages; 50 writes a second | 1,081 | 1,375 and 1,111 |
+| The scan drops its array when it ends | 940 | 1,120 and 1,723 |
+| A standby drops replaced plan versions after 3 s; free ratio 10-15%; no huge pages | 898 | 1,288 and 1,010 |
+| `HeapGrowthMonitor` collects after each 64 MiB of growth | 856 | 956 and 984 |
+| Scans reuse the array; a fixed young generation; the monitor waits for a pause | 845 | 953 and 1,048 |
+| The array fits every threshold (chosen) | 775 | 942 and 914 |
+
+- G1 frees a large primitive array at any young collection, but not while a dead, tenured object references it.
+- A standby that lagged behind a growing tier kept each version for 30 s, at about 42 MB for the plan and its counts.
+- Marking starts at a fraction of the capacity. An array that finds no contiguous space raises the capacity, and garbage
+  then fills it. JDK 25 has no soft limit for G1, and a low fraction makes it mark without end. Hence the monitor, whose
+  cycles cost about 3% of the core under this load.
+- The first monitor met the memory target and raised the acknowledgement p99 from 32 to 525 ms. It requested a collection
+  exactly while a scan zeroed its new array, which cannot be interrupted and took up to 750 ms of page faults here. With
+  reuse, the cold query at 0.005% allocates no such array, and the p99 is 32 ms again. The price is that an idle node
+  keeps 185 MB until the soft reference expires.
+- With a free ratio near G1's default reserve of 10%, the young generation shrank to a few regions and collections tripled.
+- Smaller partitions would shorten that stall, but need more memory: 195 MB for three and 215 MB for five.
 
 ## What keeps the counts small
 

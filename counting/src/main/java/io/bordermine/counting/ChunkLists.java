@@ -15,6 +15,7 @@ final class ChunkLists {
   private static final int MIN_CHUNK_SIZE = 4 * SHORT_COPY_LENGTH;
   private static final int MAX_CHUNK_SIZE = 4096;
   private static final int VALUES_PER_CACHE_LINE = 32;
+  private static final SpareArray SPARE_ARRAY = new SpareArray();
 
   /** A power of two. */
   final int chunkSize;
@@ -47,7 +48,7 @@ final class ChunkLists {
         2
             + expectedSize / (chunkSize - SHORT_COPY_LENGTH)
             + Math.min(usedBucketCount * 2 / 3, expectedSize);
-    values = new short[(capacity + 1) * chunkSize];
+    values = SPARE_ARRAY.acquireArray((capacity + 1) * chunkSize);
     nextChunks = new int[capacity];
     chunkEnds = new int[capacity];
   }
@@ -114,6 +115,12 @@ final class ChunkLists {
       }
     }
     return sum;
+  }
+
+  /** Ends the use of all buckets. */
+  void releaseValues() {
+    SPARE_ARRAY.releaseArray(values);
+    values = new short[0];
   }
 
   int getFirstChunk(int bucket) {

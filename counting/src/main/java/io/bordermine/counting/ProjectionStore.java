@@ -175,9 +175,9 @@ final class ProjectionStore implements PrefixSink {
     }
   }
 
-  /** Lets a young collection free the large array, even if this object has been promoted. */
+  /** Frees the large array for the next scan or a young collection, even if this is promoted. */
   void discardBuckets() {
-    buckets.values = new short[0];
+    buckets.releaseValues();
   }
 
   private void releaseRank(int rank) {

@@ -2,6 +2,7 @@ package io.bordermine.counting;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /** Partitions the pages of a scan, and loads a {@link ProjectionStore} for each partition. */
@@ -51,15 +52,30 @@ final class StoreLoader {
     }
     // Threads hold several ranks at a time, and the estimate for a filter is less precise.
     long reserve = expectedSize / (filter != null ? 3 : context.parallelism() > 1 ? 12 : 32);
+    long windowSize = countEntries(pages) * 33 / 32;
+    if (context.parallelism() == 1
+        && expectedSize > Math.max(SpareArray.MIN_LENGTH, windowSize / 2)) {
+      // A later scan at a lower threshold can then reuse the array.
+      reserve = Math.max(reserve, windowSize - expectedSize);
+    }
     ProjectionStore store =
         new ProjectionStore(rankCount, (int) (expectedSize + reserve), filter == null);
     LimitedSink sink = new LimitedSink(store, maxSize);
-    for (int index = 0; index < pages.size() && sink.size <= maxSize; ) {
-      context.checkCancellation();
-      index = sorter.sortBatch(pages, index, sink);
-      store.distributeBaskets();
+    try {
+      for (int index = 0; index < pages.size() && sink.size <= maxSize; ) {
+        context.checkCancellation();
+        index = sorter.sortBatch(pages, index, sink);
+        store.distributeBaskets();
+      }
+    } catch (CancellationException e) {
+      store.discardBuckets();
+      throw e;
     }
-    return sink.size <= maxSize ? store : loadStore(pages, null);
+    if (sink.size <= maxSize) {
+      return store;
+    }
+    store.discardBuckets();
+    return loadStore(pages, null);
   }
 
   private static long estimateSize(List<Segment.Page> pages, BasketSorter sorter) {

@@ -29,17 +29,20 @@ final class JvmOptions {
 
   /**
    * Keeps the heap close to the live data; see journal/site-memory.md. The marking threshold must
-   * not lie below the occupancy that the free ratios maintain, or marking never stops.
+   * lie above the occupancy that the free ratios maintain, or marking never stops.
    */
   private static final List<String> SMALL_FOOTPRINT_OPTIONS =
       List.of(
           "-Xms256m",
           "-XX:GCTimeRatio=2",
-          "-XX:MinHeapFreeRatio=20",
-          "-XX:MaxHeapFreeRatio=30",
-          "-XX:InitiatingHeapOccupancyPercent=80",
+          "-XX:MinHeapFreeRatio=12",
+          "-XX:MaxHeapFreeRatio=15",
+          "-XX:InitiatingHeapOccupancyPercent=90",
           "-XX:-G1UseAdaptiveIHOP",
-          "-XX:MaxNewSize=48m",
+          "-Xmn32m",
+          "-XX:G1ReservePercent=0",
+          // Enables HeapGrowthMonitor.
+          "-XX:+ExplicitGCInvokesConcurrent",
           "-XX:MaxTenuringThreshold=2",
           "-XX:G1PeriodicGCInterval=10000",
           "-XX:TrimNativeHeapInterval=10000");

@@ -5,6 +5,7 @@ import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
 import io.bordermine.cli.configuration.SiteConfiguration;
 import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.system.HeapGrowthMonitor;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
@@ -46,6 +47,7 @@ public final class NodeCommand implements Callable<Integer> {
     DirectoryIdentity.claimDirectory(
         dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::haltProcess);
+    HeapGrowthMonitor.startIfEnabled();
 
     PrometheusMeterRegistry metrics = createMetrics(dataDirectory);
     Credentials credentials =

@@ -65,7 +65,8 @@ final class PlanMaintenance {
       }
       slot.active = plans.getVersionsList().contains(slot.version);
       slot.everActive |= slot.active;
-      Duration gracePeriod = slot.superseded ? SUPERSEDED_GRACE_PERIOD : GRACE_PERIOD;
+      Duration gracePeriod =
+          slot.superseded || registry.isRedundant(slot) ? SUPERSEDED_GRACE_PERIOD : GRACE_PERIOD;
       if (!slot.active && slot.userCount == 0 && now - slot.lastUseNanos > gracePeriod.toNanos()) {
         registry.dropSlot(slot);
       }

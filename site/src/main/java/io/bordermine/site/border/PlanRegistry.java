@@ -91,6 +91,21 @@ final class PlanRegistry {
     budget.setUsedBytes(usedBytes, usedBytes - retainedBytes);
   }
 
+  /**
+   * Returns whether {@code slot} is no longer active, and another version of its tier has better
+   * counts to derive a successor from. A standby copy that lags behind a tier has many such slots.
+   */
+  boolean isRedundant(PlanSlot slot) {
+    Plan plan = slot.everActive && !slot.active ? findPlan(slot.version) : null;
+    return plan != null
+        && slots.values().stream()
+            .anyMatch(other ->
+                other.everActive
+                    && other.counts != null
+                    && other.counts.getPlan().getQuotaSupport() == plan.getQuotaSupport()
+                    && (slot.counts == null || other.counts.getPlan().size() > plan.size()));
+  }
+
   List<Long> listKnownVersions() {
     return slots.keySet().stream().filter(version -> findPlan(version) != null).toList();
   }

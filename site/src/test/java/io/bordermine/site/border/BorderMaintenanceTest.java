@@ -184,6 +184,20 @@ class BorderMaintenanceTest {
   }
 
   @Test
+  void standbyDropsReplacedVersionsEarly() {
+    Plan plan = coordinator.extendPlan(Plan.EMPTY, items).plan();
+    Plan grown = coordinator.extendPlan(plan, createPoll()).plan();
+    var usedBytes = coordinator.meters.get("bordermine.border.memory.bytes").gauge();
+    runMaintenance(List.of(grown), 10);
+    double grownBytes = usedBytes.value();
+    runMaintenance(List.of(plan, grown), 10);
+    assertTrue(usedBytes.value() > grownBytes);
+
+    runMaintenance(List.of(grown), 10);
+    assertEquals(grownBytes, usedBytes.value());
+  }
+
+  @Test
   void plansSurviveSilenceAndAreDroppedWhenUnlisted() {
     Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
     runMaintenance(List.of(plan), 2);
