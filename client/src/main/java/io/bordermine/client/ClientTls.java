@@ -1,7 +1,6 @@
 package io.bordermine.client;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -32,8 +31,7 @@ public final class ClientTls {
       context.init(null, factory.getTrustManagers(), null);
       return context;
     } catch (IOException | GeneralSecurityException e) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT, "cannot read the CA certificate " + caFile + ": " + e);
+      throw Validation.createError("cannot read the CA certificate " + caFile + ": " + e);
     }
   }
 }

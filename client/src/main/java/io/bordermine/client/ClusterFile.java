@@ -1,7 +1,5 @@
 package io.bordermine.client;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import java.net.URI;
 import java.nio.file.Files;
@@ -44,8 +42,7 @@ public record ClusterFile(
           cluster.sites,
           cluster.caFile == null ? null : file.resolveSibling(cluster.caFile).toString());
     } catch (JacksonException e) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Validation.createError(
           "cannot read the cluster file " + file + ": " + e.getOriginalMessage());
     }
   }
@@ -59,8 +56,7 @@ public record ClusterFile(
       List<String> processIds = new ArrayList<>(Arrays.asList(site.primary, site.replica));
       processIds.addAll(Objects.requireNonNullElse(site.spares, List.of()));
       if (!processUrls.keySet().containsAll(processIds)) {
-        throw new BordermineException(
-            ErrorCode.INVALID_ARGUMENT,
+        throw Validation.createError(
             "the cluster file lacks one of the processes " + processIds + " of " + site.id);
       }
       siteUrls.put(site.id, processIds.stream().map(processUrls::get).toList());

@@ -1,8 +1,7 @@
 package io.bordermine.client;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -89,8 +88,7 @@ final class HttpTransport implements AutoCloseable {
     if (token != null) {
       if (!url.getScheme().equals("https")
           && !InetAddress.getByName(url.getHost()).isLoopbackAddress()) {
-        throw new BordermineException(
-            ErrorCode.INVALID_ARGUMENT,
+        throw Validation.createError(
             "a token is not sent without TLS; use an https URL for " + url.getAuthority());
       }
       builder.header("Authorization", "Bearer " + token);

@@ -24,8 +24,7 @@ public sealed interface Threshold {
   }
 
   private static BordermineException createSupportError(String value) {
-    return new BordermineException(
-        ErrorCode.INVALID_ARGUMENT,
+    return Validation.createError(
         "minSupport must be a fraction above 0 and at most 1 (such as 0.0005) or a percentage above"
             + " 0% and at most 100% (such as 0.05%), but is '"
             + value
@@ -54,8 +53,7 @@ public sealed interface Threshold {
   record MinCount(long count) implements Threshold {
     public MinCount {
       if (count < 1) {
-        throw new BordermineException(
-            ErrorCode.INVALID_ARGUMENT,
+        throw Validation.createError(
             "minCount must be a number of baskets of at least 1, but is " + count);
       }
     }

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** Converts exceptions to the JSON error format of the public API. */
 public final class ErrorResponses {
-  private static final Logger LOG = LoggerFactory.getLogger(ErrorResponses.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ErrorResponses.class);
 
   private ErrorResponses() {}
 
@@ -44,7 +44,7 @@ public final class ErrorResponses {
         return new BordermineException(code, String.valueOf(response.getMessage()));
       }
     }
-    LOG.error("request failed", failure);
+    LOGGER.error("request failed", failure);
     return new BordermineException(ErrorCode.INTERNAL, "internal error; see the server's log");
   }
 
@@ -52,7 +52,7 @@ public final class ErrorResponses {
     if (context.res().isCommitted()) {
       // A normal end of the body would make a truncated result look complete. After
       // ServletChannel.abort, Javalin would treat the request as asynchronous and throw.
-      LOG.debug("aborting a committed response", failure);
+      LOGGER.debug("aborting a committed response", failure);
       ServletContextRequest.getServletContextRequest(context.req())
           .getServletChannel()
           .getEndPoint()

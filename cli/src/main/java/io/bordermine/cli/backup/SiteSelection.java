@@ -2,9 +2,8 @@ package io.bordermine.cli.backup;
 
 import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.cli.configuration.SiteConfiguration;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.Validation;
 import io.bordermine.site.log.LogBackup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,8 +60,7 @@ final class SiteSelection {
             .map(SiteConfiguration::id)
             .toList();
     if (site == null ? hosted.size() != 1 : !hosted.contains(site)) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Validation.createError(
           "--site must name one of the sites of process " + processId + ": " + hosted);
     }
     return site == null ? hosted.getFirst() : site;

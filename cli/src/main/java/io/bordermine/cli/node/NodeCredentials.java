@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** Loads the credentials of a process and follows changes to their files. */
 final class NodeCredentials implements Runnable {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeCredentials.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeCredentials.class);
   private static final int RELOAD_SECONDS = 2;
 
   private final Credentials credentials;
@@ -62,7 +62,7 @@ final class NodeCredentials implements Runnable {
       // A file may be only partly copied.
       if (!lastFailure.equals(e.toString())) {
         lastFailure = e.toString();
-        LOG.warn("keeping the loaded credentials, because reloading failed: {}", lastFailure);
+        LOGGER.warn("keeping the loaded credentials, because reloading failed: {}", lastFailure);
       }
     }
   }

@@ -69,8 +69,7 @@ record SiteObservation(
             ? requested
             : findLiveSpare()
                 .orElseThrow(() ->
-                    new BordermineException(
-                        ErrorCode.INVALID_ARGUMENT,
+                    Validation.createError(
                         "site " + nodes.site() + " has no running spare; name a replacement"));
     String summary =
         "node " + nodeId + " by " + replacement.getId() + " at " + replacement.getUrl();

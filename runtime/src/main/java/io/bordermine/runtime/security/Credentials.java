@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class Credentials {
   public static final String AUTHORITY_FILE = "ca.pem";
   public static final String REVOCATIONS_FILE = "revoked.pem";
-  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Credentials.class);
 
   private final Path keyFile;
   private final Path revocationsFile;
@@ -68,7 +68,7 @@ public final class Credentials {
     if (!Pem.parseCertificate(keyText).equals(getCertificate())) {
       installKey(keyText);
       sslContext = createSslContext();
-      LOG.info("loaded certificate {}", getCertificate().getSerialNumber().toString(16));
+      LOGGER.info("loaded certificate {}", getCertificate().getSerialNumber().toString(16));
     }
     if (offerRevocations(Files.readAllBytes(revocationsFile)).size() < revocations.size()) {
       FileDisk.replaceFile(
@@ -83,7 +83,7 @@ public final class Credentials {
     if (offered.size() > revocations.size()) {
       revocations = offered;
       sslContext = createSslContext();
-      LOG.info("loaded a revocation list with {} entries", offered.size());
+      LOGGER.info("loaded a revocation list with {} entries", offered.size());
     }
     return offered;
   }

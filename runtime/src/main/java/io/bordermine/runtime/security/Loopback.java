@@ -1,7 +1,6 @@
 package io.bordermine.runtime.security;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import java.net.InetAddress;
 
 /** The hosts that a process without credentials may serve. */
@@ -19,8 +18,7 @@ public final class Loopback {
 
   public static void requireLoopback(String host) {
     if (!isLoopback(host)) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Validation.createError(
           "host %s is not a loopback address, so it requires credentials; run `cluster init`"
               .formatted(host));
     }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** One end of a connection: handshake, lanes, keepalive and close. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
-  private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TcpConnection.class);
   private static final long MAX_QUEUED_BYTES = 2L * TcpNetwork.MAX_MESSAGE_BYTES;
   private static final int QUEUE_ENTRY_BYTES = 64;
 
@@ -192,7 +192,8 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (!closed && !(failure instanceof SocketException)) {
-      LOG.warn("closing the connection with {}: {}", channel.remoteAddress(), failure.toString());
+      LOGGER.warn(
+          "closing the connection with {}: {}", channel.remoteAddress(), failure.toString());
     }
     closeWithReason(failure.toString());
   }

@@ -1,7 +1,6 @@
 package io.bordermine.workload.generator;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,8 +29,7 @@ public final class Chain {
         || siteCount > MAX_SITE_COUNT
         || basketCount < 0
         || basketCount / siteCount > MAX_MEAN_SITE_BASKETS) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Validation.createError(
           "a chain needs 1 to %d sites and 0 to %d baskets per site, but has sites=%d and baskets=%d"
               .formatted(MAX_SITE_COUNT, MAX_MEAN_SITE_BASKETS, siteCount, basketCount));
     }
@@ -68,8 +66,7 @@ public final class Chain {
 
   public static int parseSiteId(String site) {
     if (!site.matches("site-\\d{3,5}")) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Validation.createError(
           "generated baskets need the site ids site-000, site-001, ..., but one is '" + site + "'");
     }
     return Integer.parseInt(site.substring("site-".length()));

@@ -1,7 +1,6 @@
 package io.bordermine.workload.replay;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.workload.generator.Baskets;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
@@ -41,8 +40,7 @@ final class GeneratedBatches implements BatchSource {
   BatchKey parseBatchId(String site, String batchId) {
     Matcher match = batchIdPattern.matcher(batchId);
     if (!match.matches()) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Validation.createError(
           "%s has the batch '%s'; expected an empty cluster or one loaded with the same --seed, --sites and --baskets (%s*)"
               .formatted(site, batchId, prefix));
     }
