@@ -35,10 +35,8 @@ final class SiteSelection {
   Path resolveLogDirectory() {
     Path clusterFile = ClusterConfiguration.resolveFile(clusterPath);
     var process = ClusterConfiguration.readFile(clusterFile).getProcess(processId);
-    return clusterFile
-        .toAbsolutePath()
-        .resolveSibling(process.dataDirectory())
-        .resolve("sites", resolveSite());
+    return SiteConfiguration.resolveLogDirectory(
+        clusterFile.toAbsolutePath().resolveSibling(process.dataDirectory()), resolveSite());
   }
 
   /** Copies the site's log and prints where it ends. */
@@ -55,10 +53,7 @@ final class SiteSelection {
   private String resolveSite() {
     List<String> hosted =
         ClusterConfiguration.readFile(ClusterConfiguration.resolveFile(clusterPath))
-            .listHostedSites(processId)
-            .stream()
-            .map(SiteConfiguration::id)
-            .toList();
+            .listHostedSiteIds(processId);
     if (site == null ? hosted.size() != 1 : !hosted.contains(site)) {
       throw Validation.createError(
           "--site must name one of the sites of process " + processId + ": " + hosted);

@@ -153,10 +153,7 @@ final class Deployment {
   private static NodeIdentity createIdentity(
       ClusterConfiguration cluster, ProcessConfiguration process) {
     return new NodeIdentity(
-        process.role().toString(),
-        cluster.listHostedSites(process.id()).stream()
-            .map(SiteConfiguration::id)
-            .collect(Collectors.toSet()));
+        process.role().toString(), Set.copyOf(cluster.listHostedSiteIds(process.id())));
   }
 
   private void issueTokenIfAbsent(String name, Token.Role role, String site)

@@ -8,14 +8,13 @@ import io.bordermine.cli.configuration.ClusterSettings;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
 import io.bordermine.cli.configuration.SiteConfiguration;
-import io.bordermine.core.Validation;
 import io.bordermine.runtime.transport.LinkLimit;
+import io.bordermine.workload.generator.Chain;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -105,7 +104,7 @@ final class LocalLayout {
         // A process without a node is never created.
         requested = Math.min((Integer) requested, nodeCount);
       }
-      Validation.checkArgument(
+      checkArgument(
           requested.equals(actual),
           "%s is %s, but the cluster in --data-dir has %s".formatted(option, requested, actual));
     });
@@ -123,7 +122,7 @@ final class LocalLayout {
   }
 
   private SiteConfiguration createSite(int siteIndex, int nodesPerSite) {
-    String site = String.format(Locale.ROOT, "site-%03d", siteIndex);
+    String site = Chain.formatSiteId(siteIndex);
     List<String> processIds = new ArrayList<>();
     for (int nodeIndex = 0; nodeIndex < nodesPerSite; nodeIndex++) {
       if (siteProcessCount == null) {

@@ -1,5 +1,7 @@
 package io.bordermine.cli.cluster;
 
+import static io.bordermine.coordinator.engine.EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS;
+
 import io.bordermine.cli.configuration.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -18,7 +20,7 @@ final class SettingsOptions {
   @Option(
       names = "--max-result-itemsets",
       paramLabel = "N",
-      description = "Refuse larger results. Default: 5000000.")
+      description = "Refuse larger results. Default: " + DEFAULT_MAX_RESULT_ITEMSETS + ".")
   private @Nullable Integer maxResultItemsets;
 
   @Option(

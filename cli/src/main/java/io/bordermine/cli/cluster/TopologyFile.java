@@ -7,10 +7,7 @@ import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
 import io.bordermine.cli.configuration.SiteConfiguration;
 import io.bordermine.cli.configuration.StrictJson;
-import io.bordermine.core.Validation;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -78,8 +75,7 @@ final class TopologyFile {
   ProcessConfiguration ensureReplacement(String site, String replacementId) {
     checkArgument(
         !processes.containsKey(replacementId)
-            || original.listHostedSites(replacementId).stream()
-                .anyMatch(hosted -> hosted.id().equals(site)),
+            || original.listHostedSiteIds(replacementId).contains(site),
         "--with is " + replacementId + ", which exists but is not configured for site " + site);
     return ensureProcess(replacementId);
   }
@@ -126,21 +122,8 @@ final class TopologyFile {
   }
 
   private int findFreePorts() {
-    int port =
-        processes.values().stream().mapToInt(ProcessConfiguration::nodePort).max().orElseThrow()
-            + 1;
-    while (!isFree(port) || !isFree(port + 1)) {
-      port++;
-    }
-    return port;
-  }
-
-  private static boolean isFree(int port) {
-    Validation.checkRange("the next free port", port, 1, 65535);
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException inUse) {
-      return false;
-    }
+    int lastPort =
+        processes.values().stream().mapToInt(ProcessConfiguration::nodePort).max().orElseThrow();
+    return LoopbackPorts.findFreeRange(lastPort + 1, ProcessConfiguration.PORT_COUNT);
   }
 }

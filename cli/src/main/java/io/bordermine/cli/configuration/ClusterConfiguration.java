@@ -91,6 +91,10 @@ public record ClusterConfiguration(
     return sites.stream().filter(site -> site.getProcessIds().contains(processId)).toList();
   }
 
+  public List<String> listHostedSiteIds(String processId) {
+    return listHostedSites(processId).stream().map(SiteConfiguration::id).toList();
+  }
+
   private static Stream<ProcessConfiguration> filterByRole(
       List<ProcessConfiguration> processes, Role role) {
     return processes.stream().filter(process -> process.role() == role);

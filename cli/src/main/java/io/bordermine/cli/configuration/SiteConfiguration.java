@@ -2,6 +2,7 @@ package io.bordermine.cli.configuration;
 
 import io.bordermine.core.Validation;
 import io.bordermine.runtime.transport.LinkLimit;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,11 @@ public record SiteConfiguration(
       case 2 -> site + "-spare";
       default -> site + "-spare-" + (nodeIndex - 1);
     };
+  }
+
+  /** Returns the directory of the log of {@code site} in a process's {@code dataDirectory}. */
+  public static Path resolveLogDirectory(Path dataDirectory, String site) {
+    return dataDirectory.resolve("sites", site);
   }
 
   /** Returns the primary, the replica and then the spares. */

@@ -96,8 +96,9 @@ final class CoordinatorWiring {
   /** The nodes of a local cluster start from the coordinator's own file, so it cannot lack one. */
   private static boolean isConfigured(NodeContext context, String site, String node) {
     return context.cluster().caFile() == null
-        || ClusterConfiguration.readFile(context.clusterFile()).listHostedSites(node).stream()
-            .anyMatch(hosted -> hosted.id().equals(site));
+        || ClusterConfiguration.readFile(context.clusterFile())
+            .listHostedSiteIds(node)
+            .contains(site);
   }
 
   private static SiteNodes createSiteNodes(NodeContext context, SiteConfiguration site) {

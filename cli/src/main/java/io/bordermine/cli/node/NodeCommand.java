@@ -3,7 +3,6 @@ package io.bordermine.cli.node;
 import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.cli.configuration.Role;
-import io.bordermine.cli.configuration.SiteConfiguration;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.system.HeapGrowthMonitor;
 import io.bordermine.runtime.system.ProcessExecutors;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,8 +39,7 @@ public final class NodeCommand implements Callable<Integer> {
     Path file = clusterFile.toAbsolutePath();
     ClusterConfiguration cluster = ClusterConfiguration.readFile(file);
     ProcessConfiguration process = cluster.getProcess(processId);
-    List<String> sites =
-        cluster.listHostedSites(processId).stream().map(SiteConfiguration::id).toList();
+    List<String> sites = cluster.listHostedSiteIds(processId);
     Path dataDirectory = file.resolveSibling(process.dataDirectory());
     PidFile.acquireLock(file.resolveSibling(process.pidFile()));
     PidFile.acquireLock(dataDirectory.resolve("lock"));
@@ -55,12 +54,8 @@ public final class NodeCommand implements Callable<Integer> {
             ? null
             : NodeCredentials.loadAndWatch(
                 file.resolveSibling(cluster.caFile()).resolveSibling(""), process, sites, metrics);
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    var network = new TcpNetwork(cluster.clusterId(), credentials, Math.clamp(coreCount / 2, 1, 8));
-    network.bind(process.getBindHost(), process.nodePort());
-    // A coordinator has one loop for mining and one for consensus, which mining must not delay.
-    int loopCount = process.role() == Role.COORDINATOR ? 2 : Math.clamp(sites.size(), 1, coreCount);
-    var executors = new ProcessExecutors(loopCount, coreCount);
+    TcpNetwork network = openNetwork(cluster.clusterId(), process, credentials);
+    ProcessExecutors executors = startExecutors(process.role(), sites.size());
     var context =
         new NodeContext(cluster, file, processId, dataDirectory, executors, network, metrics);
     RoleServices services =
@@ -86,6 +81,22 @@ public final class NodeCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  private static TcpNetwork openNetwork(
+      String clusterId, ProcessConfiguration process, @Nullable Credentials credentials)
+      throws IOException {
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    var network = new TcpNetwork(clusterId, credentials, threadCount);
+    network.bind(process.getBindHost(), process.nodePort());
+    return network;
+  }
+
+  private static ProcessExecutors startExecutors(Role role, int siteCount) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    // A coordinator has one loop for mining and one for consensus, which mining must not delay.
+    int loopCount = role == Role.COORDINATOR ? 2 : Math.clamp(siteCount, 1, coreCount);
+    return new ProcessExecutors(loopCount, coreCount);
   }
 
   private static PrometheusMeterRegistry createMetrics(Path dataDirectory) {

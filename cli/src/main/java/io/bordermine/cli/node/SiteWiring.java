@@ -25,7 +25,7 @@ final class SiteWiring {
   /** The rest of the heap is for plans, scans and batches in transit. */
   private static final double BORDER_HEAP_FRACTION = 0.25;
 
-  /** That rest does not grow with the heap, so counts get more of the heap beyond this size. */
+  /** Other uses do not grow with the heap, so counts get twice their fraction above this size. */
   private static final long LARGE_HEAP_BYTES = 2L << 30;
 
   private final NodeContext context;
@@ -35,11 +35,8 @@ final class SiteWiring {
   private SiteWiring(NodeContext context, int nodeCount) {
     this.context = context;
     long heapBytes = Runtime.getRuntime().maxMemory();
-    borderBytesPerNode =
-        (long)
-            ((heapBytes + Math.max(0, heapBytes - LARGE_HEAP_BYTES))
-                * BORDER_HEAP_FRACTION
-                / nodeCount);
+    long weightedBytes = heapBytes + Math.max(0, heapBytes - LARGE_HEAP_BYTES);
+    borderBytesPerNode = (long) (weightedBytes * BORDER_HEAP_FRACTION / nodeCount);
   }
 
   static RoleServices startSites(NodeContext context) throws IOException {
@@ -64,7 +61,7 @@ final class SiteWiring {
   }
 
   private SiteNode createNode(SiteConfiguration site) throws IOException {
-    Path directory = context.dataDirectory().resolve("sites", site.id());
+    Path directory = SiteConfiguration.resolveLogDirectory(context.dataDirectory(), site.id());
     DirectoryIdentity.claimDirectory(directory, context.cluster().clusterId(), List.of(site.id()));
     Network network =
         site.link() == null

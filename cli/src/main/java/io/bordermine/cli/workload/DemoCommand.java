@@ -2,12 +2,11 @@ package io.bordermine.cli.workload;
 
 import io.bordermine.cli.Main;
 import io.bordermine.cli.cluster.LocalCluster;
+import io.bordermine.cli.cluster.LoopbackPorts;
 import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.client.BordermineClient;
+import io.bordermine.core.Validation;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -35,6 +34,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Validation.checkRange("--base-port", basePort, 1, 65536L - PORT_COUNT);
     Path directory = Files.createTempDirectory("bordermine-demo-");
     // The hook runs after success, after a failure and after Ctrl-C.
     Thread cleanup = new Thread(() -> deleteCluster(directory));
@@ -50,7 +50,7 @@ public final class DemoCommand implements Callable<Integer> {
             "--sites=" + DemoScript.SITE_COUNT,
             "--site-processes=" + SITE_PROCESS_COUNT,
             "--no-count-ahead",
-            "--base-port=" + findFreePorts());
+            "--base-port=" + LoopbackPorts.findFreeRange(basePort, PORT_COUNT));
     if (status != 0) {
       return status;
     }
@@ -71,18 +71,6 @@ public final class DemoCommand implements Callable<Integer> {
           cluster.getConfiguration().queryUrls().getFirst(), directory, directory);
     }
     return 0;
-  }
-
-  private int findFreePorts() throws IOException {
-    int first = ScenarioOptions.checkMinimum("--base-port", basePort, 1);
-    for (int port = first; port < first + PORT_COUNT && port <= 0xFFFF; port++) {
-      try {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-      } catch (BindException inUse) {
-        first = port + 1;
-      }
-    }
-    return first;
   }
 
   private static void deleteCluster(Path directory) {
