@@ -33,7 +33,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs a workload against a cluster. The exit status is 1 if the check finds a violation. */
+/**
+ * Runs a workload against a cluster. The exit status is 1 after a violation, 3 after a failed
+ * query.
+ */
 @Command(
     name = "replay",
     description = "Runs a seeded workload against a cluster, times it and checks the answers.")

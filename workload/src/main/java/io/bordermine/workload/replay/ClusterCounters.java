@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 final class ClusterCounters implements AutoCloseable {
   static final String SENT_BYTES = "cross_site_sent_bytes";
   static final String HEARTBEAT_BYTES = "cross_site_heartbeat_bytes";
+  static final String FAILED_SCRAPES = "failed_scrapes";
 
   private static final int CONCURRENCY = 128;
   private static final Pattern COUNTER =
@@ -58,31 +59,29 @@ final class ClusterCounters implements AutoCloseable {
    */
   Increase scrapeIncrease() {
     Increase increase = new Increase(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
-    Tasks.runConcurrently(
-        processes,
-        CONCURRENCY,
-        process -> {
-          try {
-            String text =
-                client.callSite(
-                    process.id(),
-                    ApiRequest.createGet("/metrics", Map.of()),
-                    body -> new String(body.readAllBytes(), UTF_8));
-            COUNTER
-                .matcher(text)
-                .results()
-                .forEach(line ->
-                    addSeries(
-                        process,
-                        line.group(1),
-                        line.group(2),
-                        Double.parseDouble(line.group(3)),
-                        increase));
-          } catch (BordermineException e) {
-            increase.totals().merge("failed_scrapes", 1L, Long::sum);
-          }
-        });
-    // These show whether the driver disturbed what it timed.
+    Tasks.runConcurrently(processes, CONCURRENCY, process -> scrapeProcess(process, increase));
+    addDriverUsage(increase);
+    return increase;
+  }
+
+  private void scrapeProcess(ProcessEntry process, Increase increase) {
+    try {
+      String text =
+          client.callSite(
+              process.id(),
+              ApiRequest.createGet("/metrics", Map.of()),
+              body -> new String(body.readAllBytes(), UTF_8));
+      for (Matcher line = COUNTER.matcher(text); line.find(); ) {
+        addSeries(
+            process, line.group(1), line.group(2), Double.parseDouble(line.group(3)), increase);
+      }
+    } catch (BordermineException e) {
+      increase.totals().merge(FAILED_SCRAPES, 1L, Long::sum);
+    }
+  }
+
+  /** Adds the CPU and collection time of this process, which can distort its timings. */
+  private void addDriverUsage(Increase increase) {
     long cpuNanos =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
     long gcMillis =
@@ -92,7 +91,6 @@ final class ClusterCounters implements AutoCloseable {
     Map.of("cpu_time_ns/driver", cpuNanos, "gc_time_ms/driver", gcMillis)
         .forEach(
             (name, value) -> increase.totals().put(name, updateSeries(name, value.doubleValue())));
-    return increase;
   }
 
   /** Returns the increase. A lower value means that the process has restarted. */

@@ -69,37 +69,45 @@ public final class Replay implements AutoCloseable {
     long startNanos = System.nanoTime();
     sites.startStreaming();
     analysts.startQueries();
-    switch (scenario.workload()) {
-      case ORDINARY -> {}
-      case SALE -> {
-        beginPhaseAt(startNanos, 0.25, "sale begins");
-        beginPhaseAt(startNanos, 0.5, "sale in window");
-        beginPhaseAt(startNanos, 0.75, "sale expires");
-      }
-      case GROWTH -> {
-        Tasks.sleepUntil(startNanos + scenario.computeOffsetNanos(0.05));
-        steps.stream().skip(initialSteps).forEach(this::lowerThreshold);
-        beginPhase("lowered");
-        beginPhaseAt(startNanos, 0.5, "new items");
-      }
-      case ROLLOUT -> beginPhaseAt(startNanos, 0.25, "new items");
-      case FAULTS -> {
-        double share = 1.0 / (faults.size() + 1);
-        for (int index = 0; index < faults.size(); index++) {
-          beginPhaseAt(startNanos, (index + 1) * share, faults.get(index).name());
-          faults
-              .get(index)
-              .injection()
-              .injectFor(Duration.ofNanos(scenario.computeOffsetNanos(share / 2)));
-        }
-      }
-    }
+    runWorkloadPhases(startNanos, steps.subList(initialSteps, steps.size()), faults);
     Tasks.sleepUntil(startNanos + scenario.computeOffsetNanos(1));
     analysts.stopQueries(scenario.minQueryCount());
     beginPhase(BURST_PHASE);
     analysts.runBurst();
     endPhase();
     return checkAndSummarize();
+  }
+
+  private void runWorkloadPhases(
+      long startNanos, List<BigDecimal> remainingSupports, List<Fault> faults)
+      throws IOException, InterruptedException {
+    switch (scenario.workload()) {
+      case ORDINARY -> {}
+      case SALE -> {
+        beginPhaseAt(startNanos, Scenario.SALE_START, "sale begins");
+        beginPhaseAt(startNanos, Scenario.SALE_START + Scenario.EVENT_LENGTH, "sale in window");
+        beginPhaseAt(startNanos, Scenario.SALE_EXPIRY_START, "sale expires");
+      }
+      case GROWTH -> {
+        Tasks.sleepUntil(startNanos + scenario.computeOffsetNanos(0.05));
+        remainingSupports.forEach(this::lowerThreshold);
+        beginPhase("lowered");
+        beginPhaseAt(startNanos, Scenario.LAUNCH_START, "new items");
+      }
+      case ROLLOUT -> beginPhaseAt(startNanos, Scenario.ROLLOUT_START, "new items");
+      case FAULTS -> injectFaults(startNanos, faults);
+    }
+  }
+
+  /** Gives each fault a phase of equal length, and repairs it in the middle of that phase. */
+  private void injectFaults(long startNanos, List<Fault> faults)
+      throws IOException, InterruptedException {
+    double share = 1.0 / (faults.size() + 1);
+    for (int index = 0; index < faults.size(); index++) {
+      Fault fault = faults.get(index);
+      beginPhaseAt(startNanos, (index + 1) * share, fault.name());
+      fault.injection().injectFor(Duration.ofNanos(scenario.computeOffsetNanos(share / 2)));
+    }
   }
 
   private ReplayReport checkAndSummarize() {

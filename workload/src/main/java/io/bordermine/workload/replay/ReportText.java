@@ -133,8 +133,10 @@ public final class ReportText {
           counters.getOrDefault("window_scans", 0L),
           counters.getOrDefault("polled_itemsets", 0L),
           counters.getOrDefault("cpu_time_ns/site", 0L) / 1e9);
-      if (counters.containsKey("failed_scrapes")) {
-        text.format("  without the metrics of %d processes%n", counters.get("failed_scrapes"));
+      if (counters.containsKey(ClusterCounters.FAILED_SCRAPES)) {
+        text.format(
+            "  without the metrics of %d processes%n",
+            counters.get(ClusterCounters.FAILED_SCRAPES));
       }
     }
     text.format("%n");

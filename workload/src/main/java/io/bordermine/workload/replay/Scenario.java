@@ -25,6 +25,15 @@ public record Scenario(
     int minQueryCount,
     BigDecimal lowestSupport,
     String allowLag) {
+  // Start times, as fractions of the duration.
+  static final double SALE_START = 0.25;
+  static final double SALE_EXPIRY_START = 0.75;
+  static final double LAUNCH_START = 0.5;
+  static final double ROLLOUT_START = 0.25;
+
+  /** The fraction of the duration over which the batches of a sale or a launch are spread. */
+  static final double EVENT_LENGTH = 0.25;
+
   /** What happens besides the regular inserts, expiries and queries. */
   public enum Workload {
     ORDINARY,

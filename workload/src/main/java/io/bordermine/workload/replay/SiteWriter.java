@@ -90,7 +90,7 @@ final class SiteWriter {
         due += periodNanos) {
       applyOperation(BatchKey.createRegular(siteIndex, nextInterval, 1), true);
       if (scenario.workload() == Scenario.Workload.ROLLOUT
-          && due - startNanos >= scenario.computeOffsetNanos(0.25)) {
+          && due - startNanos >= scenario.computeOffsetNanos(Scenario.ROLLOUT_START)) {
         sendOperation(new BatchKey(BatchKey.Kind.ROLLOUT, siteIndex, nextInterval, 1), true);
       }
       BatchKey oldest = window.getFirst();
@@ -104,10 +104,22 @@ final class SiteWriter {
 
   private void streamEvents(long startNanos, CountDownLatch stop) {
     if (scenario.workload() == Scenario.Workload.SALE && siteIndex == 0) {
-      streamEvent(BatchKey.Kind.SALE, true, startNanos + scenario.computeOffsetNanos(0.25), stop);
-      streamEvent(BatchKey.Kind.SALE, false, startNanos + scenario.computeOffsetNanos(0.75), stop);
+      streamEvent(
+          BatchKey.Kind.SALE,
+          true,
+          startNanos + scenario.computeOffsetNanos(Scenario.SALE_START),
+          stop);
+      streamEvent(
+          BatchKey.Kind.SALE,
+          false,
+          startNanos + scenario.computeOffsetNanos(Scenario.SALE_EXPIRY_START),
+          stop);
     } else if (scenario.workload() == Scenario.Workload.GROWTH) {
-      streamEvent(BatchKey.Kind.LAUNCH, true, startNanos + scenario.computeOffsetNanos(0.5), stop);
+      streamEvent(
+          BatchKey.Kind.LAUNCH,
+          true,
+          startNanos + scenario.computeOffsetNanos(Scenario.LAUNCH_START),
+          stop);
     }
   }
 
@@ -115,7 +127,8 @@ final class SiteWriter {
   private void streamEvent(
       BatchKey.Kind kind, boolean insert, long startNanos, CountDownLatch stop) {
     for (int index = 0; index < BatchKey.EVENT_INTERVALS; index++) {
-      double fraction = 0.25 * (index + random.nextDouble(0.5)) / BatchKey.EVENT_INTERVALS;
+      double fraction =
+          Scenario.EVENT_LENGTH * (index + random.nextDouble(0.5)) / BatchKey.EVENT_INTERVALS;
       if (Tasks.waitUntil(startNanos + scenario.computeOffsetNanos(fraction), stop)) {
         sendOperation(new BatchKey(kind, siteIndex, firstEventInterval + index, 1), insert);
       }
