@@ -17,9 +17,7 @@ final class MeteredLink {
   }
 
   private synchronized void addVector(SparseVector vector, long[] totals) {
-    for (int index = 0; index < vector.size(); index++) {
-      totals[(int) vector.keys()[index]] += vector.values()[index];
-    }
+    vector.addTo(totals);
   }
 
   /** Returns the payload bytes since the last call. */

@@ -4,8 +4,7 @@ import static io.bordermine.workload.generator.Chain.WINDOW_INTERVALS;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
-import io.bordermine.counting.CandidateSink;
-import io.bordermine.counting.CountList;
+import io.bordermine.counting.CandidateCollector;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ItemsetMiner;
 import io.bordermine.counting.PlanCounter;
@@ -114,25 +113,11 @@ public final class QuotaSweep implements Runnable {
   }
 
   private Counts countWindow(PlanCounter counter, List<Segment> window) {
-    List<SparseVector> chunks = new ArrayList<>();
     int lowestQuota = (int) (0.5 * floorSupport * Segment.countBaskets(window));
-    var sink =
-        new CandidateSink() {
-          @Override
-          public int getWatermark() {
-            return lowestQuota;
-          }
-
-          @Override
-          public void acceptCandidates(CountList candidates) {
-            chunks.add(candidates.toVector());
-          }
-        };
-    var counts = counter.count(window, sink, ScanContext.SEQUENTIAL);
+    var collector = new CandidateCollector(lowestQuota);
+    var counts = counter.count(window, collector, ScanContext.SEQUENTIAL);
     return new Counts(
-        counts.basketCount(),
-        counts.tracked().toVector(),
-        chunks.stream().reduce(SparseVector.EMPTY, SparseVector::add));
+        counts.basketCount(), counts.tracked().toVector(), collector.getCandidates().toVector());
   }
 
   private long[] selectPolls(Setting setting, List<Counts> sites) {

@@ -84,11 +84,7 @@ final class SiteWorkload {
               .map(Map.Entry::getKey)
               .toList();
       SparseVector excesses = VectorCodec.decode(reply.getExcesses());
-      long[] keys =
-          IntStream.range(0, excesses.size())
-              .filter(index -> excesses.values()[index] >= pollExcess)
-              .mapToLong(index -> excesses.keys()[index])
-              .toArray();
+      long[] keys = excesses.mapValues((_, excess) -> excess >= pollExcess ? excess : 0).keys();
       int size = sample.getPlan().size();
       int[] expandedIndexes = IntStream.range(size, size + names.size() + keys.length).toArray();
       delta = new PlanDelta(delta.quotaSupport(), names, keys, expandedIndexes);
