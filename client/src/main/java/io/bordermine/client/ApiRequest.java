@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param target the encoded path and query string
  */
 public record ApiRequest(String method, String target, @Nullable RequestBody body) {
+  public static ApiRequest createGet(String path) {
+    return new ApiRequest("GET", path, null);
+  }
+
   /** Creates a GET request. A parameter whose value is a collection is repeated. */
   public static ApiRequest createGet(String path, Map<String, ?> parameters) {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -29,6 +30,7 @@ public final class BordermineClient implements AutoCloseable {
   private static final Duration DEFAULT_QUERY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration QUERY_TIMEOUT_MARGIN = Duration.ofSeconds(10);
   private static final Duration SITE_IDLE_TIMEOUT = Duration.ofMinutes(1);
+  private static final int MAX_DOWNLOAD_ATTEMPTS = 3;
 
   private final ClientSettings settings;
   private final HttpTransport transport;
@@ -121,6 +123,23 @@ public final class BordermineClient implements AutoCloseable {
           }
           throw new EOFException("the stream ended before the exact answer");
         });
+  }
+
+  /**
+   * Runs a query and then {@code download} with its exact answer. A result is lost with its
+   * coordinator, so both are repeated after {@code RESULT_EXPIRED}.
+   */
+  public <T> T runQueryAndDownload(
+      Map<String, ?> query, Consumer<QueryAnswer> onAnswer, Function<QueryAnswer, T> download) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return download.apply(runQuery(query, onAnswer));
+      } catch (BordermineException e) {
+        if (e.getCode() != ErrorCode.RESULT_EXPIRED || attempt == MAX_DOWNLOAD_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Downloads a whole result. After {@code RESULT_EXPIRED}, run the query again. */

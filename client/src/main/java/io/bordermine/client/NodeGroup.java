@@ -77,16 +77,10 @@ final class NodeGroup {
         }
         long remainingMillis = Math.max(0, (deadlineNanos - System.nanoTime()) / 1_000_000);
         if (remainingMillis == 0 && attempt + 1 >= urls.size()) {
-          // The primary's REPLICA_UNAVAILABLE says more than the replica's refused connection.
-          throw Arrays.stream(failures)
-              .filter(error -> error.getCode() != ErrorCode.UNAVAILABLE)
-              .findFirst()
-              .orElse(failures[0]);
+          throw selectReportedFailure(failures);
         }
-        if (attempt == LOGGED_ATTEMPT && !failureLogged.getAndSet(true)) {
-          // A static logger would add the initialization of logging to every command.
-          LoggerFactory.getLogger(NodeGroup.class)
-              .warn("{}; retrying for up to {} s", failure.getMessage(), retryTimeout.toSeconds());
+        if (attempt == LOGGED_ATTEMPT) {
+          logFailureOnce(failure);
         }
         Thread.sleep(Math.min(delayMillis, remainingMillis));
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
@@ -94,6 +88,22 @@ final class NodeGroup {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new BordermineException(ErrorCode.UNAVAILABLE, "the request was interrupted");
+    }
+  }
+
+  /** A primary's {@code REPLICA_UNAVAILABLE} is more specific than a refused connection. */
+  private static BordermineException selectReportedFailure(BordermineException[] failures) {
+    return Arrays.stream(failures)
+        .filter(error -> error.getCode() != ErrorCode.UNAVAILABLE)
+        .findFirst()
+        .orElse(failures[0]);
+  }
+
+  private void logFailureOnce(BordermineException failure) {
+    if (!failureLogged.getAndSet(true)) {
+      // A static logger would add the initialization of logging to every command.
+      LoggerFactory.getLogger(NodeGroup.class)
+          .warn("{}; retrying for up to {} s", failure.getMessage(), retryTimeout.toSeconds());
     }
   }
 

@@ -30,7 +30,7 @@ public final class CatalogCommand implements Runnable {
   public void run() {
     if (file == null) {
       OutputOptions.printText(
-          connection.callCoordinator(ApiRequest.createGet("/v1/catalog", Map.of())) + "\n");
+          connection.callCoordinator(ApiRequest.createGet("/v1/catalog")) + "\n");
     } else {
       RequestBody body = RequestBody.ofJson(Map.of("items", CatalogReader.readItems(file)));
       JsonNode reply = connection.callCoordinator(new ApiRequest("PUT", "/v1/catalog", body));

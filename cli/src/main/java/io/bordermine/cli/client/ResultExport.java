@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,7 +23,6 @@ import picocli.CommandLine.Option;
 /** The options and steps that {@code query} and {@code rules} share: query, download, write. */
 final class ResultExport {
   private static final int TERMINAL_ROW_COUNT = 30;
-  private static final int MAX_QUERY_ATTEMPTS = 3;
   private static final int BLOCK_BYTES = 1 << 20;
 
   @Option(
@@ -71,26 +71,22 @@ final class ResultExport {
       fields.put("timeoutMs", Math.round(1000 * timeoutSeconds));
     }
     try (BordermineClient client = connection.createClient()) {
-      for (int attempt = 1; ; attempt++) {
-        try {
-          writeResult(client, client.runQuery(fields, this::reportAnswer), subresource, parameters);
-          return;
-        } catch (BordermineException e) {
-          if (approximateAllowed
-              && lastAnswer != null
-              && (e.getCode() == ErrorCode.TIMEOUT || e.getCode() == ErrorCode.SITE_UNREACHABLE)) {
-            writeResult(client, lastAnswer, subresource, parameters);
-          }
-          // A result is lost with its coordinator, and the next leader computes it again.
-          if (e.getCode() != ErrorCode.RESULT_EXPIRED || attempt == MAX_QUERY_ATTEMPTS) {
-            throw e;
-          }
+      Function<QueryAnswer, List<byte[]>> download =
+          answer -> downloadResult(client, answer, subresource, parameters);
+      try {
+        writeBlocks(client.runQueryAndDownload(fields, this::reportAnswer, download));
+      } catch (BordermineException e) {
+        if (approximateAllowed
+            && lastAnswer != null
+            && (e.getCode() == ErrorCode.TIMEOUT || e.getCode() == ErrorCode.SITE_UNREACHABLE)) {
+          writeBlocks(download.apply(lastAnswer));
         }
+        throw e;
       }
     }
   }
 
-  private void writeResult(
+  private List<byte[]> downloadResult(
       BordermineClient client,
       QueryAnswer answer,
       String subresource,
@@ -105,10 +101,12 @@ final class ResultExport {
           "Showing at most " + TERMINAL_ROW_COUNT + " rows; pass --limit or --output for more.");
     }
     // The download completes before any output, so that a failover never leaves partial output.
-    List<byte[]> blocks =
-        client.callCoordinator(
-            ApiRequest.createGet("/v1/results/" + answer.resultId() + subresource, allParameters),
-            ResultExport::readBlocks);
+    return client.callCoordinator(
+        ApiRequest.createGet("/v1/results/" + answer.resultId() + subresource, allParameters),
+        ResultExport::readBlocks);
+  }
+
+  private void writeBlocks(List<byte[]> blocks) {
     output.writeOutput(stream -> {
       for (byte[] block : blocks) {
         stream.write(block);

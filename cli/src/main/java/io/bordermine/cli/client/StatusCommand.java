@@ -4,7 +4,6 @@ import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +28,7 @@ public final class StatusCommand implements Runnable {
 
   @Override
   public void run() {
-    JsonNode status = connection.callCoordinator(ApiRequest.createGet("/v1/status", Map.of()));
+    JsonNode status = connection.callCoordinator(ApiRequest.createGet("/v1/status"));
     OutputOptions.printText((json ? status.toString() : formatStatus(status)) + "\n");
   }
 
@@ -51,24 +50,8 @@ public final class StatusCommand implements Runnable {
             .formatted(
                 status.path("basketCount"),
                 age.isNumber() ? "%.1f s".formatted(age.asDouble() / 1000) : "unknown"));
-    for (JsonNode tier : status.path("tiers")) {
-      lines.add(
-          "tier         floor %.3g%%, %s tracked itemsets%s"
-              .formatted(
-                  100 * tier.path("floorSupport").asDouble(),
-                  tier.path("trackedItemsetCount"),
-                  tier.path("ready").asBoolean() ? "" : ", building"));
-    }
-    for (JsonNode set : status.path("frequentSets")) {
-      lines.add(
-          "frequent set %s itemsets at %s, age %.1f s"
-              .formatted(
-                  set.path("itemsetCount"),
-                  set.has("minCount")
-                      ? "count " + set.path("minCount")
-                      : "%.3g%%".formatted(100 * set.path("minSupport").asDouble()),
-                  set.path("ageMs").asDouble() / 1000));
-    }
+    status.path("tiers").forEach(tier -> lines.add(formatTier(tier)));
+    status.path("frequentSets").forEach(set -> lines.add(formatFrequentSet(set)));
     boolean listsAll = all || sites.size() <= MAX_LISTED_HEALTHY_SITES;
     List<String> rows =
         sites
@@ -84,6 +67,23 @@ public final class StatusCommand implements Runnable {
       lines.addAll(rows);
     }
     return String.join("\n", lines);
+  }
+
+  private static String formatTier(JsonNode tier) {
+    return "tier         floor %.3g%%, %s tracked itemsets%s"
+        .formatted(
+            100 * tier.path("floorSupport").asDouble(),
+            tier.path("trackedItemsetCount"),
+            tier.path("ready").asBoolean() ? "" : ", building");
+  }
+
+  private static String formatFrequentSet(JsonNode set) {
+    String threshold =
+        set.has("minCount")
+            ? "count " + set.path("minCount")
+            : "%.3g%%".formatted(100 * set.path("minSupport").asDouble());
+    return "frequent set %s itemsets at %s, age %.1f s"
+        .formatted(set.path("itemsetCount"), threshold, set.path("ageMs").asDouble() / 1000);
   }
 
   private static String formatSite(JsonNode site) {

@@ -40,8 +40,7 @@ final class MembershipCommands {
 
     @Override
     public void run() {
-      JsonNode membership =
-          connection.callCoordinator(ApiRequest.createGet("/v1/membership", Map.of()));
+      JsonNode membership = connection.callCoordinator(ApiRequest.createGet("/v1/membership"));
       if (json) {
         System.out.println(membership);
       } else {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Kills and pauses the processes of a cluster on this machine. */
 record LocalFaults(LocalCluster cluster, BordermineClient client) {
@@ -44,10 +43,7 @@ record LocalFaults(LocalCluster cluster, BordermineClient client) {
 
   private void crashLeader(Duration duration) throws IOException, InterruptedException {
     String leader =
-        client
-            .callCoordinator(ApiRequest.createGet("/v1/status", Map.of()))
-            .path("coordinator")
-            .asString();
+        client.callCoordinator(ApiRequest.createGet("/v1/status")).path("coordinator").asString();
     // Without a follower, the restart is what is measured.
     crashProcess(
         leader, cluster.getConfiguration().queryUrls().size() == 1 ? Duration.ZERO : duration);

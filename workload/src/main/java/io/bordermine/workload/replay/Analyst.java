@@ -3,7 +3,6 @@ package io.bordermine.workload.replay;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.workload.history.ReceivedAnswer;
 import io.bordermine.workload.replay.ResultSpool.Chunk;
 import java.math.BigDecimal;
@@ -15,7 +14,6 @@ import java.util.SplittableRandom;
 /** One analyst, with an HTTP client of its own so that downloads share no selector thread. */
 final class Analyst implements AutoCloseable {
   private static final double THINK_TIME_LOG_DEVIATION = 0.7;
-  private static final int MAX_ATTEMPTS = 3;
 
   private final Scenario scenario;
   private final BordermineClient client;
@@ -72,21 +70,10 @@ final class Analyst implements AutoCloseable {
   private List<Chunk> fetchExactResult(BigDecimal support, List<ReceivedAnswer> answers) {
     Map<String, String> query =
         Map.of("minSupport", support.toPlainString(), "allowLag", scenario.allowLag());
-    for (int attempt = 1; ; attempt++) {
-      String resultId =
-          client
-              .runQuery(
-                  query, line -> answers.add(new ReceivedAnswer(System.nanoTime(), line, null)))
-              .resultId();
-      try {
-        return downloadResult(resultId);
-      } catch (BordermineException e) {
-        // A result is lost with its coordinator. The repeated query adds to the same wait.
-        if (e.getCode() != ErrorCode.RESULT_EXPIRED || attempt == MAX_ATTEMPTS) {
-          throw e;
-        }
-      }
-    }
+    return client.runQueryAndDownload(
+        query,
+        line -> answers.add(new ReceivedAnswer(System.nanoTime(), line, null)),
+        exact -> downloadResult(exact.resultId()));
   }
 
   private ReceivedAnswer downloadApproximateResult(ReceivedAnswer answer) {

@@ -69,7 +69,7 @@ final class ClusterCounters implements AutoCloseable {
       String text =
           client.callSite(
               process.id(),
-              ApiRequest.createGet("/metrics", Map.of()),
+              ApiRequest.createGet("/metrics"),
               body -> new String(body.readAllBytes(), UTF_8));
       for (Matcher line = COUNTER.matcher(text); line.find(); ) {
         addSeries(

@@ -101,7 +101,7 @@ public final class SiteWorker implements AutoCloseable {
 
   private <T> T fetchDocument(String path, Class<T> type) {
     return exchange.callCoordinator(
-        ApiRequest.createGet(path, Map.of()), body -> Exchange.decodeDocument(body, type));
+        ApiRequest.createGet(path), body -> Exchange.decodeDocument(body, type));
   }
 
   private void uploadDocument(String path, Object document) {
