@@ -138,10 +138,6 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
                 : Optional.of("the first membership is not stored yet"));
   }
 
-  public boolean isReady() {
-    return findProblem().isEmpty();
-  }
-
   @Override
   public void close() {
     log.close();

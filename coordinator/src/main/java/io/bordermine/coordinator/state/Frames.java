@@ -17,6 +17,8 @@ final class Frames {
   static final int CHUNK_BYTES = 4 << 20;
 
   private static final int FORMAT_VERSION = 1;
+  private static final int VERSION_OFFSET = 4;
+  private static final int LENGTH_OFFSET = 8;
 
   private Frames() {}
 
@@ -44,13 +46,13 @@ final class Frames {
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     file.read(offset, header);
-    int length = header.getInt(8);
+    int length = header.getInt(LENGTH_OFFSET);
     if (length < 0 || length > available) {
       return Optional.empty();
     }
     byte[] payload = new byte[length];
     file.read(offset + HEADER_BYTES, ByteBuffer.wrap(payload));
-    int version = header.getInt(4);
+    int version = header.getInt(VERSION_OFFSET);
     if (!header.flip().equals(createHeader(version, payload))) {
       return Optional.empty();
     }
@@ -82,9 +84,11 @@ final class Frames {
 
   private static ByteBuffer createHeader(int version, byte[] payload) {
     ByteBuffer header =
-        ByteBuffer.allocate(HEADER_BYTES).putInt(4, version).putInt(8, payload.length);
+        ByteBuffer.allocate(HEADER_BYTES)
+            .putInt(VERSION_OFFSET, version)
+            .putInt(LENGTH_OFFSET, payload.length);
     CRC32C checksum = new CRC32C();
-    checksum.update(header.array(), 4, HEADER_BYTES - 4);
+    checksum.update(header.array(), VERSION_OFFSET, HEADER_BYTES - VERSION_OFFSET);
     checksum.update(payload);
     return header.putInt(0, (int) checksum.getValue());
   }

@@ -56,8 +56,7 @@ final class RaftNode implements Closeable {
     transport = new RaftTransport(runtime, settings.peers(), gate);
     threads = new RaftThreadGroup(settings.id());
     stateMachine = new RaftStateMachine(onRoleChange);
-    Path logDirectory =
-        settings.directory().resolve(RaftSettings.GROUP_ID.getUuid().toString(), "current");
+    Path logDirectory = settings.getLogDirectory();
     // The stored copy of the group has no checksum, and the group never changes.
     Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
     // Ratis empties this file when a write of it fails. The gate makes a lost term harmless.

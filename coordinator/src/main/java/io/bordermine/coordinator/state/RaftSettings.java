@@ -40,6 +40,11 @@ public record RaftSettings(String id, List<NodeEndpoint> peers, Path directory) 
     return peers.stream().map(NodeEndpoint::getId).toList();
   }
 
+  /** Returns the directory in which Ratis keeps the log segments and the current term. */
+  Path getLogDirectory() {
+    return directory.resolve(GROUP_ID.getUuid().toString(), "current");
+  }
+
   RaftGroup createGroup() {
     return RaftGroup.valueOf(
         GROUP_ID,

@@ -31,7 +31,7 @@ class PublishBenchmark {
                 network, new FileDisk(directory.resolve("single-" + siteCount)));
         CoordinatorStore store =
             CoordinatorStore.openSingle(runtime, "single", StoreFixtures.createSites(siteCount));
-        RaftGroupFixture.waitUntil(store::isReady);
+        RaftGroupFixture.waitUntil(() -> store.findProblem().isEmpty());
         printLatencies("1 coordinator", siteCount, cut -> store.publish(1, 1, cut).join());
       }
       try (var group = new RaftGroupFixture(directory.resolve("raft-" + siteCount), siteCount)) {

@@ -24,6 +24,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
@@ -53,6 +54,12 @@ final class RaftGroupFixture implements AutoCloseable {
     }
   }
 
+  static <T> T waitForValue(Supplier<Optional<T>> findValue) throws InterruptedException {
+    List<T> found = new ArrayList<>();
+    waitUntil(() -> findValue.get().map(found::add).isPresent());
+    return found.getFirst();
+  }
+
   Optional<Member> findLeader() {
     return members.stream()
         .filter(member -> !member.isolated && member.findState().isPresent())
@@ -60,13 +67,11 @@ final class RaftGroupFixture implements AutoCloseable {
   }
 
   Member waitForLeader() throws InterruptedException {
-    List<Member> found = new ArrayList<>();
-    waitUntil(() -> findLeader().map(found::add).isPresent());
-    return found.getFirst();
+    return waitForValue(this::findLeader);
   }
 
   void waitUntilReady() throws InterruptedException {
-    waitUntil(() -> members.stream().allMatch(member -> member.getStore().isReady()));
+    waitUntil(() -> members.stream().allMatch(Member::isReady));
   }
 
   List<Member> getOthers(Member excluded) {
@@ -112,13 +117,17 @@ final class RaftGroupFixture implements AutoCloseable {
               .build();
     }
 
+    RaftSettings createSettings() {
+      List<NodeEndpoint> peers = getOthers(this).stream().map(peer -> peer.endpoint).toList();
+      return new RaftSettings(id, peers, dataDirectory.resolve("raft"));
+    }
+
     void start() throws IOException {
       ProcessExecutors executors = new ProcessExecutors(1, 1);
-      List<NodeEndpoint> peers = getOthers(this).stream().map(peer -> peer.endpoint).toList();
       CoordinatorStore store =
           CoordinatorStore.openReplicated(
               executors.createRuntime(this, new FileDisk(dataDirectory)),
-              new RaftSettings(id, peers, dataDirectory.resolve("raft")),
+              createSettings(),
               StoreFixtures.createSites(siteCount));
       run = Optional.of(new Run(executors, store, new StoreFixtures.RoleRecorder(store)));
     }
@@ -135,6 +144,10 @@ final class RaftGroupFixture implements AutoCloseable {
 
     CoordinatorStore getStore() {
       return run.orElseThrow().store;
+    }
+
+    boolean isReady() {
+      return getStore().findProblem().isEmpty();
     }
 
     Optional<LeaderState> findState() {

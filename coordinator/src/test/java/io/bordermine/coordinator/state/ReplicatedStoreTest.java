@@ -31,9 +31,7 @@ class ReplicatedStoreTest {
   @TempDir Path directory;
 
   private static LeaderState waitForState(RaftGroupFixture group) throws InterruptedException {
-    List<LeaderState> found = new ArrayList<>();
-    waitUntil(() -> group.findLeader().flatMap(Member::findState).map(found::add).isPresent());
-    return found.getFirst();
+    return RaftGroupFixture.waitForValue(() -> group.findLeader().flatMap(Member::findState));
   }
 
   @Test
@@ -128,8 +126,7 @@ class ReplicatedStoreTest {
   }
 
   private static Path getLogDirectory(Member member) {
-    return member.dataDirectory.resolve(
-        "raft", RaftSettings.GROUP_ID.getUuid().toString(), "current");
+    return member.createSettings().getLogDirectory();
   }
 
   @Test
@@ -201,7 +198,7 @@ class ReplicatedStoreTest {
         survivor.stop();
         survivor.wipeDisk();
         survivor.start();
-        waitUntil(survivor.getStore()::isReady);
+        waitUntil(survivor::isReady);
         assertEquals(cut, survivor.getStore().getState().getPublishedCut());
       }
       Cut cut = group.publishNextCut();
@@ -229,7 +226,7 @@ class ReplicatedStoreTest {
           Files.write(file, bytes);
         }
         follower.start();
-        waitUntil(follower.getStore()::isReady);
+        waitUntil(follower::isReady);
         assertEquals(cut, follower.getStore().getState().getPublishedCut());
       }
       for (Member member : group.members) {
