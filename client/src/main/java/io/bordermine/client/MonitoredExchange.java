@@ -16,7 +16,7 @@ import java.util.concurrent.Future;
 
 /**
  * One HTTP exchange that fails when its server stops responding. A cold query and a paused or
- * partitioned server are both silent, so a health check on a second connection tells them apart.
+ * partitioned server are both silent, so a health check on a second connection distinguishes them.
  */
 final class MonitoredExchange implements AutoCloseable {
   private static final int MAX_MONITORED_BODY_BYTES = 1 << 18;

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** {@code backup}. */
+/** The command {@code backup}. */
 @Command(
     name = "backup",
     description = "Copies and verifies a site's log. The node may be running.")

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** {@code restore}. */
+/** The command {@code restore}. */
 @Command(
     name = "restore",
     description =

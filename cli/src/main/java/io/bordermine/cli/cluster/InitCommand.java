@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code cluster init}. */
+/** The command {@code cluster init}. */
 @Command(
     name = "init",
     description =

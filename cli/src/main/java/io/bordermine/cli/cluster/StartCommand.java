@@ -15,7 +15,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code cluster start}. */
+/** The command {@code cluster start}. */
 @Command(
     name = "start",
     description =

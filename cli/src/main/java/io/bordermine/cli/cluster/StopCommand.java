@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code cluster stop}. */
+/** The command {@code cluster stop}. */
 @Command(name = "stop", description = "Stops a cluster's processes on this machine. Data is kept.")
 final class StopCommand implements Callable<Integer> {
   @Option(

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code node}. */
+/** The command {@code node}. */
 @Command(name = "node", description = "Runs one process of a cluster in the foreground.")
 public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--cluster", paramLabel = "FILE", required = true, description = "cluster.json.")

@@ -164,7 +164,10 @@ public final class ReplayCommand implements Callable<Integer> {
     if (jsonFile != null) {
       JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(jsonFile, report);
     }
-    return report.violations().isEmpty() ? (report.errors().isEmpty() ? 0 : 3) : 1;
+    if (!report.violations().isEmpty()) {
+      return 1;
+    }
+    return report.errors().isEmpty() ? 0 : 3;
   }
 
   private List<Integer> selectSiteIndexes() {

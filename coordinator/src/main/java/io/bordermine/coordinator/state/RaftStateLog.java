@@ -130,7 +130,7 @@ final class RaftStateLog implements StateLog {
     }
   }
 
-  /** Keeps a full disk from being taken for a corrupt one. Free space does not reflect a quota. */
+  /** Distinguishes a full disk from a corrupt one. Free space does not reflect a quota. */
   private boolean checkWritable(Path directory) throws IOException {
     if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES) {
       failure = "the disk of " + directory + " has fewer than " + MIN_FREE_BYTES + " free bytes";

@@ -66,7 +66,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   /** Keeps this leader from stepping down while a live follower waits for a slow disk. */
   void recordFollowerContact(String peerId) {
     LogAppender appender = appenders.get(peerId);
-    // Ratis times its heartbeats by the same field, so an idle appender is left alone.
+    // Ratis times its heartbeats by the same field, so it is updated only during a call.
     if (appender != null && requireNonNull(channels.get(peerId)).hasCallInFlight()) {
       appender.getFollower().updateLastRpcResponseTime();
     }

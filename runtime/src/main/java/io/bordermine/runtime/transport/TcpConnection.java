@@ -32,7 +32,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private static final long MAX_QUEUED_BYTES = 2L * TcpNetwork.MAX_MESSAGE_BYTES;
   private static final int QUEUE_ENTRY_BYTES = 64;
 
-  // Silence is counted in ticks, so that a process that was paused does not blame its peers.
+  // Silence is counted in ticks, so that a pause of this process does not time out its peers.
   private static final int KEEPALIVE_TICKS = 2;
   private static final int SILENCE_TIMEOUT_TICKS = 8;
 

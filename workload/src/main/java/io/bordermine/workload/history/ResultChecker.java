@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * superset, whose counts move from cut to cut by the batches in between.
  */
 final class ResultChecker {
-  /** In smaller windows, one answer's low count can be too low for another answer's baskets. */
+  /** Below this, one answer's minCount can yield too many itemsets at another answer's cut. */
   private static final int MIN_SHARED_BASKETS = 50_000;
 
   private static final double MAX_SHARED_TURNOVER = 0.25;

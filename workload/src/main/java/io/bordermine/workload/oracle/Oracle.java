@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * and neither does a site without a log.
  */
 public record Oracle(Map<String, List<LogEntry>> logs, BatchSource source) {
-  /** Fewer baskets do not repay a thread's own array of counts. */
+  /** With fewer baskets, allocating and merging a thread's counts costs more than it saves. */
   private static final int MIN_BASKETS_PER_THREAD = 20_000;
 
   private record Change(BatchReference batch, int weight, long basketCount) {}
