@@ -7,7 +7,6 @@ import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,10 +52,7 @@ public final class ErrorResponses {
       // A normal end of the body would make a truncated result look complete. After
       // ServletChannel.abort, Javalin would treat the request as asynchronous and throw.
       LOGGER.debug("aborting a committed response", failure);
-      ServletContextRequest.getServletContextRequest(context.req())
-          .getServletChannel()
-          .getEndPoint()
-          .close(failure);
+      Requests.getEndPoint(context).close(failure);
       return;
     }
     BordermineException error = toPublicError(failure);

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.LocalConnector;
@@ -41,10 +40,6 @@ public final class HttpServer implements AutoCloseable {
 
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final String ROUTE_ATTRIBUTE = "bordermine.route";
-  private static final Duration[] LATENCY_BUCKETS =
-      LongStream.of(10, 50, 200, 1000, 2000, 5000, 30_000)
-          .mapToObj(Duration::ofMillis)
-          .toArray(Duration[]::new);
 
   private final Options options;
   private final Routes routes = new Routes();
@@ -205,9 +200,9 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private Timer createLatencyTimer(Map.Entry<String, Integer> routeAndStatus) {
-    return Timer.builder("bordermine.http.request")
+    return LatencyTimers.createBuilder(
+            "bordermine.http.request", 10, 50, 200, 1000, 2000, 5000, 30_000)
         .tags("route", routeAndStatus.getKey(), "status", routeAndStatus.getValue().toString())
-        .serviceLevelObjectives(LATENCY_BUCKETS)
         .register(options.metrics());
   }
 }

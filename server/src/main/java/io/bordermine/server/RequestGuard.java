@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +35,7 @@ final class RequestGuard {
 
   /** Runs the handler of {@code route} if the request has the access that it requires. */
   void handleRequest(Context context, Routes.Route route) throws Exception {
-    EndPoint socket =
-        ServletContextRequest.getServletContextRequest(context.req())
-            .getConnectionMetaData()
-            .getConnection()
-            .getEndPoint();
+    EndPoint socket = Requests.getEndPoint(context);
     if (credentials == null) {
       checkBrowserHeaders(context, route.access());
     } else if (route.access() != Access.PUBLIC) {

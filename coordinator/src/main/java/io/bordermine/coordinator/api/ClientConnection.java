@@ -2,13 +2,13 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.BufferUtil;
 
@@ -23,10 +23,7 @@ final class ClientConnection {
 
   /** The request body must already be consumed. */
   ClientConnection(Context context) {
-    endPoint =
-        ServletContextRequest.getServletContextRequest(context.req())
-            .getServletChannel()
-            .getEndPoint();
+    endPoint = Requests.getEndPoint(context);
   }
 
   /** Ends a request whose client is gone. */

@@ -2,9 +2,9 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
-import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -39,13 +39,13 @@ public record LeaderRouter(
     if (leader.equals(Optional.of(localId))) {
       return false;
     }
-    redirectRequest(
-        context,
+    URI leaderUrl =
         leader
             .map(urlsById::get)
             .orElseThrow(() ->
                 new BordermineException(
-                    ErrorCode.UNAVAILABLE, localId + " knows of no leading coordinator")));
+                    ErrorCode.UNAVAILABLE, localId + " knows of no leading coordinator"));
+    Requests.redirectRequest(context, leaderUrl.toString());
     return true;
   }
 
@@ -55,7 +55,7 @@ public record LeaderRouter(
     if (url == null || id.equals(localId) || isStopped(url)) {
       return false;
     }
-    redirectRequest(context, url);
+    Requests.redirectRequest(context, url.toString());
     return true;
   }
 
@@ -67,10 +67,5 @@ public record LeaderRouter(
       // After a timeout the client may still reach it.
       return e instanceof ConnectException;
     }
-  }
-
-  private static void redirectRequest(Context context, URI baseUrl) {
-    String query = context.queryString() == null ? "" : "?" + context.queryString();
-    context.redirect(baseUrl + context.path() + query, HttpStatus.TEMPORARY_REDIRECT);
   }
 }

@@ -14,6 +14,7 @@ import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
+import io.bordermine.server.LatencyTimers;
 import io.javalin.http.Context;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -22,7 +23,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /** Serves {@code POST /v1/queries}. */
 final class QueryEndpoint {
@@ -55,11 +55,9 @@ final class QueryEndpoint {
   }
 
   private static Timer createTimer(String name, MeterRegistry metrics) {
-    Duration[] buckets =
-        LongStream.of(10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 15_000, 30_000, 120_000)
-            .mapToObj(Duration::ofMillis)
-            .toArray(Duration[]::new);
-    return Timer.builder(name).serviceLevelObjectives(buckets).register(metrics);
+    return LatencyTimers.createBuilder(
+            name, 10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 15_000, 30_000, 120_000)
+        .register(metrics);
   }
 
   void handleQuery(Context context) throws IOException {

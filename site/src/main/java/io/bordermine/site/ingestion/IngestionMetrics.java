@@ -1,6 +1,7 @@
 package io.bordermine.site.ingestion;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.server.LatencyTimers;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.window.AutomaticWindow;
@@ -9,7 +10,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The ingestion, replication and disk metrics of one site copy. */
@@ -24,12 +24,9 @@ final class IngestionMetrics {
     this.registry = registry;
     this.site = site;
     acknowledgements =
-        Timer.builder("bordermine.ingestion.acknowledgement")
+        LatencyTimers.createBuilder(
+                "bordermine.ingestion.acknowledgement", 2, 5, 10, 25, 50, 100, 250, 1000, 5000)
             .description("Time from a parsed write to its durability on both copies")
-            .serviceLevelObjectives(
-                LongStream.of(2, 5, 10, 25, 50, 100, 250, 1000, 5000)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
             .register(registry);
     LogIndex index = log.getIndex();
     addGauge("log.sequence", "Last sequence on this disk", () -> index.getTail().sequence());

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.server.Access;
+import io.bordermine.server.Requests;
 import io.bordermine.server.Routes;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.log.EncodedBatch;
@@ -13,7 +14,6 @@ import io.bordermine.site.log.RecordHeader;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.Header;
-import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -76,8 +76,7 @@ public final class SiteRoutes {
       IngestionService site = findSite(context);
       String primaryUrl = site.getRedirectUrl();
       if (!primaryUrl.isEmpty()) {
-        String query = context.queryString() == null ? "" : "?" + context.queryString();
-        context.redirect(primaryUrl + context.path() + query, HttpStatus.TEMPORARY_REDIRECT);
+        Requests.redirectRequest(context, primaryUrl);
         return;
       }
       try {
