@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * if spilling does not free enough memory, new work is refused.
  */
 final class ResultStore {
-  private static final Logger LOG = LoggerFactory.getLogger(ResultStore.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultStore.class);
   private static final int RESULT_OVERHEAD_BYTES = 512;
 
   /** Spilling leaves this much free for the coordinator's durable state. */
@@ -106,7 +106,7 @@ final class ResultStore {
           return itemsets;
         }
       } catch (IOException e) {
-        LOG.warn("cannot read a spilled result", e);
+        LOGGER.warn("cannot read a spilled result", e);
         throw new BordermineException(
             ErrorCode.RESULT_EXPIRED, "the result was lost to a disk error; repeat the query");
       }
@@ -185,7 +185,7 @@ final class ResultStore {
         try {
           table.deleteFile();
         } catch (IOException e) {
-          LOG.warn("cannot delete a spilled result", e);
+          LOGGER.warn("cannot delete a spilled result", e);
         }
       }
     }
@@ -238,7 +238,7 @@ final class ResultStore {
       }
       return true;
     } catch (IOException e) {
-      LOG.warn("cannot spill a result to {}: {}", spillDirectory, e.toString());
+      LOGGER.warn("cannot spill a result to {}: {}", spillDirectory, e.toString());
       return false;
     }
   }

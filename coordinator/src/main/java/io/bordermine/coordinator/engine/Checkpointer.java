@@ -39,7 +39,6 @@ final class Checkpointer {
 
   void restore() {
     context
-        .runtime()
         .loop()
         .whenComplete(
             store
@@ -93,7 +92,6 @@ final class Checkpointer {
             .map(tier -> new TierCheckpoint.Entry(tier.getFloor(), tier.getCounts().copy()))
             .toList();
     context
-        .runtime()
         .loop()
         .whenComplete(
             CompletableFuture.supplyAsync(

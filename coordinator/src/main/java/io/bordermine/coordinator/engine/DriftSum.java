@@ -98,7 +98,6 @@ final class DriftSum implements Call.Handler {
   @Override
   public void onReply(Reply reply, int[] sites) {
     context
-        .runtime()
         .loop()
         .whenComplete(
             CompletableFuture.supplyAsync(() -> decodeChanges(reply), context.runtime().workers()),

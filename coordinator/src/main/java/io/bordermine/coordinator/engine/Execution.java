@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.server.ErrorResponses;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +72,6 @@ abstract class Execution {
   /** Continues with a result on the event loop, unless the request or the session has ended. */
   final <T> void continueWith(CompletableFuture<T> future, Consumer<T> action) {
     context
-        .runtime()
         .loop()
         .whenComplete(
             future,
@@ -83,7 +83,7 @@ abstract class Execution {
             },
             failure -> {
               if (!session.isClosed()) {
-                request.fail(Failures.toPublicError(failure));
+                request.fail(ErrorResponses.toPublicError(failure));
               }
             });
   }

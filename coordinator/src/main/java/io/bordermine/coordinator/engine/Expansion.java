@@ -14,6 +14,7 @@ import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
+import io.bordermine.server.ErrorResponses;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -197,7 +198,6 @@ final class Expansion {
 
   private <T> void continueWith(CompletableFuture<T> future, Consumer<T> action) {
     context
-        .runtime()
         .loop()
         .whenComplete(
             future,
@@ -308,7 +308,7 @@ final class Expansion {
 
   private void fail(Throwable cause) {
     if (!finished) {
-      failure = Failures.toPublicError(cause);
+      failure = ErrorResponses.toPublicError(cause);
       cancel();
     }
   }

@@ -167,8 +167,6 @@ final class FrequentSetMonitor {
       }
     }
     return new ReportedCut(
-        cut,
-        context.runtime().loop().currentTimeMillis()
-            - TimeUnit.NANOSECONDS.toMillis(maxSilenceNanos));
+        cut, context.loop().currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(maxSilenceNanos));
   }
 }

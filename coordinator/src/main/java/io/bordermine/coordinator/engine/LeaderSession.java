@@ -150,7 +150,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private void scheduleAdvance() {
     if (!advanceScheduled) {
       advanceScheduled = true;
-      context.runtime().loop().execute(this::advance);
+      context.loop().execute(this::advance);
     }
   }
 
@@ -208,7 +208,6 @@ final class LeaderSession implements ChildRegistry.Listener {
     if (!tickScheduled && (!executions.isEmpty() || context.dispatcher().hasOpenCalls())) {
       tickScheduled = true;
       context
-          .runtime()
           .loop()
           .schedule(
               BUSY_TICK,
@@ -224,7 +223,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     if (closed) {
       return;
     }
-    context.runtime().loop().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
+    context.loop().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
     if (!checkpointer.isRestored()) {
       return;
     }
@@ -256,8 +255,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
       children.broadcast(
           DownstreamMessage.newBuilder()
-              .setActivePlans(
-                  plans.toBuilder().setTimeMillis(context.runtime().loop().currentTimeMillis()))
+              .setActivePlans(plans.toBuilder().setTimeMillis(context.loop().currentTimeMillis()))
               .build());
     }
   }

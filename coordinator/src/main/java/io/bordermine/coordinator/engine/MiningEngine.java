@@ -5,6 +5,7 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
@@ -70,8 +71,8 @@ public final class MiningEngine implements QueryEngine {
           @Override
           public void onFollowing() {
             epochs.endTerm();
-            closeSession().forEach(request -> request.fail(Failures.createNotLeadingError()));
-            List.copyOf(watches).forEach(watch -> watch.fail(Failures.createNotLeadingError()));
+            closeSession().forEach(request -> request.fail(createNotLeadingError()));
+            List.copyOf(watches).forEach(watch -> watch.fail(createNotLeadingError()));
           }
         });
   }
@@ -81,6 +82,11 @@ public final class MiningEngine implements QueryEngine {
     return Optional.ofNullable(session)
         .filter(leader -> !leader.isCutCertain())
         .map(_ -> "waiting for every site to confirm the published cut; see /v1/status");
+  }
+
+  private static BordermineException createNotLeadingError() {
+    return new BordermineException(
+        ErrorCode.UNAVAILABLE, "this coordinator does not lead; repeat the request");
   }
 
   private List<ClientRequest> closeSession() {
@@ -122,7 +128,7 @@ public final class MiningEngine implements QueryEngine {
     return CompletableFuture.supplyAsync(
         () -> {
           if (session == null) {
-            throw Failures.createNotLeadingError();
+            throw createNotLeadingError();
           }
           return StatusReport.create(session);
         },
@@ -139,7 +145,7 @@ public final class MiningEngine implements QueryEngine {
         .loop()
         .execute(() -> {
           if (session == null) {
-            request.fail(Failures.createNotLeadingError());
+            request.fail(createNotLeadingError());
           } else {
             session.submit(request);
           }

@@ -59,7 +59,7 @@ sealed class QueryExecution extends Execution permits WatchExecution {
     this.threshold = query.threshold();
     this.onAnswer = onAnswer;
     this.startNanos = context.nanoTime();
-    this.startMillis = context.runtime().loop().currentTimeMillis();
+    this.startMillis = context.loop().currentTimeMillis();
     this.nextApproximationNanos = startNanos + FIRST_ANSWER_DELAY.toNanos();
   }
 

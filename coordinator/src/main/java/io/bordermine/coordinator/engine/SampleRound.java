@@ -52,7 +52,7 @@ final class SampleRound implements Call.Handler {
       groupCount++;
     }
     call.start();
-    context.runtime().loop().schedule(TIMEOUT, this::finish);
+    context.loop().schedule(TIMEOUT, this::finish);
     finishIfComplete();
     return completion;
   }
@@ -76,7 +76,6 @@ final class SampleRound implements Call.Handler {
     onFirstReply.accept(reply, group);
     if (++replyCount == Math.ceilDiv(2 * groupCount, 3)) {
       context
-          .runtime()
           .loop()
           .schedule(MIN_GRACE_PERIOD.plusNanos(context.nanoTime() - startNanos), this::finish);
     }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 
 /**
@@ -14,7 +15,11 @@ record SessionContext(
     SiteDirectory sites,
     RequestDispatcher dispatcher,
     Runnable onProgress) {
+  EventLoop loop() {
+    return runtime.loop();
+  }
+
   long nanoTime() {
-    return runtime.loop().nanoTime();
+    return loop().nanoTime();
   }
 }

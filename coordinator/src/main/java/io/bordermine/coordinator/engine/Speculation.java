@@ -118,7 +118,7 @@ final class Speculation {
     return round
         .start(sketchedSites.stream().map(List::of).toList(), cut)
         .thenApplyAsync(_ -> Strata.divideSites(members, MAX_STRATA), workers)
-        .thenComposeAsync(this::sampleStrata, context.runtime().loop())
+        .thenComposeAsync(this::sampleStrata, context.loop())
         .thenCompose(sums -> sums.selectItemsets(computeMinSupport(sums), workers))
         .thenApplyAsync(this::buildPrediction, workers);
   }

@@ -141,7 +141,7 @@ final class Tier {
       milestone = null;
     }
     if (milestone == null) {
-      milestone = new Milestone(verified, context.runtime().loop().currentTimeMillis());
+      milestone = new Milestone(verified, context.loop().currentTimeMillis());
     }
   }
 
@@ -246,7 +246,6 @@ final class Tier {
             && replies.stream().mapToLong(Reply::getSerializedSize).sum()
                 > MAX_FOREGROUND_REPLY_BYTES;
     context
-        .runtime()
         .loop()
         .whenComplete(
             ReplySum.sumReplies(

@@ -102,7 +102,6 @@ final class TierMonitor {
     evaluating = true;
     evaluationDue = false;
     context
-        .runtime()
         .loop()
         .whenComplete(
             CompletableFuture.supplyAsync(

@@ -9,7 +9,6 @@ import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
-import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;
 import java.util.Collection;
@@ -37,7 +36,6 @@ public final class ChildRegistry {
   private final Map<String, SortedMap<String, SiteCopy>> copiesBySite = new LinkedHashMap<>();
   private final Function<String, Optional<SiteAssignment>> assignments;
   private @Nullable Listener listener;
-  private @Nullable Cancellable acceptor;
 
   /** Receives the children's messages on the event loop. */
   public interface Listener {
@@ -60,14 +58,7 @@ public final class ChildRegistry {
   }
 
   public void start() {
-    acceptor = runtime.network().listen(Uplink.SERVICE, runtime.loop(), LinkHandler::new);
-  }
-
-  public void close() {
-    if (acceptor != null) {
-      acceptor.cancel();
-    }
-    List.copyOf(links).forEach(ChildLink::close);
+    runtime.network().listen(Uplink.SERVICE, runtime.loop(), LinkHandler::new);
   }
 
   /** Sets the listener. Without one, only heartbeats have an effect. */

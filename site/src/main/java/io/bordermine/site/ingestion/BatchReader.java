@@ -2,6 +2,7 @@ package io.bordermine.site.ingestion;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
@@ -83,15 +84,13 @@ final class BatchReader {
           }
         }
         default ->
-            throw new BordermineException(
-                ErrorCode.INVALID_ARGUMENT,
+            throw Validation.createError(
                 "Content-Encoding is " + body.encoding + ", expected gzip or none");
       };
     } catch (IOException e) {
       // Jetty reports a lost connection with a subclass of EOFException.
       throw e instanceof ZipException || e.getClass() == EOFException.class
-          ? new BordermineException(
-              ErrorCode.INVALID_ARGUMENT, "the body is not complete, valid gzip")
+          ? Validation.createError("the body is not complete, valid gzip")
           : new BordermineException(
               ErrorCode.UNAVAILABLE, "cannot read the body: " + e.getMessage());
     }
@@ -105,8 +104,7 @@ final class BatchReader {
     if (mediaType.equals("application/x-ndjson")) {
       return JsonLinesParser.parse(content, limits);
     }
-    throw new BordermineException(
-        ErrorCode.INVALID_ARGUMENT,
+    throw Validation.createError(
         "Content-Type is \"" + contentType + "\", expected text/plain or application/x-ndjson");
   }
 

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * before it reads would otherwise see a reset instead of the reply, and would repeat the request.
  */
 record DrainingHandler(Handler delegate) implements Handler {
-  private static final Logger LOG = LoggerFactory.getLogger(DrainingHandler.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(DrainingHandler.class);
   private static final long MAX_DISCARDED_BYTES = 16L * BatchReader.MAX_BODY_BYTES;
 
   @Override
@@ -48,7 +48,7 @@ record DrainingHandler(Handler delegate) implements Handler {
     try {
       var _ = context.bodyInputStream().skip(MAX_DISCARDED_BYTES);
     } catch (IOException e) {
-      LOG.debug("the client stopped sending its body", e);
+      LOGGER.debug("the client stopped sending its body", e);
     }
   }
 }

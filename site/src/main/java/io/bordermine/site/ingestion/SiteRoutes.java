@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.server.Access;
 import io.bordermine.server.Requests;
 import io.bordermine.server.Routes;
@@ -143,8 +144,7 @@ public final class SiteRoutes {
     String batchId = context.pathParam("batchId");
     int size = batchId.getBytes(UTF_8).length;
     if (size > MAX_BATCH_ID_BYTES) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Validation.createError(
           "batchId has " + size + " bytes, above the limit of " + MAX_BATCH_ID_BYTES);
     }
     return batchId;
@@ -171,7 +171,6 @@ public final class SiteRoutes {
 
   private static BordermineException createParameterError(
       String name, String value, String expected) {
-    return new BordermineException(
-        ErrorCode.INVALID_ARGUMENT, name + " is \"" + value + "\", expected " + expected);
+    return Validation.createError(name + " is \"" + value + "\", expected " + expected);
   }
 }

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs blocking tasks one at a time, in order. Calls and callbacks are on the event loop. */
 public final class DiskQueue {
-  private static final Logger LOG = LoggerFactory.getLogger(DiskQueue.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskQueue.class);
 
   private final NodeRuntime runtime;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -58,7 +58,7 @@ public final class DiskQueue {
       String reason = e.getClass() == IOException.class ? e.getMessage() : e.toString();
       return () -> onFailure.accept(String.valueOf(reason));
     } catch (RuntimeException e) {
-      LOG.error("disk task failed", e);
+      LOGGER.error("disk task failed", e);
       return () -> onFailure.accept("internal error: " + e);
     }
   }

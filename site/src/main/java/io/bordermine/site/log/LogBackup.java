@@ -3,6 +3,7 @@ package io.bordermine.site.log;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
@@ -26,7 +27,7 @@ public final class LogBackup {
       throw new BordermineException(ErrorCode.NOT_FOUND, source + " holds no log");
     }
     if (Files.exists(target)) {
-      throw new BordermineException(ErrorCode.INVALID_ARGUMENT, target + " already exists");
+      throw Validation.createError(target + " already exists");
     }
     Path parent = target.toAbsolutePath().resolveSibling("");
     Disk parentDisk = new FileDisk(parent);

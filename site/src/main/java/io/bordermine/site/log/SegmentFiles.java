@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** The segment files of one log, numbered in order of creation. Thread-safe. */
 final class SegmentFiles {
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   private static final Pattern NAME = Pattern.compile("[0-9]{12}\\.log");
   private static final String TEMPORARY_NAME = "compaction.tmp";
 
@@ -96,7 +96,7 @@ final class SegmentFiles {
     if (frame == null
         || frame.payload() != SegmentFormat.Payload.INTACT
         || !frame.header().equals(entry.header())) {
-      LOG.warn("{}: record {} in {} is corrupt", site, sequence, formatName(entry.segment()));
+      LOGGER.warn("{}: record {} in {} is corrupt", site, sequence, formatName(entry.segment()));
       index.replaceEntry(entry, entry.withoutPayload());
       return null;
     }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Whether a copy serves, and why not. It changes on the event loop; any thread may read it. */
 final class CopyState {
-  private static final Logger LOG = LoggerFactory.getLogger(CopyState.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyState.class);
 
   /** The sources of problems, most severe first. */
   enum Source {
@@ -83,7 +83,7 @@ final class CopyState {
     String problem = String.join("; ", problems.values().stream().distinct().toList());
     State state = new State(committed, index.getTail().sequence(), epoch, problem);
     if (!problem.equals(published.problem())) {
-      LOG.info("{}: {}", site, problem.isEmpty() ? "healthy" : problem);
+      LOGGER.info("{}: {}", site, problem.isEmpty() ? "healthy" : problem);
     }
     if (!state.equals(published)) {
       published = state;

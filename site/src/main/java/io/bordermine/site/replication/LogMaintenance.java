@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 final class LogMaintenance implements Cancellable {
   static final Duration SCRUB_INTERVAL = Duration.ofMinutes(10);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
-  private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogMaintenance.class);
 
   private final Copy copy;
   private final DiskQueue queue;
@@ -64,7 +64,7 @@ final class LogMaintenance implements Cancellable {
   }
 
   private void reportFailure(String error) {
-    LOG.warn("{}: log maintenance failed: {}", copy.settings().getSite(), error);
+    LOGGER.warn("{}: log maintenance failed: {}", copy.settings().getSite(), error);
     scheduleCheck();
   }
 }

@@ -3,6 +3,7 @@ package io.bordermine.site.window;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.Validation;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
@@ -62,8 +63,7 @@ public final class AutomaticWindow {
   /** Accepts the site's wall clock after a jump, and returns its reading. */
   public Instant confirmClock() {
     if (settings.windowDays() == 0) {
-      throw new BordermineException(
-          ErrorCode.INVALID_ARGUMENT, "site " + settings.getSite() + " has no automatic window");
+      throw Validation.createError("site " + settings.getSite() + " has no automatic window");
     }
     requireLoadedClock();
     long nowMillis = loop.currentTimeMillis();

@@ -22,7 +22,7 @@ final class ClockMonitor {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final Duration MAX_JUMP = Duration.ofHours(24);
   private static final Duration PERSIST_INTERVAL = Duration.ofMinutes(10);
-  private static final Logger LOG = LoggerFactory.getLogger(ClockMonitor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClockMonitor.class);
 
   private final EventLoop loop;
   private final StateFile file;
@@ -54,7 +54,7 @@ final class ClockMonitor {
           onLoaded.run();
         },
         error -> {
-          LOG.warn("cannot read the stored clock reading: {}", error);
+          LOGGER.warn("cannot read the stored clock reading: {}", error);
           onLoaded.run();
         });
   }
@@ -76,7 +76,7 @@ final class ClockMonitor {
       queue.submitAction(
           () -> file.writeContent(ByteBuffer.allocate(Long.BYTES).putLong(nowMillis).array()),
           () -> {},
-          error -> LOG.warn("cannot store the clock reading: {}", error));
+          error -> LOGGER.warn("cannot store the clock reading: {}", error));
     }
   }
 
