@@ -93,15 +93,32 @@ delete_unused_builds() {
   done
 }
 
+# Succeeds if the cache $1 has the modification time of $jar. JDK 25.0.3 does not notice that a jar
+# has changed, and would run the old classes of an AOT cache.
+is_cache_current() {
+  [[ -e $1 && ! $1 -nt ${jar:?} && ! $1 -ot $jar ]]
+}
+
+# Creates the cache $1 with the JVM option named $2 and a training run with the other arguments. The
+# temporary directory is a lock, and after a failure it keeps the log and prevents further attempts.
+create_cache() {
+  local directory=$1.tmp
+  mkdir "$directory" 2>/dev/null &&
+    "$JAVA_HOME/bin/java" "${options[@]}" "${mine_compiler_options[@]}" -XX:+UseSerialGC \
+      "-XX:$2=$directory/new" -cp "$jar" "${@:3}" "$directory" </dev/null &>"$directory/log" &&
+    touch -c -r "$jar" "$directory/new" && mv -f "$directory/new" "$1" && rm -rf "$directory"
+}
+
 # Appends the Vector API to $options. The JVM's warning about an incubator module cannot be
 # disabled, so only the commands that use the SIMD kernel call this.
 add_vector_module() {
   options+=(--add-modules=jdk.incubator.vector)
 }
 
-# Compile a method with long loops when it is called again, instead of once for each loop.
+# Makes compilation cheaper, and compiles a method with long loops when it is called again instead
+# of once for each loop. Cached adapters would tie the AOT cache to one processor model.
 mine_compiler_options=(-XX:+IgnoreUnrecognizedVMOptions -XX:+UnlockDiagnosticVMOptions
-  -XX:CompileCommand=quiet -XX:+SkipTier2IfPossible
+  -XX:CompileCommand=quiet -XX:+SkipTier2IfPossible -XX:-AOTAdapterCaching
   -XX:InlineSmallCode=600 -XX:-PartialPeelLoop -XX:LoopMaxUnroll=8
   -XX:Tier0InvokeNotifyFreqLog=3 -XX:Tier2InvokeNotifyFreqLog=8 -XX:Tier3InvokeNotifyFreqLog=8
   -XX:Tier0BackedgeNotifyFreqLog=14 -XX:Tier2BackedgeNotifyFreqLog=20
@@ -111,8 +128,8 @@ mine_compiler_options=(-XX:+IgnoreUnrecognizedVMOptions -XX:+UnlockDiagnosticVMO
   -XX:Tier4MinInvocationThreshold=2 -XX:Tier4CompileThreshold=200000
   -XX:Tier4BackEdgeThreshold=1000000)
 
-# Appends to $options the JVM options that suit the arguments of `mine`. Compiling takes much of a
-# short run; see journal/mine-command.md.
+# Appends to $options the JVM options that suit the arguments of `mine`, and may change
+# $cache_option. Compiling takes much of a short run; see journal/mine-command.md.
 add_mine_options() {
   local argument core_count previous='' byte_count=0 small_input_bytes=$((100 << 20))
   for argument in "$@"; do
@@ -131,6 +148,7 @@ add_mine_options() {
   core_count=$(nproc 2>/dev/null || echo 2)
   options+=("${mine_compiler_options[@]}")
   if ((byte_count < small_input_bytes)); then
+    # shellcheck disable=SC2034 # The launcher reads it.
     cache_option=-XX:AOTCache=${mine_cache:?}
     # The recorded profiles trigger compilations that a tiny input does not need.
     ((byte_count > 1 << 20)) || options+=(-XX:-AOTReplayTraining)
