@@ -44,14 +44,9 @@ sealed class Primitives permits VectorPrimitives {
     return count;
   }
 
-  /**
-   * Copies a short record of {@link ProjectionStore} and its suffix. Without a suffix, its last
-   * item becomes the suffix.
-   */
-  void copyRecord(short[] values, int start, int offset, int suffixLength) {
-    int length = values[start] + suffixLength;
-    System.arraycopy(values, start, values, offset, length + 1);
-    values[offset] = (short) (length - 1);
+  /** Copies {@code length} values, at most {@link #SHORT_COPY_LENGTH}, within one array. */
+  void copyRecord(short[] values, int start, int offset, int length) {
+    System.arraycopy(values, start, values, offset, length);
   }
 
   /** Converts records of {@link ProjectionStore} to entries. */

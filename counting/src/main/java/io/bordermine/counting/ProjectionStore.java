@@ -224,7 +224,8 @@ final class ProjectionStore implements PrefixSink {
       if (length >= SHORT_COPY_LENGTH || (~offset & offsetMask) < SHORT_COPY_LENGTH) {
         break;
       }
-      PRIMITIVES.copyRecord(values, start, offset, suffixLength);
+      PRIMITIVES.copyRecord(values, start, offset, length + 1);
+      values[offset] = (short) (length - 1);
       // The next record overwrites one without items.
       ends[bucket] = offset + ((length + getSuffixLength(bucket)) & ((1 - length) >> 31));
       start += length + 1;

@@ -3,7 +3,6 @@ package io.bordermine.counting;
 import static io.bordermine.counting.BitmapWriter.TILE_WORD_COUNT;
 import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
 
-import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
@@ -29,9 +28,6 @@ final class VectorPrimitives extends Primitives {
     0x1, 0x3, 0x7, 0xF, 0x1F, 0x3F, 0x7F, 0xFF, 0x1FF, 0x3FF, 0x7FF, 0xFFF, 0x1FFF, 0x3FFF, 0x7FFF,
     0xFFFF
   };
-
-  private static final short[] COUNT_DECREMENTS =
-      Arrays.copyOf(new short[] {1}, SHORT_COPY_LENGTH + 1);
 
   private static final int TILE_SHIFT = Integer.numberOfTrailingZeros(BitmapWriter.TILE_SIZE);
 
@@ -199,11 +195,11 @@ final class VectorPrimitives extends Primitives {
     return count;
   }
 
+  /** Only loads and stores: C2 sometimes allocated a vector for arithmetic in this short method. */
   @Override
-  void copyRecord(short[] values, int start, int offset, int suffixLength) {
-    ShortVector.fromArray(SHORTS, values, start)
-        .sub(ShortVector.fromArray(SHORTS, COUNT_DECREMENTS, suffixLength))
-        .intoArray(values, offset);
+  void copyRecord(short[] values, int start, int offset, int length) {
+    ShortVector.fromArray(SHORTS, values, start).intoArray(values, offset);
+
     if (SHORTS.length() < SHORT_COPY_LENGTH) {
       ShortVector.fromArray(SHORTS, values, start + SHORTS.length())
           .intoArray(values, offset + SHORTS.length());

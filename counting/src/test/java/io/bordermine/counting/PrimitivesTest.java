@@ -1,7 +1,6 @@
 package io.bordermine.counting;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
 import java.util.Random;
@@ -52,9 +51,7 @@ class PrimitivesTest {
         short[] records = new short[400];
         int[] target = new int[400];
         primitives.encodeRanks(ranks, start, records, 40, Primitives.SHORT_COPY_LENGTH + length);
-        records[40] = (short) (31 - length % 2);
-        primitives.copyRecord(records, 40, 3, length % 2);
-        assertEquals(30, records[3]);
+        primitives.copyRecord(records, 40, 3, Primitives.SHORT_COPY_LENGTH);
         primitives.decodeRecords(records, 1, target, 2, 71 + length);
         return Arrays.copyOf(target, 73 + length);
       });
