@@ -20,9 +20,29 @@ and rule generation walks them without hashing. They are built on first use, bec
 | `kind=closed` afterwards | 15-22 ms |
 | A page or a filter in the console until painted, on a real cluster | 71-120 ms |
 
-The first closed or maximal filter misses the 100 ms target. We guessed that the sequential build of the hash table was
-the cause and inserted in parallel with compare-and-set: 150-559 ms, no gain on this saturated machine, so we reverted it.
-Next to try: derive the links from the plan's prefix tree once for each plan instead of for each table.
+That first version missed the 100 ms target. We guessed that the sequential build of the hash table was the cause and
+inserted in parallel with compare-and-set: 150-559 ms, no gain, so we reverted it. The CPU time was 170 ns a link, which
+fits three dependent cache misses: the slot, then the offsets and the items of the row that it names. Two changes:
+
+- In an exact table every subset exists. If no insertion met an equal 32-bit tag, the first equal tag is the row, so the
+  items need no comparison. The hash is a sum, so a subset's hash is one subtraction.
+- Closedness only relates rows of equal count, and those are adjacent. Each block gets its own index, which fits the cache,
+  and no links are built.
+
+| First filter on a table, in process, CPU ms with a warm JIT | Generated | Kosarak | Mushroom at 813 |
+|---|---|---|---|
+| Before | 470-560 | 890-1,220 | 350-440 |
+| Maximal: no comparison | 180-220 | 310-340 | 220-270 |
+| Closed: blocks of equal count | 60-120 | 110-180 | 250-320 |
+
+Mushroom gains least: nearly every row is not closed, so its probes hit and are compared. Over HTTP on three shared cores,
+the first closed filter on ten generated tables took 33-86 ms, and the first maximal one 119-216 ms, which still misses the
+target. The first four closed filters after the process started took 81-475 ms. Untried: derive the links from the plan's
+prefix tree once for each plan.
+
+A console page of 100 rows took 86-122 ms until painted: about 20 ms for the request, 30 ms to parse and build the rows, and
+45 ms for layout and software painting. With 50 rows it takes 60-95 ms (median 80 against 95), after a first
+page of 122 ms.
 
 ## Rules
 
@@ -38,7 +58,14 @@ split bound everything below it, for every minimum and for the sort key alike. T
 | By lift, with a first cutoff from every 16th itemset | 145-317 ms | 1.0-1.9 s |
 
 Rows come by descending count and the highest lifts have the lowest counts, so the cutoff rose too late. The sample
-fixes most of that. Kosarak by lift still misses 1 s. Untried: several threads, and the symmetry of lift.
+fixes most of that. Kosarak by lift still missed 1 s. Threads or the symmetry of lift would give a small factor, but the cause was
+the order of the items: a bound stays loose until the rare items are assigned, and we assigned them by id.
+
+| Item order; top 1,000 by lift in process, warm | Generated | Kosarak | Mushroom at 813 |
+|---|---|---|---|
+| By id | 153-287 ms | 986-1,160 ms | 2,150-2,638 ms |
+| Rarest item first | 136-155 ms | 265-274 ms | 239-254 ms |
+| First the item whose removal raises the itemset's count most (chosen) | 128-166 ms | 113-152 ms | 51-59 ms |
 
 A minimum is compared in doubles, and again in exact decimals when it is within 1e-12. Leverage uses fused multiply-add,
 because at 4.5 billion baskets its two products exceed 2^53 and cancel.

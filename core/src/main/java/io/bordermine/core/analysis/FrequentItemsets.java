@@ -1,7 +1,8 @@
 package io.bordermine.core.analysis;
 
 import io.bordermine.core.ItemsetTable;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All frequent itemsets at one threshold, with subset links that are computed on first use. */
 public final class FrequentItemsets {
+  private static final int MIN_BLOCK_ROWS = 2048;
+
   private final ItemsetTable table;
   private final long basketCount;
   private final long minCount;
@@ -49,20 +52,11 @@ public final class FrequentItemsets {
       int[] links = new int[table.items().length];
       IntStream.range(0, table.getRowCount())
           .parallel()
-          .forEach(row -> linkSubsets(row, index, links));
+          .forEach(row ->
+              index.findSubsetRows(row, table.bounds() == null, links, table.offsets()[row]));
       subsetRows = links;
     }
     return subsetRows;
-  }
-
-  private void linkSubsets(int row, RowIndex index, int[] links) {
-    int start = table.offsets()[row];
-    int[] subset = Arrays.copyOfRange(table.items(), start + 1, table.offsets()[row + 1]);
-    links[start] = index.findRow(subset, subset.length);
-    for (int position = 0; position < subset.length; position++) {
-      subset[position] = table.items()[start + position];
-      links[start + position + 1] = index.findRow(subset, subset.length);
-    }
   }
 
   /** Returns the rows that a superset proves not to be of {@code kind}. */
@@ -77,6 +71,9 @@ public final class FrequentItemsets {
 
   private BitSet findSubsumedRows(ItemsetKind kind) {
     ItemsetTable.Bounds bounds = table.bounds();
+    if (kind == ItemsetKind.CLOSED && bounds == null) {
+      return findNonClosedRows();
+    }
     long[] lower = bounds == null ? table.counts() : bounds.lower();
     long[] upper = bounds == null ? table.counts() : bounds.upper();
     int[] links = getSubsetRows();
@@ -91,5 +88,39 @@ public final class FrequentItemsets {
       }
     }
     return subsumed;
+  }
+
+  /** Rows of equal count are adjacent, so each block of them needs only a cache-sized index. */
+  private BitSet findNonClosedRows() {
+    long[] counts = table.counts();
+    IntArrayList starts = IntArrayList.of(0);
+    for (int row = 1; row <= counts.length; row++) {
+      if (row == counts.length
+          || (counts[row] != counts[row - 1] && row - starts.topInt() >= MIN_BLOCK_ROWS)) {
+        starts.add(row);
+      }
+    }
+    return IntStream.range(1, starts.size())
+        .parallel()
+        .collect(
+            BitSet::new,
+            (rows, block) -> addNonClosedRows(starts.getInt(block - 1), starts.getInt(block), rows),
+            BitSet::or);
+  }
+
+  private void addNonClosedRows(int fromRow, int toRow, BitSet nonClosedRows) {
+    RowIndex index = new RowIndex(table, fromRow, toRow);
+    int[] subsets = IntArrays.EMPTY_ARRAY;
+    for (int row = fromRow; row < toRow; row++) {
+      int length = table.offsets()[row + 1] - table.offsets()[row];
+      subsets = IntArrays.ensureCapacity(subsets, length);
+      index.findSubsetRows(row, false, subsets, 0);
+      for (int position = 0; position < length; position++) {
+        int subset = subsets[position];
+        if (subset != RowIndex.ABSENT && table.counts()[subset] == table.counts()[row]) {
+          nonClosedRows.set(subset);
+        }
+      }
+    }
   }
 }

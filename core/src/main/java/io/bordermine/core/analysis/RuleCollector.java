@@ -41,7 +41,7 @@ final class RuleCollector {
     if (Math.min(rules.size(), capacity) > MAX_RULE_COUNT) {
       throw new BordermineException(
           ErrorCode.RESULT_TOO_LARGE,
-          "more than the limit of %d rules match; pass limit, or raise minConfidence or minLift"
+          "more than the limit of %d rules match; raise minConfidence or minLift, or request fewer rules"
               .formatted(MAX_RULE_COUNT));
     }
     if (rules.size() >= capacity + Math.max(MIN_BUFFER_SIZE, capacity / 4)) {

@@ -34,6 +34,10 @@ public final class RuleGenerator {
   private final BitSet antecedentItems;
   private final BitSet consequentItems;
   private final RuleCollector collector;
+
+  /** The current itemset's positions, by ascending count of the itemset without that position. */
+  private final long[] positionKeys = new long[Integer.SIZE];
+
   private long stepCount;
 
   private RuleGenerator(FrequentItemsets source, RuleQuery query, IntConsumer onProgress) {
@@ -77,8 +81,10 @@ public final class RuleGenerator {
         Set.copyOf(query.antecedent()).size() + Set.copyOf(query.consequent()).size();
     for (int index = 0; index < itemsets.getRowCount(); index += stride) {
       int row = itemsets.getRow(index);
-      if (requiredItemCount == 0 || countRequiredItems(row) == requiredItemCount) {
-        splitItemset(row, getLength(row), row, row);
+      if (getLength(row) > 1
+          && (requiredItemCount == 0 || countRequiredItems(row) == requiredItemCount)) {
+        int positions = (1 << getLength(row)) - 1;
+        splitItemset(row, getLength(row), row, positions, row, positions);
       }
     }
   }
@@ -105,8 +111,18 @@ public final class RuleGenerator {
     return table.offsets()[row + 1] - table.offsets()[row];
   }
 
-  /** Assigns the first {@code sharedLength} items of {@code row}, which both sides still have. */
-  private void splitItemset(int row, int sharedLength, int antecedentRow, int consequentRow) {
+  /**
+   * Assigns the {@code sharedLength} items of {@code row} that both sides still have. A mask has a
+   * bit for each position of {@code row} on that side; a table with all subsets has no row of 32
+   * items.
+   */
+  private void splitItemset(
+      int row,
+      int sharedLength,
+      int antecedentRow,
+      int antecedentMask,
+      int consequentRow,
+      int consequentMask) {
     if (antecedentRow == RowIndex.ABSENT || consequentRow == RowIndex.ABSENT) {
       return;
     }
@@ -125,16 +141,32 @@ public final class RuleGenerator {
       collector.addRule(key, row, antecedentRow, consequentRow);
       return;
     }
-    int position = sharedLength - 1;
+    if (antecedentMask == consequentMask) {
+      sortPositions(row);
+    }
+    int remaining = sharedLength - 1;
+    int position = (int) (positionKeys[remaining] & (Integer.SIZE - 1));
+    int bit = 1 << position;
     int item = table.items()[table.offsets()[row] + position];
     if (!consequentItems.get(item)
-        && getLength(antecedentRow) - position <= query.maxAntecedentLength()) {
-      splitItemset(row, position, antecedentRow, getSubsetRow(consequentRow, position));
+        && Integer.bitCount(antecedentMask) - remaining <= query.maxAntecedentLength()) {
+      int subsetRow = getSubsetRow(consequentRow, Integer.bitCount(consequentMask & (bit - 1)));
+      splitItemset(row, remaining, antecedentRow, antecedentMask, subsetRow, consequentMask ^ bit);
     }
     if (!antecedentItems.get(item)
-        && getLength(consequentRow) - position <= query.maxConsequentLength()) {
-      splitItemset(row, position, getSubsetRow(antecedentRow, position), consequentRow);
+        && Integer.bitCount(consequentMask) - remaining <= query.maxConsequentLength()) {
+      int subsetRow = getSubsetRow(antecedentRow, Integer.bitCount(antecedentMask & (bit - 1)));
+      splitItemset(row, remaining, subsetRow, antecedentMask ^ bit, consequentRow, consequentMask);
     }
+  }
+
+  /** Assigning first the items whose removal raises a count most tightens the bound soonest. */
+  private void sortPositions(int row) {
+    for (int position = 0; position < getLength(row); position++) {
+      positionKeys[position] =
+          table.counts()[getSubsetRow(row, position)] * Integer.SIZE + position;
+    }
+    Arrays.sort(positionKeys, 0, getLength(row));
   }
 
   private int getSubsetRow(int row, int removedPosition) {
