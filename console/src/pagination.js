@@ -3,7 +3,7 @@ import { getElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { getField } from "./state.js";
 
-export const PAGE_SIZE = 100;
+export const PAGE_SIZE = 50;
 
 export function getPageNumber() {
   return Math.max(1, Math.floor(Number(getField("page").value)));

@@ -100,13 +100,13 @@ test("exports the filtered result", async () => {
 test("lowers the threshold, pages, and restores the view from its URL", async () => {
   await page.getByLabel("Search").clear();
   await page.getByRole("slider").fill("0.5");
-  await waitForText("#page-summary", "1–100 of 261 itemsets");
+  await waitForText("#page-summary", "1–50 of 261 itemsets");
   await page.getByRole("button", { name: "Next" }).click();
-  await waitForText("#page-summary", "101–200 of 261");
+  await waitForText("#page-summary", "51–100 of 261");
 
   await page.goto(page.url());
 
-  await waitForText("#page-summary", "101–200 of 261");
+  await waitForText("#page-summary", "51–100 of 261");
   await waitForText("#itemset-sites", "Exact count20");
   await page.getByLabel("Kind").selectOption("maximal");
   await waitForText("#page-summary", "1–3 of 3 itemsets");
