@@ -22,8 +22,20 @@ logged boundaries. Each rule below closes one counterexample:
 - Receipts are sorted by date, site and id, so that a re-sorted export has the same batches.
 - Two small files can be equal by chance (one night-time basket). Below 100 equal baskets the command asks.
 
-**Remaining gap.** A file that is both renamed and changed within its first batch cannot be told from a new file, and
-counts as one. `--source` prevents that.
+**Overlap.** Recognizing an input by its first batch left silent double counts under default options: a corrected copy
+under a new name, a file with lines added at the top, and a January-February export after a February-March one. We had
+called that undecidable. It is not, because independent sales never repeat a sequence of distinct baskets.
+
+| Option (only the last was built) | Outcome |
+|---|---|
+| Require `--source` | Every first run needs an invented name, and a second name still counts twice |
+| Compare every batch hash, not only the first | One inserted line shifts all boundaries; a one-batch file has no other hash |
+| MinHash of a batch's baskets | Independent days share their common baskets, so it needs a threshold and a long id |
+| Three hashes of 8 consecutive distinct baskets in each id, against a rolling hash of the input | Independent of offsets; 51 bytes a batch and one lookup a basket |
+
+The baskets of a run must be distinct, or eight coffees in a row would match. The whole lookahead (at least 50,000
+baskets) is checked before a batch is sent. Three samples, because edits at both ends of a file are common. A renamed file
+that keeps no sampled run (shuffled, or under 8 baskets) still counts as new.
 
 **Measured** with 7.5M baskets (439 MB) over 4 local sites, on 32 shared cores at a load average near 60, one run each:
 11.3 s for the first run (12.8 s of client CPU), 4.5 s for a repeated run, which parses and hashes but sends nothing,

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.client.RequestBody;
 import io.bordermine.counting.BasketBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -14,10 +16,11 @@ import tools.jackson.core.io.JsonStringEncoder;
  */
 final class BasketQueue {
   private final Deque<Slice> slices = new ArrayDeque<>();
+  private final RunHasher runHasher = new RunHasher();
   private int basketCount;
 
   void addBaskets(BasketBatch batch) {
-    addSlice(new Slice(new Chunk(batch), 0, batch.getBasketCount()));
+    addSlice(new Slice(new Chunk(batch, runHasher), 0, batch.getBasketCount()));
   }
 
   int getBasketCount() {
@@ -52,6 +55,24 @@ final class BasketQueue {
       }
     }
     return hash;
+  }
+
+  /**
+   * Returns the hashes of the runs that end at the baskets from {@code from} to before {@code to}.
+   */
+  LongList getRunHashes(int from, int to) {
+    LongList hashes = new LongArrayList(to - from);
+    int sliceStart = 0;
+    for (Slice slice : slices) {
+      int end = Math.min(slice.to, slice.from + to - sliceStart);
+      for (int basket = slice.from + Math.max(0, from - sliceStart); basket < end; basket++) {
+        if (slice.chunk.runHashes[basket] != RunHasher.NO_RUN) {
+          hashes.add(slice.chunk.runHashes[basket]);
+        }
+      }
+      sliceStart += slice.to - slice.from;
+    }
+    return hashes;
   }
 
   /** Moves the first {@code count} baskets to a new queue. */
@@ -109,13 +130,14 @@ final class BasketQueue {
     final byte[][] quotedNames;
 
     final long[] basketHashes;
+    final long[] runHashes;
 
     /** The length of each basket as a JSON line. */
     final int[] basketBytes;
 
     boolean needsQuotes;
 
-    Chunk(BasketBatch batch) {
+    Chunk(BasketBatch batch, RunHasher runHasher) {
       this.batch = batch;
       String[] names = batch.itemNames();
       quotedNames = new byte[names.length][];
@@ -132,9 +154,11 @@ final class BasketQueue {
         }
       }
       basketHashes = new long[batch.getBasketCount()];
+      runHashes = new long[batch.getBasketCount()];
       basketBytes = new int[batch.getBasketCount()];
       for (int basket = 0; basket < basketHashes.length; basket++) {
         measureBasket(basket, nameHashes);
+        runHashes[basket] = runHasher.addBasket(basketHashes[basket]);
       }
     }
 

@@ -5,6 +5,7 @@ import io.bordermine.cli.ingest.LoggedBatches.LoggedBatch;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ final class BatchPlanner {
   private long position;
   private long batchIndex;
 
+  /** The position before which the partition has been compared with other ingestions. */
+  private long checkedPosition;
+
   /** Creates a planner that rotates over {@code sites} for partitions without a site. */
   BatchPlanner(
       LoggedBatches log, IngestionResolver resolver, BatchUploader uploader, List<String> sites) {
@@ -52,6 +57,7 @@ final class BatchPlanner {
       drainQueue(1);
       partition = nextPartition;
       position = 0;
+      checkedPosition = 0;
     }
     queue.addBaskets(baskets);
     drainQueue(getLookahead());
@@ -141,9 +147,29 @@ final class BatchPlanner {
     return batch;
   }
 
+  private static List<Long> sampleRuns(LongList runHashes) {
+    return runHashes.isEmpty()
+        ? List.of()
+        : IntStream.of(0, runHashes.size() / 2, runHashes.size() - 1)
+            .distinct()
+            .mapToObj(runHashes::getLong)
+            .toList();
+  }
+
   private LoggedBatch sendBatch(Ingestion current, long maxEnd) {
     int basketCount = queue.countBaskets((int) (maxEnd - position), MAX_BATCH_BYTES);
-    BatchId id = new BatchId(current, partition, position, queue.computeHash(basketCount));
+    resolver.checkOverlap(
+        current,
+        partition,
+        queue.getRunHashes((int) Math.max(0, checkedPosition - position), queue.getBasketCount()));
+    checkedPosition = position + queue.getBasketCount();
+    BatchId id =
+        new BatchId(
+            current,
+            partition,
+            position,
+            queue.computeHash(basketCount),
+            sampleRuns(queue.getRunHashes(0, basketCount)));
     String site =
         partition.site() != null ? partition.site() : sites.get((int) (batchIndex % sites.size()));
     var target =

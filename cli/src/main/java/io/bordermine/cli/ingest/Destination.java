@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options that determine the sites and the date of an input's batches.
  *
- * @param site present only with {@link Routing#SITE}
+ * @param site the value of {@code --site}
  * @param date the value of {@code --date}
  */
 record Destination(Routing routing, @Nullable String site, @Nullable LocalDate date) {
@@ -20,6 +20,14 @@ record Destination(Routing routing, @Nullable String site, @Nullable LocalDate d
   boolean isDisjoint(Destination other) {
     return (site != null && other.site != null && !site.equals(other.site))
         || (date != null && other.date != null && !date.equals(other.date));
+  }
+
+  /**
+   * Returns this destination with the values that the input's columns give to {@code partition}.
+   */
+  Destination withPartition(BatchId.Partition partition) {
+    return new Destination(
+        routing, site != null ? site : partition.site(), date != null ? date : partition.date());
   }
 
   String formatOptions() {

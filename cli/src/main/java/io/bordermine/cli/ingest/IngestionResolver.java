@@ -8,11 +8,16 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Digests;
 import io.bordermine.core.Validation;
 import io.bordermine.formats.InputFile;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +33,44 @@ final class IngestionResolver {
   private final @Nullable String statedSource;
   private final Destination destination;
 
+  /** The unexpired batches by their sampled runs; empty if the user has stated the source. */
+  private final Long2ObjectMap<List<BatchId>> batchesByRun = new Long2ObjectOpenHashMap<>();
+
   IngestionResolver(
       LoggedBatches log, Path file, @Nullable String statedSource, Destination destination) {
     this.log = log;
     this.file = file;
     this.statedSource = statedSource;
     this.destination = destination;
+    if (statedSource == null) {
+      log.getIngestions().stream().flatMap(log::streamUnexpiredBatches).forEach(this::indexRuns);
+    }
+  }
+
+  private void indexRuns(LoggedBatch batch) {
+    for (long runHash : batch.id().runHashes()) {
+      batchesByRun.computeIfAbsent(runHash, _ -> new ArrayList<>(1)).add(batch.id());
+    }
+  }
+
+  /** Rejects baskets that another ingestion has, unless it has them for another site or date. */
+  void checkOverlap(Ingestion current, Partition partition, LongList runHashes) {
+    Destination target = destination.withPartition(partition);
+    for (int index = 0; index < runHashes.size() && !batchesByRun.isEmpty(); index++) {
+      for (BatchId id : batchesByRun.getOrDefault(runHashes.getLong(index), List.of())) {
+        Ingestion other = id.ingestion();
+        if (!other.equals(current)
+            && !other.destination().withPartition(id.partition()).isDisjoint(target)) {
+          throw Validation.createError(
+              """
+              the input repeats at least %d consecutive baskets of the source %2$s.
+                To replace that source, first run: bordermine expire --source %2$s
+                To count this input in addition, pass --source %3$s\
+              """
+                  .formatted(RunHasher.RUN_LENGTH, other.source(), current.source()));
+        }
+      }
+    }
   }
 
   /** Returns the ingestion of an input whose first partition starts with {@code baskets}. */

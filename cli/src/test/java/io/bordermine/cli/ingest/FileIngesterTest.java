@@ -104,12 +104,43 @@ final class FileIngesterTest {
   }
 
   @Test
-  void differentFilesWithEqualBatchesBothCount() throws IOException {
+  void renamedAndEditedFileNeedsSource() throws IOException {
     String first = formatBaskets(0, 900);
     String second = formatBaskets(1000, 1300) + formatBaskets(300, 900);
     ingestText("x.dat", first, SPREAD);
-    ingestText("y.dat", second, SPREAD);
+    for (String edited :
+        List.of(
+            second,
+            "7 8\n" + first,
+            formatBaskets(1, 899),
+            first.replace("\n5\n", "\n5 6\n"),
+            formatBaskets(890, 2000))) {
+      assertConflict("y.dat", edited, SPREAD);
+      assertConflict("y.dat", edited, SITE_A);
+    }
+    assertBaskets(first);
+    ingestText("y.dat", second, new Settings(null, true, null, "second"));
     assertBaskets(first + second);
+  }
+
+  @Test
+  void lateOverlapStopsBeforeRepeatedBaskets() throws IOException {
+    ingestText("x.dat", formatBaskets(290_000, 300_000), new Settings("b", false, null, null));
+    assertConflict("y.dat", formatBaskets(0, 300_000), SPREAD);
+    assertEquals(getBaskets().stream().distinct().count(), getBaskets().size());
+    client.expireBatch("b", client.readLog("b", 1).getFirst().batchId());
+    ingestText("y.dat", formatBaskets(0, 300_000), SPREAD);
+    assertBaskets(formatBaskets(0, 300_000));
+  }
+
+  @Test
+  void repetitiveBasketsAndOtherSitesAreNoOverlap() throws IOException {
+    String repetitive = "tea\njam\n".repeat(200);
+    String first = formatBaskets(0, 50) + repetitive;
+    ingestText("x.dat", first, SITE_A);
+    ingestText("y.dat", repetitive, SITE_A);
+    ingestText("z.dat", formatBaskets(1, 50), new Settings("b", false, null, null));
+    assertBaskets(first + repetitive + formatBaskets(1, 50));
   }
 
   @Test
