@@ -26,6 +26,23 @@ recur. The table has the percentage refused of 500 random slices of groceries.cs
 - The rule refused 2.2% of clean 400-row slices of retail, whose rare items do not recur. Numeric rows are now exempt.
 - `item1,item2` is not proof of a header: generated data uses such names. They must not occur in other rows.
 
+### Titles above short files
+
+The table shows the gap: half of the titles above 50 rows became baskets. FIMI text with named items had no such check
+at all. Three kinds of evidence now apply to an isolated line. The percentages refused of 500 slices of groceries:
+
+| Input | Rows | Clean | `Weekly report` | `Corner shop` | `corner shop` |
+|---|---|---|---|---|---|
+| CSV, before | 10 / 50 | 6.8 / 2.2 | 26 / 54 | 26 / 54 | 26 / 54 |
+| With title words, and a contrast (capital, date, spaces) to every item | 10 / 50 | 7.2 / 2.2 | 100 / 100 | 77 / 58 | 27 / 54 |
+| Contrast to 98% of the items, and a phrase needs only half of the rows to recur | 10 / 50 | 11.0 / 4.0 | 100 / 100 | 99 / 100 | 92 / 99 |
+| `.dat` with named items, before | 10 / 400 | 0 / 0 | 0 / 0 | | |
+| The same, now | 10 / 400 | 0 / 0 | 100 / 100 | | |
+
+One product, `UHT-milk`, defeated the strict contrast. We accept the false alarms on tiny files because a refusal costs one
+option and a miss changes every support; at 400 rows they stay at 0.2%. Refusing every isolated first line would close
+the rest, but `tea / jam / rye` is a valid file.
+
 ## Variants of sample files
 
 215 variants of six samples (separators, titles, line ends, date and number spellings) led to these changes: refusing

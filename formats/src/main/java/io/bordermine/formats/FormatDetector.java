@@ -60,6 +60,10 @@ final class FormatDetector {
     return extension.equals("csv") || extension.equals("tsv");
   }
 
+  private boolean hasFimiExtension() {
+    return extension.equals("dat") || extension.equals("fimi");
+  }
+
   private char getLikelySeparator() {
     return extension.equals("tsv") && separators.contains('\t')
         ? '\t'
@@ -139,20 +143,19 @@ final class FormatDetector {
       }
       return true;
     }
-    boolean hasFimiExtension = extension.equals("dat") || extension.equals("fimi");
     if (separators.isEmpty() || separators.equals(List.of('\t'))) {
       if (sample.getFirstLine().startsWith("\"")) {
         throw createFormatError("the file has quoted text");
       }
       if (!separators.isEmpty()
-          && !hasFimiExtension
+          && !hasFimiExtension()
           && hasSpacesInCells('\t')
           && !sample.splitWords().stream().allMatch(HeaderCheck::isNumeric)) {
         throw createFormatError("the file has both tabs and spaces between words");
       }
       return false;
     }
-    if (hasFimiExtension || sample.getLineFraction(getLikelySeparator()) < 0.5) {
+    if (hasFimiExtension() || sample.getLineFraction(getLikelySeparator()) < 0.5) {
       throw createFormatError(
           "some lines contain the CSV separator " + describeSeparator(getLikelySeparator()));
     }
@@ -166,8 +169,18 @@ final class FormatDetector {
   }
 
   private FileLayout detectFimi() {
+    int lineNumber = sample.findLine('\u00A0');
+    if (lineNumber > 0) {
+      throw new InputException(
+          lineNumber,
+          "a no-break space (U+00A0) may separate two items; replace it with a space, or pass --input-format fimi if it is part of an item");
+    }
     if (settings.headerRows() == null) {
-      new HeaderCheck(sample.splitWords()).checkLabels();
+      HeaderCheck check = new HeaderCheck(sample.splitWords());
+      check.checkLabels();
+      if (!hasFimiExtension()) {
+        check.checkIsolatedRows(true);
+      }
     }
     return new FileLayout(
         InputFormat.FIMI, ' ', Objects.requireNonNullElse(settings.headerRows(), 0), List.of());
@@ -195,6 +208,7 @@ final class FormatDetector {
                 + " basket-csv for one basket a row");
       }
       check.checkIsolatedRows(settings.format() != null);
+      check.checkIndexHeader();
     }
     return new FileLayout(InputFormat.BASKET_CSV, separator, headerRows, List.of());
   }

@@ -16,6 +16,7 @@ final class HeaderCheck {
   private static final int SIGNIFICANT_ROW_COUNT = 20;
 
   private static final int MIN_DATA_ROW_COUNT = 3;
+  private static final int MAX_TITLE_ROWS = 3;
 
   private final List<TextRow> rows;
 
@@ -23,7 +24,7 @@ final class HeaderCheck {
     this.rows = rows;
   }
 
-  /** Rejects column names, a comment, and text above rows of numbers. */
+  /** Rejects column names, a title, a comment, and text above rows of numbers. */
   void checkLabels() {
     for (int index = 0; index < Math.min(rows.size(), TextSample.MAX_HEADER_ROWS); index++) {
       List<String> values = rows.get(index).getValues();
@@ -45,47 +46,78 @@ final class HeaderCheck {
         && rows.subList(0, lastTextIndex).stream().noneMatch(HeaderCheck::isNumeric)) {
       throw createHeaderError(lastTextIndex, "it has text and the lines below have only numbers");
     }
-    if (!rows.isEmpty()) {
-      String firstValue = rows.getFirst().getValues().getFirst();
-      if ((firstValue.startsWith("#") || firstValue.startsWith("```")) && isIsolated(0)) {
-        throw createHeaderError(0, "it starts like a comment or a code fence");
+    checkTitles();
+  }
+
+  private void checkTitles() {
+    int leadingCount = countLeadingIsolatedRows();
+    for (int index = leadingCount - 1; index >= 0; index--) {
+      if (rows.size() - index <= MIN_DATA_ROW_COUNT) {
+        continue;
+      }
+      if (hasGapAbove(index + 1) && !hasGapAbove(index + 2)) {
+        throw createHeaderError(index, "its values do not recur and an empty row follows");
+      }
+      String contrast =
+          index < MAX_TITLE_ROWS
+              ? TitleEvidence.findContrast(rows.get(index), rows.subList(index + 1, rows.size()))
+              : null;
+      if (contrast != null) {
+        throw createHeaderError(index, "it has " + contrast + ", unlike the lines below");
       }
     }
+    for (int index = Math.min(rows.size(), TextSample.MAX_HEADER_ROWS) - 1; index >= 0; index--) {
+      TextRow row = rows.get(index);
+      String firstValue = row.getValues().getFirst();
+      if ((firstValue + " ").startsWith("# ")
+          || (index == 0
+              && (firstValue.startsWith("#") || firstValue.startsWith("```"))
+              && isIsolated(0))) {
+        throw createHeaderError(index, "it starts like a comment or a code fence");
+      }
+      if (!isNumeric(row) && isIsolated(index) && TitleEvidence.hasTitleWord(row)) {
+        throw createHeaderError(index, "it is worded like one and its values do not recur");
+      }
+    }
+  }
+
+  private int countLeadingIsolatedRows() {
+    int count = 0;
+    while (count < Math.min(rows.size() - 1, TextSample.MAX_HEADER_ROWS)
+        && !isNumeric(rows.get(count))
+        && isIsolated(count)) {
+      count++;
+    }
+    return count;
   }
 
   /**
    * Rejects leading rows whose values occur nowhere else, if that sets them apart from the rest.
    *
-   * @param formatStated whether the user has stated the format, which requires more evidence
+   * @param headerUnlikely whether the format is FIMI or stated, which requires more evidence
    */
-  void checkIsolatedRows(boolean formatStated) {
-    int leadingCount = 0;
-    while (leadingCount < Math.min(rows.size() - 1, TextSample.MAX_HEADER_ROWS)
-        && !isNumeric(rows.get(leadingCount))
-        && isIsolated(leadingCount)) {
-      leadingCount++;
-      if (hasGapAbove(leadingCount)
-          && rows.size() - leadingCount >= MIN_DATA_ROW_COUNT
-          && !hasGapAbove(leadingCount + 1)) {
-        throw createHeaderError(
-            leadingCount - 1, "its values do not recur and an empty row follows");
-      }
-    }
+  void checkIsolatedRows(boolean headerUnlikely) {
+    int leadingCount = countLeadingIsolatedRows();
     long distinctRowCount =
         leadingCount == 0
             ? 0
             : rows.stream().skip(leadingCount).map(TextRow::cells).distinct().count();
-    if (distinctRowCount >= (formatStated ? SIGNIFICANT_ROW_COUNT : MIN_DATA_ROW_COUNT)) {
+    if (distinctRowCount >= (headerUnlikely ? SIGNIFICANT_ROW_COUNT : MIN_DATA_ROW_COUNT)) {
       // A header is at least as wide as most rows, and wide baskets are rarely isolated.
-      int width = Math.min(2, rows.get(leadingCount - 1).getValues().size());
+      List<String> values = rows.get(leadingCount - 1).getValues();
+      int width = Math.min(2, values.size());
+      boolean isPhrase = width == 1 && values.getFirst().contains(" ");
       long otherCount =
           IntStream.range(leadingCount, rows.size())
               .filter(index -> rows.get(index).getValues().size() >= width && isIsolated(index))
               .count();
-      if (otherCount <= rows.size() / 50) {
+      if (otherCount <= rows.size() / (isPhrase ? 2 : 50)) {
         throw createHeaderError(leadingCount - 1, "its values do not recur in the lines below");
       }
     }
+  }
+
+  void checkIndexHeader() {
     if (hasIndexHeader()) {
       throw createHeaderError(0, "it numbers the columns");
     }

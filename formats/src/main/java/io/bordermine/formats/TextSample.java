@@ -81,6 +81,16 @@ final class TextSample {
     return (double) matchCount / Math.max(1, lineCount);
   }
 
+  /** Returns the number of the first line that contains {@code character}, or 0. */
+  int findLine(char character) {
+    for (int index = 0; index < lines.size(); index++) {
+      if (lines.get(index).indexOf(character) >= 0) {
+        return index + 1;
+      }
+    }
+    return 0;
+  }
+
   List<TextRow> splitCsv(char separator) {
     return CsvRows.parseSample(String.join("\n", lines), separator);
   }

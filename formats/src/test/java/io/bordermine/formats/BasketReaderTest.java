@@ -76,6 +76,14 @@ final class BasketReaderTest {
         Arguments.of("a.csv", "Items\ntea,jam\ntea\n", "--header-rows 1"),
         Arguments.of("a.csv", "first,second,third\ntea,jam\ntea\nrye,jam,tea\n", "--header-rows 1"),
         Arguments.of("a.csv", "March sales\n\ntea,jam\noil\nrye,jam,tea\n", "--header-rows 1"),
+        Arguments.of("a.csv", "sales report\nTea,Jam\n", "--header-rows 1"),
+        Arguments.of("a.csv", "Einkäufe\ntea,jam\noil\nrye,tea\n", "--header-rows 1"),
+        Arguments.of("a.csv", "Corner shop\nTea,Jam\nOil\nRye,Tea\n", "--header-rows 1"),
+        Arguments.of("a.csv", "Kiosk\nStand:,2.3.2024\nTea,Jam\nOil\nTea\n", "--header-rows 2"),
+        Arguments.of("a.dat", "Corner shop\ntea jam\noil\nrye tea\n", "--header-rows 1"),
+        Arguments.of("a.dat", "corner shop\n\ntea jam\noil\nrye tea\n", "--header-rows 1"),
+        Arguments.of("a.dat", "# till 1\n# march\ntea jam\ntea\n", "--header-rows 2"),
+        Arguments.of("a.dat", "tea\ntea\u00A0jam\n", "line 2: a no-break space"),
         Arguments.of("a.csv", "0,1,2\n1,2,\n2,,\n0,7,1\n", "--header-rows 1"),
         Arguments.of("a.dat", "@CONVERTED\n@ITEM=1=tea\n1 2\n2\n1 3\n", "--header-rows 2"),
         Arguments.of("a.txt", "basket item\n1 tea\n1 jam\n", "--header-rows 1"),
@@ -150,6 +158,18 @@ final class BasketReaderTest {
     assertEquals(
         "[[green tea, nan, oil, rye loaf], [green tea], [green tea, nan], [rye loaf]]",
         readBaskets(file, InputSettings.DEFAULT).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tea\njam\nrye\noil\n",
+        "Tea\ntea\njam\ntea jam\n",
+        "Oil\nTea Jam\nTea\nRye\n",
+        "age:30\na b\na\nb\n"
+      })
+  void rareFirstBasketIsNoTitle(String text) throws IOException {
+    assertEquals(4, readBaskets(writeFile("a.dat", text), InputSettings.DEFAULT).size());
   }
 
   @Test
