@@ -94,7 +94,7 @@ public final class SiteRoutes {
   private CompletableFuture<?> insertBatch(IngestionService site, Context context)
       throws InterruptedException {
     String batchId = parseBatchId(context);
-    LocalDate date = parseDate(context.queryParam("date"));
+    LocalDate date = parseDate(getSoleParameter(context, "date"));
     EncodedBatch batch =
         batches.readBatch(
             new BatchReader.Body(
@@ -107,7 +107,7 @@ public final class SiteRoutes {
 
   private void streamLog(Context context) throws IOException {
     IngestionService site = findSite(context);
-    long from = parseFrom(requireNonNullElse(context.queryParam("from"), "1"));
+    long from = parseFrom(requireNonNullElse(getSoleParameter(context, "from"), "1"));
     CommittedLog.State state = site.getLog().getState();
     if (state.committed() == null) {
       throw new BordermineException(
@@ -138,6 +138,18 @@ public final class SiteRoutes {
           ErrorCode.NOT_FOUND, "this node holds no copy of site " + context.pathParam("site"));
     }
     return site;
+  }
+
+  /**
+   * Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day.
+   */
+  private static @Nullable String getSoleParameter(Context context, String expectedName) {
+    for (String name : context.queryParamMap().keySet()) {
+      if (!name.isEmpty() && !name.equals(expectedName)) {
+        throw createParameterError("a parameter name", name, expectedName);
+      }
+    }
+    return context.queryParam(expectedName);
   }
 
   private static String parseBatchId(Context context) {

@@ -150,6 +150,7 @@ class SiteRoutesTest {
     assertReply(400, "text/csv", putBatch("a", "1,2".getBytes(UTF_8), "Content-Type", "text/csv"));
     assertReply(400, "YYYY-MM-DD", putText("a?date=2027-02-30", "1"));
     assertReply(400, "YYYY-MM-DD", putText("a?date=%2B999999999-01-01", "1"));
+    assertReply(400, "expected date", putText("a?Date=2027-02-01", "1"));
     assertReply(400, "limit of 256", putText("a".repeat(257), "1"));
     assertReply(400, "gzip", putGzip("1 2".getBytes(UTF_8)));
     assertReply(400, "gzip", putGzip(Arrays.copyOf(compressBytes("1 2\n3 4".getBytes(UTF_8)), 15)));
