@@ -36,7 +36,11 @@ public final class Main {
   /** Prints {@code failure} and returns the exit status. */
   static int reportFailure(Exception failure) {
     if (failure instanceof BordermineException error) {
-      System.err.println("error: " + error.getCode() + ": " + error.getMessage());
+      System.err.println(
+          "error: "
+              + error.getCode()
+              + ": "
+              + OptionNames.replaceFields(String.valueOf(error.getMessage())));
       return error.getCode().getExitStatus();
     }
     Exception cause =

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Nodes that serve the same requests. A failed request is repeated at the next node. */
@@ -101,9 +102,8 @@ final class NodeGroup {
 
   private void logFailureOnce(BordermineException failure) {
     if (!failureLogged.getAndSet(true)) {
-      // A static logger would add the initialization of logging to every command.
-      LoggerFactory.getLogger(NodeGroup.class)
-          .warn("{}; retrying for up to {} s", failure.getMessage(), retryTimeout.toSeconds());
+      LazyLogger.INSTANCE.warn(
+          "{}; retrying for up to {} s", failure.getMessage(), retryTimeout.toSeconds());
     }
   }
 
@@ -128,5 +128,10 @@ final class NodeGroup {
         failure instanceof ConnectException
             ? "cannot connect to " + url
             : "the request to " + url + " failed: " + failure.getMessage());
+  }
+
+  /** Initializes logging on the first warning, not in every command, and on one thread only. */
+  private static final class LazyLogger {
+    static final Logger INSTANCE = LoggerFactory.getLogger(NodeGroup.class);
   }
 }

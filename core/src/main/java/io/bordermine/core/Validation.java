@@ -25,8 +25,11 @@ public final class Validation {
   /** Returns {@code value} if it is from {@code minimum} to {@code maximum}, inclusive. */
   public static long checkRange(String name, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
-      throw createError(
-          "%s must be from %d to %d, but %s is %d".formatted(name, minimum, maximum, name, value));
+      String range =
+          value < minimum && maximum >= Integer.MAX_VALUE
+              ? "at least " + minimum
+              : "from " + minimum + " to " + maximum;
+      throw createError("%s must be %s, but %s is %d".formatted(name, range, name, value));
     }
     return value;
   }

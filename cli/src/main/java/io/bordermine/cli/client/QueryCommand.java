@@ -1,5 +1,6 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.core.Validation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,8 +34,10 @@ public final class QueryCommand implements Runnable {
     if (topK != null) {
       query.put("topK", topK);
     }
-    if (topK == null || selection.getThreshold().isPresent()) {
+    if (selection.getThreshold().isPresent()) {
       query.putAll(selection.getThreshold().toFields());
+    } else if (topK == null) {
+      throw Validation.createError("pass --min-support, --min-count or --top-k");
     }
     export.exportResult(query, "", Map.of("names", selection.hasNames()), approximateAllowed);
   }

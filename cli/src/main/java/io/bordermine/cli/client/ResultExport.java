@@ -68,6 +68,9 @@ final class ResultExport {
     fields.put("limit", 0);
     fields.put("allowLag", allowLag);
     if (timeoutSeconds != null) {
+      Validation.checkArgument(
+          timeoutSeconds >= 0.001,
+          "--timeout-seconds must be at least 0.001, but is " + timeoutSeconds);
       fields.put("timeoutMs", Math.round(1000 * timeoutSeconds));
     }
     try (BordermineClient client = connection.createClient()) {

@@ -18,6 +18,8 @@ public final class RulesCommand implements Runnable {
 
   @Override
   public void run() {
+    // The server would reject an invalid rule option only after the query.
+    var _ = rules.toQuery(0);
     Map<String, Object> parameters = selection.toFilterFields();
     parameters.putAll(rules.toFields());
     export.exportResult(selection.getThreshold().toFields(), "/rules", parameters, false);

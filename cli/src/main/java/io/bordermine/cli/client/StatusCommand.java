@@ -103,7 +103,8 @@ public final class StatusCommand implements Runnable {
   }
 
   private static String describeProblems(JsonNode site) {
-    List<String> problems = new ArrayList<>(List.of(site.path("blockingReason").asString("")));
+    String blockingReason = site.path("blockingReason").asString("");
+    List<String> problems = new ArrayList<>();
     for (JsonNode copy : site.path("copies")) {
       String problem = copy.path("problem").asString("");
       if (!problem.isEmpty() || !copy.path("serving").asBoolean()) {
@@ -111,6 +112,8 @@ public final class StatusCommand implements Runnable {
             copy.path("node").asString() + ": " + (problem.isEmpty() ? "not serving" : problem));
       }
     }
+    problems.removeIf(blockingReason::contains);
+    problems.addFirst(blockingReason);
     problems.remove("");
     return String.join("; ", problems);
   }

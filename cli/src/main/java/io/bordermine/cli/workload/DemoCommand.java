@@ -35,6 +35,8 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Validation.checkRange("--base-port", basePort, 1, 65536L - PORT_COUNT);
+    // The writers would warn about the node that the script kills.
+    System.setProperty("BORDERMINE_LOG_LEVEL", "ERROR");
     Path directory = Files.createTempDirectory("bordermine-demo-");
     // The hook runs after success, after a failure and after Ctrl-C.
     Thread cleanup = new Thread(() -> deleteCluster(directory));

@@ -48,8 +48,7 @@ final class ResourceLimit {
       if (newAmount > capacity) {
         throw new BordermineException(
             ErrorCode.RESULT_TOO_LARGE,
-            "the request exceeds the limit of %d %s; pass a lower limit or a narrower filter"
-                .formatted(capacity, unit));
+            "the request exceeds the limit of %d %s; request fewer rows".formatted(capacity, unit));
       }
       if (!tryResize(newAmount)) {
         throw new BordermineException(
