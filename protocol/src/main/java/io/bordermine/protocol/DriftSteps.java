@@ -5,13 +5,16 @@ import io.bordermine.protocol.wire.DriftTask;
 import java.util.Arrays;
 
 /**
- * The units in which sites report drift: a power of two for each itemset, and one for all excesses.
+ * The units in which sites report drift: one for each itemset, and one for all excesses. A step is
+ * odd, so rounding to its nearest multiple is off by at most {@code step / 2}, rounded down.
  */
 public final class DriftSteps {
   private final byte[] countShifts;
   private final int excessShift;
 
-  /** Takes the binary logarithms of the steps; {@code countShifts} is by plan index. */
+  /**
+   * A shift keeps the rounding error below {@code 2^shift}; {@code countShifts} is by plan index.
+   */
   public DriftSteps(byte[] countShifts, int excessShift) {
     this.countShifts = countShifts;
     this.excessShift = excessShift;
@@ -38,10 +41,10 @@ public final class DriftSteps {
   }
 
   public long getCountStep(long planIndex) {
-    return planIndex < countShifts.length ? 1L << countShifts[(int) planIndex] : 1;
+    return planIndex < countShifts.length ? (2L << countShifts[(int) planIndex]) - 1 : 1;
   }
 
   public long getExcessStep() {
-    return 1L << excessShift;
+    return (2L << excessShift) - 1;
   }
 }

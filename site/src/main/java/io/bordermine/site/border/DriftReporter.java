@@ -30,10 +30,16 @@ record DriftReporter(PlanRegistry registry, Executor workers) {
                 workers));
   }
 
+  private static long countSteps(long change, long step) {
+    return Math.floorDiv(change + step / 2, step);
+  }
+
   private static Report quantizeChanges(Report changes, DriftSteps steps) {
     return new Report(
-        changes.counts().mapValues((index, change) -> change / steps.getCountStep(index)),
-        changes.excesses().mapValues((_, change) -> change / steps.getExcessStep()),
-        changes.itemExcesses().mapValues((_, change) -> change / steps.getExcessStep()));
+        changes
+            .counts()
+            .mapValues((index, change) -> countSteps(change, steps.getCountStep(index))),
+        changes.excesses().mapValues((_, change) -> countSteps(change, steps.getExcessStep())),
+        changes.itemExcesses().mapValues((_, change) -> countSteps(change, steps.getExcessStep())));
   }
 }
