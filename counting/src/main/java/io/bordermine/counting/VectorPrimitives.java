@@ -265,7 +265,7 @@ final class VectorPrimitives extends Primitives {
   int findIntersections(long[] tile, int[] conditions, int[] firstRanks, long[] target) {
     int count = 0;
     for (int start = 0; isBelow(start, conditions.length); start += PrefixFilter.CONDITION_LENGTH) {
-      LongVector union = LongVector.zero(LONGS);
+      int nonZeroCount = 0;
       for (int offset = 0; offset < TILE_WORD_COUNT; offset += LONGS.length()) {
         LongVector intersection =
             LongVector.fromArray(LONGS, tile, conditions[start] * TILE_WORD_COUNT + offset)
@@ -279,10 +279,10 @@ final class VectorPrimitives extends Primitives {
                     LongVector.fromArray(
                         LONGS, tile, conditions[start + 3] * TILE_WORD_COUNT + offset));
         intersection.intoArray(target, count * TILE_WORD_COUNT + offset);
-        union = union.or(intersection);
+        nonZeroCount += intersection.compare(VectorOperators.NE, 0).trueCount();
       }
       firstRanks[count] = conditions[start];
-      count += -union.compare(VectorOperators.NE, 0).trueCount() >>> 31;
+      count += -nonZeroCount >>> 31;
     }
     return count;
   }
