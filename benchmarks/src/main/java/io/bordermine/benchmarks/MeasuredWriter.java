@@ -1,6 +1,7 @@
 package io.bordermine.benchmarks;
 
 import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile;
 import io.bordermine.client.LogEntry;
 import io.bordermine.client.RequestBody;
@@ -36,10 +37,18 @@ final class MeasuredWriter {
     ClusterFile cluster = ClusterFile.read(clusterFile);
     ClusterFile.SiteEntry entry = cluster.sites().getFirst();
     site = entry.id();
-    primary = new NodeUsage(cluster, entry.primary());
-    replica = new NodeUsage(cluster, entry.replica());
+    primary = new NodeUsage(clusterFile, entry.primary());
+    replica = new NodeUsage(clusterFile, entry.replica());
     chain = new Chain(1, 1, windowBaskets);
-    client = BordermineClient.fromClusterFile(clusterFile);
+    ClientSettings settings = ClientSettings.fromClusterFile(cluster);
+    client =
+        new BordermineClient(
+            new ClientSettings(
+                settings.queryUrls(),
+                settings.siteUrls(),
+                System.getenv("BORDERMINE_TOKEN"),
+                settings.caFile(),
+                settings.retryTimeout()));
     nextBatch = (int) client.readLog(site, 1).stream().filter(LogEntry::isInsert).count();
   }
 

@@ -12,14 +12,14 @@ final class NodeUsage {
   private final long pid;
   private final File dataDirectory;
 
-  NodeUsage(ClusterFile cluster, String processId) throws IOException {
+  NodeUsage(Path clusterFile, String processId) throws IOException {
     ClusterFile.ProcessEntry process =
-        cluster.processes().stream()
+        ClusterFile.read(clusterFile).processes().stream()
             .filter(entry -> entry.id().equals(processId))
             .findFirst()
             .orElseThrow();
-    pid = Long.parseLong(Files.readString(Path.of(process.pidFile())).strip());
-    dataDirectory = new File(process.dataDirectory());
+    pid = Long.parseLong(Files.readString(clusterFile.resolveSibling(process.pidFile())).strip());
+    dataDirectory = clusterFile.resolveSibling(process.dataDirectory()).toFile();
   }
 
   double readCpuSeconds() {
