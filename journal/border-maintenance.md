@@ -106,6 +106,7 @@ and use all threads. `BorderBenchmark` at 0.005%, one thread, this change alone:
 A window scan took 5.5 to 6.9 s in these runs, so the 6% move still costs 3 to 4 times a scan for each basket. A move
 therefore becomes a recount at a quarter of the window. An ordinary batch omits nothing: raising all bounds by 1 for 580
 baskets would use the margin up in a day. A successor plan still counts the backlog since its pinned cut again.
+[new-items.md](new-items.md) continues from here.
 
 ## Cold expansion
 

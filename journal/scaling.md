@@ -58,6 +58,39 @@ On a machine of 125 GiB, the default heaps are 12.5 GiB for 4 processes and 2.1 
 budget is too small for one version. That run's cold query took 156 s and 1,988 MB, against 1,260 MB before; other commits
 lie in between, and the cause is unknown. The steady phase of the first row had 64 scans, for `expansion` and `recount`.
 
+## A profile of the medium scale
+
+Two site processes with 15 GiB each, the coordinator and the driver shared 8 cores, at times with a test run. The steady
+phase of 60 s starts right after the cold query, while the standbys count the new plan. One run each.
+
+| Version | Cold 0.005%, s | Its site CPU, s | Warm p50 / p90 / p99, ms | Warm queries |
+|---|---|---|---|---|
+| Before | 243 | 1,350 | 484 / 20,732 / 24,901 | 355 |
+| Step reports by row; a faster kernel | 141 | 750 | 303 / 24,395 / 26,903 | 319 |
+| Also small segments in automatic arenas | 167 | 798 | 201 / 894 / 2,189 | 606 |
+
+**Step reports.** 42% of the cold query's site CPU went to selecting a step's new excesses from all excesses, with a search
+of the plan for each. A report now visits only the rows with new joins, and takes 8%. The rest of that profile is flat: 1.2 GB
+of candidates are extracted, sorted, stored and encoded, in 12 levels.
+
+**Expiries blocked the workers.** Wrong guess: that suspect scans cause the tail. They were 6% of the site CPU. Each expired
+batch closed a shared arena, which needs a handshake with every thread, and a low-priority scan thread on a saturated machine
+took up to 307 ms to get there. One process spent 54 s in 4,735 such handshakes, one at a time, with its workers waiting. CPU
+profiles showed nothing; a thread dump did. Segments below 32,768 items now use an automatic arena, which left 299 handshakes
+and 1.3 s.
+
+**Suspect scans stay** where the budget cannot hold watermark 0: 82M baskets in the last run. With `BorderBenchmark --baskets
+45000` a refresh takes 2.9 ms at watermark 0 (17 MB) and 15 ms with a scan (6 MB); with 110,000 baskets, 3.5 ms (28 MB) and
+20 ms (5 MB). Wrong guess: that the higher watermark would at least shorten the cold expansion. It took 8.1 against 7.0 s, and
+8.8 against 9.0 s, compilation included.
+
+## Sites of 750,000 baskets
+
+This is the average size with 6,000 sites at full scale. 80 such sites, with 60M baskets, ran in two processes with three
+cores and 6 GiB of heap each (`--scale full --idle 25 --duration 45`, one run). A copy held 11.5 MB of counts and 16.8 MB of
+baskets. The cold query at 0.005% took 26.7 s, with 2.0 CPU seconds and 1.7 MB for each site. The p99 of 482 warm queries was
+0.50 s, and all suspect scans together read 6M baskets.
+
 ## One series from 16 to 6,000 sites
 
 Commit 311ad37, a flat coordinator, 4 site processes, 20 million baskets, down to 0.05%, `--limit-links --no-count-ahead`,
