@@ -159,5 +159,12 @@ add_mine_options() {
   fi
   # Reusing a small young generation avoids page faults.
   options+=("-Xmn$((16 * (core_count < 8 ? core_count : 8)))m")
-  ((core_count > 1)) || options+=(-Xbatch -XX:-UseParallelGC -XX:+UseSerialGC)
+  if ((core_count == 1)); then
+    options+=(-Xbatch -XX:-UseParallelGC -XX:+UseSerialGC)
+  elif ((core_count > 4)); then
+    # Threads in profiled code contend for its counters, so C2 must replace it early.
+    options+=(-XX:Tier3InvokeNotifyFreqLog=5 -XX:Tier4InvocationThreshold=3000
+      -XX:Tier4CompileThreshold=15000 -XX:Tier4LoadFeedback=1000
+      -XX:CICompilerCount=8 -XX:-UseDynamicNumberOfCompilerThreads)
+  fi
 }

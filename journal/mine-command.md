@@ -2,7 +2,8 @@
 
 The target for `mine` is wall time on one core, so JVM startup, compilation and parsing count as much as the
 [kernel](counting-kernel.md). The first version took 23 s at 0.05% and 41 s at 0.005% on 7.5M baskets, under load. Once
-the kernel was fast, compiling and interpreting took a quarter of a run.
+the kernel was fast, compiling and interpreting took a quarter of a run. The sections before
+[the second pass](#second-pass) describe the first version, whose JVM options have been replaced.
 
 ## JVM options
 
@@ -106,3 +107,124 @@ The target is still missed there.
 We expected shorter times, but nearly all were longer than at the high load, and `mine` took 1.3 to 1.4 times as long as
 on the idle machine. The host is shared, and steal time was up to 3 cores, so the guest's load probably understates the
 contention. A comparison on idle hardware is still missing.
+
+## Second pass
+
+The machine had a load of 20 to 150 on 32 cores, and equal runs differed by 15%. Unless stated otherwise, a figure is
+the median of three to five alternating runs on one pinned core. **Paired** means that all variants ran at once on the
+same core and their CPU times were compared, eight times. That cancels the host's noise and resolves about 1%. We
+should have used it earlier: 585 runs with random options and an additive fit resolved little below 4%.
+
+### Where the time went
+
+Kosarak at 0.2% took 3.3 s, and a file of 20 baskets 1.1 s, although `java -version` takes 0.05 s. These parts come from
+separate `perf` profiles and class loading logs, and overlap.
+
+| Part | s |
+|---|---|
+| C2, when it is the only compiler | 1.0 to 1.3 |
+| Page faults and other system time, with huge pages | 0.8 to 1.1 |
+| picocli | 0.5 |
+| Compiled search | 0.45 |
+| Compiled parser | 0.25 |
+| Opening 99 jars | 0.15 to 0.4 |
+
+### Startup
+
+The AOT cache had seemed useless, because three things hid its gain.
+
+- picocli's class files are too old for the cache, and it reads annotations through proxies. `MineCommand` now parses
+  seven common options itself. Every other option and every error goes to picocli.
+- One class or resource outside the cache makes the JVM open the jars. The causes were the verifier loading
+  `VectorPrimitives`, a logger in `ParquetTable`'s initializer, and `System.exit`, which looks for a logger.
+- The cache links classes only without an incubator module, and only with the module options of the training run.
+
+| Version, 20 baskets | s |
+|---|---|
+| Class archive | 1.13 |
+| AOT cache | 1.02 |
+| And no picocli | 0.56 |
+| And no open jars, `BigDecimal`, `printf`, pattern switch, record `equals` or 16 MiB buffer | 0.12 to 0.15 |
+
+The launcher script takes 12 ms, so we left it. The price is the first command after a build: creating both caches takes
+12 s of CPU. A third cache for the vector path gained nothing measurable on 2M baskets (1.9 to 2.8 s against 2.1 to 2.4 s).
+
+**JDK 25.0.3 accepts an AOT cache of another jar.** After we replaced the jars of an installation, `mine` ran the old
+classes. The launcher now compares modification times itself.
+
+### Compilation on one core
+
+Each method with a loop was compiled once for each loop (on-stack replacement) and once more for its next call. The
+options now let a method be compiled at an early call, and the recorded profiles send hot methods straight to C2.
+
+| Change | Kosarak, 0.2% | 0.75M, 0.005% | Decision |
+|---|---|---|---|
+| No recorded profiles, paired | +7% | | Profiles kept above 1 MiB; they cost 20 baskets 0.1 s |
+| No partial loop peeling, paired | -3% | -2% | Kept |
+| Unroll at most 8 or 4 times, paired | -2%, -3% | -2%, +4% | 8 |
+| Huge pages, paired | +5% | +11% | Only from 100 MiB; they gain 2% on 7.5M baskets |
+| C2 thresholds 3 to 7 times as high, paired | +2% | +11% | Rejected |
+| No loop predicates, paired | +4% | +9% | Rejected |
+| 256-bit vectors, paired | +3% | +11% | Rejected |
+| Cache at a fixed address, paired | -2% | -1% | Rejected: it disables address randomization |
+| No `String.intern` of names, paired | -1% | -1% | Not worth a switch |
+| Chunks of 2 MiB in place of 4 MiB, paired | +3% | +2% | Rejected |
+| Decode records in two loops, of which C2 vectorizes one, paired | -3% | -2% | Kept |
+| Default thresholds, in the background; only C1; only C2 | 1.9, 1.7, 1.5 s against 1.4 s | | Tiers kept, in the foreground |
+| No garbage collector, additive fit | +3% over all cases | | Rejected |
+
+`LoopUnrollLimit=20` looked like a gain on kosarak and retail. It also kept C2 from vectorizing population counts, which
+then took 865 ms in place of 250 ms on 0.75M baskets.
+
+A young generation of 16 MiB cut kosarak's peak from 221 to 133 MiB and its system time from 0.23 to 0.12 s.
+
+With only C2, the vector path spent 1.1 s in the interpreter and 1.4 s compiling. Tiers with early compilation of
+`VectorPrimitives` cut 2M baskets from 3.4 to 2.2 s (separate series). Not inlining those methods cost 25 to 40% on 7.5M
+baskets. The scalar and the vector path still break even near 100 MiB.
+
+### Parser and result
+
+| Change | Before | After |
+|---|---|---|
+| One-word keys for names of up to 7 bytes | About 4 ns a lookup in a microbenchmark | 12 to 15 ns in the command; removed |
+| Numbers index an array, and a thread keeps its dictionary between chunks (7.5M baskets; not measured apart) | Reading 3.3 s, of which lookups 1.1 s | 2.3 s and 0.4 s |
+| Format a run of equal numbers once, 1.5M rows (one run each) | Table 0.95 s, CSV 0.47 s | 0.34 s, 0.25 s |
+
+One loop for lookup and append was no faster than two in the microbenchmark. We suspected a disabled speculative store
+bypass, and a direct test refuted it. The counting sort of the rows, the 4 MiB chunks and the checks on undecoded names
+were not timed by themselves.
+
+On inputs that we did not tune on, one paired run each, the results were equal and the CPU time fell:
+
+| Input | Before, s | After, s |
+|---|---|---|
+| 0.75M baskets of codes with up to 13 digits | 4.5 | 2.5 |
+| 0.75M baskets, each item split into ten | 4.6 | 3.3 |
+| 400,000 receipts as CSV rows | 8.7 | 7.4 |
+| 100,000 JSON lines with long names | 3.2 | 1.5 |
+| Kosarak, top 1,000 | 3.6 | 2.0 |
+| Retail, closed at 5; rules at 15 | 5.0, 4.7 | 3.6, 3.0 |
+
+### Several cores
+
+Segments are now encoded in parallel; only assigning codes is serial. The larger loss was the JIT: all threads ran
+profiled code and contended for its counters, for 0.8 s in the parser alone. Figures are for 7.5M baskets at 0.005%.
+
+| Change | 4 cores, s | 8 cores, s |
+|---|---|---|
+| Low C2 thresholds and more compiler threads (they cost 11% on one core) | 3.3 to 3.3 | 3.6 to 2.4 |
+| Mine a sample during reading, to compile the kernel | 3.5 to 3.3 | 2.8 to 2.4 |
+| Compile in the foreground | No gain | 2.4 to 2.9; rejected |
+| Only C2 | | 2.1 to 2.0; rejected, because it loses on two cores |
+
+Ordering and writing the result remain serial.
+
+### Order of ties
+
+`query` orders equal counts by plan index, which depends on the cluster's history, and `mine` by length and item
+popularity. They could agree only if both sorted every result by its items, so we left them different.
+
+### An unexplained failure
+
+One paired run on kosarak ended with a non-zero status, and the script had discarded its output. There was no crash
+report. 294 repetitions with the same builds all succeeded with identical results.
