@@ -15,8 +15,9 @@ import jdk.incubator.vector.VectorSpecies;
 final class VectorPrimitives extends Primitives {
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Short> HALF_SHORTS =
+
+  /** The only species of shorts. With a second one, C2 may allocate each stored vector. */
+  private static final VectorSpecies<Short> SHORTS =
       INTS.vectorShape() == VectorShape.S_512_BIT
           ? ShortVector.SPECIES_256
           : ShortVector.SPECIES_128;
@@ -53,7 +54,7 @@ final class VectorPrimitives extends Primitives {
       ((ShortVector)
               IntVector.fromArray(INTS, source, start + index)
                   .add(RANK_BIAS)
-                  .convertShape(VectorOperators.I2S, HALF_SHORTS, 0))
+                  .convertShape(VectorOperators.I2S, SHORTS, 0))
           .intoArray(target, offset + index);
       index += INTS.length();
     } while (isBelow(index, length));
@@ -195,21 +196,17 @@ final class VectorPrimitives extends Primitives {
     return count;
   }
 
-  /** Only loads and stores: C2 sometimes allocated a vector for arithmetic in this short method. */
   @Override
   void copyRecord(short[] values, int start, int offset, int length) {
-    ShortVector.fromArray(SHORTS, values, start).intoArray(values, offset);
-
-    if (SHORTS.length() < SHORT_COPY_LENGTH) {
-      ShortVector.fromArray(SHORTS, values, start + SHORTS.length())
-          .intoArray(values, offset + SHORTS.length());
+    for (int index = 0; index < SHORT_COPY_LENGTH; index += SHORTS.length()) {
+      ShortVector.fromArray(SHORTS, values, start + index).intoArray(values, offset + index);
     }
   }
 
   @Override
   void decodeRecords(short[] source, int start, int[] target, int offset, int length) {
     for (int index = 0; isBelow(index, length); index += INTS.length()) {
-      ShortVector values = ShortVector.fromArray(HALF_SHORTS, source, start + index);
+      ShortVector values = ShortVector.fromArray(SHORTS, source, start + index);
       ((IntVector) values.convertShape(VectorOperators.S2I, INTS, 0))
           .and(0xFFFF)
           .sub(RANK_BIAS)
