@@ -8,7 +8,7 @@ items. The target for a warm query meanwhile is 5 s. The full-scale run took 24 
 ## Method
 
 `replay --scale full --workload growth` with 40 analysts, and a separate coordinator and driver on two cores. Each figure
-is one run on a machine with a load average of 20 to 70. It is the p99 of the new-items phase, which has 500 to 800
+is one run on a machine with a load average of 20 to 75. It is the p99 of the new-items phase, which has 500 to 800
 queries. One to three results a run were recounted, with no violation.
 
 | Setup | Options | Site cores |
@@ -67,6 +67,10 @@ others, both for at most 4 s. This came from reading the code. A simulation test
 A scan got the cores divided by the queue length. In a profile of the six sites, a step of 11 s ran mostly on one or two of
 three cores, because the site with 21M baskets had one thread. Threads now follow the copy's share of the process's baskets.
 
+A running foreground scan does not preempt background scans to get its other threads. A version that did gave a p99 of 3.7 s
+against 3.8 s on seed 77 (0.85 against 2.3 s at 0.05%; slowest 7.9 against 6.7 s). A kernel fix and a concurrent test run
+confound that comparison, so it was not kept. It may matter more with 16 copies on 8 cores.
+
 ## Omitting more candidates
 
 An update omitted counts up to a quarter of the quota of its baskets, and now up to all of it. `BorderBenchmark --speculated
@@ -95,7 +99,9 @@ Surge recounts made it appear in 4 of 1,500 seeds.
 
 ## Left
 
-- A refresh reply after such a batch is still about 0.6 MB, or 2.4 s on a 2 Mbit/s link. No run had link limits.
+- On 96 full-size sites, with 16 copies on each 8-core machine, the p99 was 7.4 s and 3.8 s at 0.05%, so the target is still
+  missed where both copies share one core for each 7.5M baskets.
+- A refresh reply after such a batch is still about 0.6 MB, or 2.4 s on a 2 Mbit/s link. The one-site and six-site runs had no link limits.
 - Each tier counts a batch separately. The small tier overtakes the large one, and its queries were not the slow ones.
 - A step that polls even one ordinary itemset reads the whole window.
 - A preempted background scan starts again, so a standby that still lacks the plan makes little progress meanwhile.
