@@ -150,6 +150,7 @@ add_mine_options() {
   if ((byte_count < small_input_bytes)); then
     # shellcheck disable=SC2034 # The launcher reads it.
     cache_option=-XX:AOTCache=${mine_cache:?}
+    options+=(-XX:-SplitIfBlocks -XX:Tier0ProfileDelayFactor=2)
     # The recorded profiles trigger compilations that a tiny input does not need.
     ((byte_count > 1 << 20)) || options+=(-XX:-AOTReplayTraining)
   else

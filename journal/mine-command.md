@@ -162,6 +162,8 @@ options now let a method be compiled at an early call, and the recorded profiles
 | No recorded profiles, paired | +7% | | Profiles kept above 1 MiB; they cost 20 baskets 0.1 s |
 | No partial loop peeling, paired | -3% | -2% | Kept |
 | Unroll at most 8 or 4 times, paired | -2%, -3% | -2%, +4% | 8 |
+| No splitting of `if` blocks and earlier profiling of untrained methods, paired | -2% each | -1% each | Kept below 100 MiB |
+| A training input 5 times as large, paired | -2% | | Rejected: +3% on retail |
 | Huge pages, paired | +5% | +11% | Only from 100 MiB; they gain 2% on 7.5M baskets |
 | C2 thresholds 3 to 7 times as high, paired | +2% | +11% | Rejected |
 | No loop predicates, paired | +4% | +9% | Rejected |
@@ -217,7 +219,8 @@ profiled code and contended for its counters, for 0.8 s in the parser alone. Fig
 | Compile in the foreground | No gain | 2.4 to 2.9; rejected |
 | Only C2 | | 2.1 to 2.0; rejected, because it loses on two cores |
 
-Ordering and writing the result remain serial.
+Some JVMs in these runs also allocated a vector for each forwarded record, a kernel defect that has since been fixed.
+It doubled their search time, so small differences here are unreliable. Ordering and writing the result remain serial.
 
 ### Order of ties
 
