@@ -5,34 +5,30 @@ import io.bordermine.protocol.wire.DriftTask;
 import java.util.Arrays;
 
 /**
- * The units in which sites report drift: one for each itemset, and one for all excesses. A step is
- * odd, so rounding to its nearest multiple is off by at most {@code step / 2}, rounded down.
+ * The units in which sites report drift: a power of two for each itemset, and one for all excesses.
  */
 public final class DriftSteps {
   private final byte[] countShifts;
   private final int excessShift;
 
-  /**
-   * A shift keeps the rounding error below {@code 2^shift}; {@code countShifts} is by plan index.
-   */
+  /** Takes the binary logarithms of the steps; {@code countShifts} is by plan index. */
   public DriftSteps(byte[] countShifts, int excessShift) {
     this.countShifts = countShifts;
     this.excessShift = excessShift;
   }
 
   public static DriftSteps decode(DriftTask task) {
-    SparseVector vector = VectorCodec.decode(task.getCountShifts());
-    long[] keys = vector.keys();
-    byte[] shifts = new byte[keys.length == 0 ? 0 : Math.toIntExact(keys[keys.length - 1] + 1)];
-    for (int index = 0; index < keys.length; index++) {
-      shifts[(int) keys[index]] = (byte) vector.values()[index];
+    long[] values = VectorCodec.decode(task.getCountShifts()).values();
+    byte[] shifts = new byte[values.length];
+    for (int index = 0; index < values.length; index++) {
+      shifts[index] = (byte) (values[index] - 1);
     }
     return new DriftSteps(shifts, task.getExcessShift());
   }
 
   public DriftTask encode(long planVersion) {
     long[] shifts = new long[countShifts.length];
-    Arrays.setAll(shifts, index -> countShifts[index]);
+    Arrays.setAll(shifts, index -> countShifts[index] + 1L);
     return DriftTask.newBuilder()
         .setPlanVersion(planVersion)
         .setCountShifts(VectorCodec.encode(SparseVector.fromDense(shifts, 0)))
@@ -41,10 +37,29 @@ public final class DriftSteps {
   }
 
   public long getCountStep(long planIndex) {
-    return planIndex < countShifts.length ? (2L << countShifts[(int) planIndex]) - 1 : 1;
+    return planIndex < countShifts.length ? 1L << countShifts[(int) planIndex] : 1;
+  }
+
+  /**
+   * Returns the plan indexes by ascending step. A summary is keyed by position in this order,
+   * because most of its entries have small steps and are then adjacent.
+   */
+  public int[] sortIndexesByStep() {
+    int[] offsets = new int[Long.SIZE + 1];
+    for (int index = 0; index < countShifts.length; index++) {
+      offsets[countShifts[index] + 1]++;
+    }
+    for (int shift = 0; shift < Long.SIZE; shift++) {
+      offsets[shift + 1] += offsets[shift];
+    }
+    int[] indexes = new int[countShifts.length];
+    for (int index = 0; index < countShifts.length; index++) {
+      indexes[offsets[countShifts[index]]++] = index;
+    }
+    return indexes;
   }
 
   public long getExcessStep() {
-    return (2L << excessShift) - 1;
+    return 1L << excessShift;
   }
 }

@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /**
  * A tier's counts at a later cut. Each of {@code movedSiteCount} sites has rounded its share of
- * each value by less than half a step.
+ * each value by less than one step.
  */
 record DriftEstimate(TierCounts counts, DriftSteps steps, int movedSiteCount) {
   /**
@@ -80,6 +80,6 @@ record DriftEstimate(TierCounts counts, DriftSteps steps, int movedSiteCount) {
   }
 
   private long getMaxError(long step) {
-    return movedSiteCount * (step / 2);
+    return movedSiteCount * (step - 1);
   }
 }

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.DriftSteps;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.DriftTask;
@@ -9,8 +10,10 @@ import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,8 +119,14 @@ final class DriftSum implements Call.Handler {
     DriftSteps steps = task.steps();
     Map<String, Long> itemExcesses = new HashMap<>(drift.itemExcesses());
     itemExcesses.replaceAll((_, stepCount) -> stepCount * steps.getExcessStep());
+    int[] indexes = steps.sortIndexesByStep();
+    long[] keys =
+        Arrays.stream(drift.counts().keys()).map(position -> indexes[(int) position]).toArray();
+    long[] stepCounts = drift.counts().values();
+    LongArrays.quickSort(keys, stepCounts);
     return new CountChanges(
-        drift.counts().mapValues((index, stepCount) -> stepCount * steps.getCountStep(index)),
+        new SparseVector(keys, stepCounts)
+            .mapValues((index, stepCount) -> stepCount * steps.getCountStep(index)),
         drift.excesses().mapValues((_, stepCount) -> stepCount * steps.getExcessStep()),
         itemExcesses);
   }

@@ -1,10 +1,12 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.DriftSteps;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.DriftTask;
 import io.bordermine.protocol.wire.SiteRange;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -30,16 +32,17 @@ record DriftReporter(PlanRegistry registry, Executor workers) {
                 workers));
   }
 
-  private static long countSteps(long change, long step) {
-    return Math.floorDiv(change + step / 2, step);
-  }
-
   private static Report quantizeChanges(Report changes, DriftSteps steps) {
+    int[] indexes = steps.sortIndexesByStep();
+    long[] changesByIndex = new long[indexes.length];
+    changes.counts().addTo(changesByIndex);
+    long[] drift =
+        Arrays.stream(indexes)
+            .mapToLong(index -> changesByIndex[index] / steps.getCountStep(index))
+            .toArray();
     return new Report(
-        changes
-            .counts()
-            .mapValues((index, change) -> countSteps(change, steps.getCountStep(index))),
-        changes.excesses().mapValues((_, change) -> countSteps(change, steps.getExcessStep())),
-        changes.itemExcesses().mapValues((_, change) -> countSteps(change, steps.getExcessStep())));
+        SparseVector.fromDense(drift, 0),
+        changes.excesses().mapValues((_, change) -> change / steps.getExcessStep()),
+        changes.itemExcesses().mapValues((_, change) -> change / steps.getExcessStep()));
   }
 }
