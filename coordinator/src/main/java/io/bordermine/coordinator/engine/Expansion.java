@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.routing.ReplySum;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.Plan;
@@ -16,6 +17,7 @@ import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.server.ErrorResponses;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -166,11 +168,23 @@ final class Expansion {
   }
 
   /** Returns the failure if a query for {@code threshold} would meet it again. */
-  Optional<BordermineException> getFailure(Threshold threshold) {
+  Optional<BordermineException> getFailure(Threshold threshold, List<Tier> readyTiers) {
     return Optional.ofNullable(failure)
         .filter(_ ->
             threshold.getMinCount(counts.getBasketCount()) <= goal.minCount()
-                && goal.limits().equals(context.settings()));
+                && goal.limits().equals(context.settings()))
+        .map(error ->
+            error.getCode() == ErrorCode.RESULT_TOO_LARGE ? createLimitError(readyTiers) : error);
+  }
+
+  /** An early failure proves little, so a tier in service may suggest a far lower threshold. */
+  private BordermineException createLimitError(List<Tier> readyTiers) {
+    List<TierCounts> sources = new ArrayList<>(List.of(counts));
+    readyTiers.stream()
+        .map(Tier::getCounts)
+        .filter(ready -> Cuts.includes(ready.getCut(), counts.getCut()))
+        .forEach(sources::add);
+    return ResultLimit.createError(sources, goal.minCount(), goal.limits());
   }
 
   void cancel() {

@@ -64,7 +64,7 @@ final class ExpansionPlanner {
         || chunkSize == 0
         || counts.getPlan().size() + countAtLeast(excesses, pollExcess)
             > settings.maxTrackedItemsets()) {
-      throw ResultLimit.createError(counts, minCount, settings);
+      throw ResultLimit.createError(List.of(counts), minCount, settings);
     }
     List<String> items =
         counts.getItemExcesses().entrySet().stream()

@@ -78,7 +78,9 @@ sealed class QueryExecution extends Execution permits WatchExecution {
   @Override
   void advance() {
     if (awaitedExpansion != null && awaitedExpansion.isFinished()) {
-      awaitedExpansion.getFailure(threshold).ifPresent(request::fail);
+      awaitedExpansion
+          .getFailure(threshold, session.getTiers().getTiers())
+          .ifPresent(request::fail);
       awaitedExpansion = null;
     }
     // The exact answer does not wait for an approximate one, which is dropped if it comes second.

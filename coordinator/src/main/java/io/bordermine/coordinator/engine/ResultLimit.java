@@ -5,19 +5,22 @@ import io.bordermine.core.ErrorCode;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 
 /** The refusal of a result that is too large. */
 final class ResultLimit {
   private ResultLimit() {}
 
-  /** Creates the error, with the lowest threshold that {@code counts} prove to fit. */
+  /** Creates the error, with the lowest threshold that any of {@code sources} proves to fit. */
   static BordermineException createError(
-      TierCounts counts, long minCount, EngineSettings settings) {
-    long fittingCount = Math.max(minCount, counts.getUntrackedBound()) + 1;
-    int[] rows = PlanItemsets.selectRows(counts.getTotals(), fittingCount);
-    if (rows.length > settings.maxResultItemsets()) {
-      fittingCount = counts.getTotals()[rows[settings.maxResultItemsets()]] + 1;
-    }
+      List<TierCounts> sources, long minCount, EngineSettings settings) {
+    TierCounts counts =
+        Collections.min(
+            sources,
+            Comparator.comparingLong(source -> findFittingCount(source, minCount, settings)));
+    long fittingCount = findFittingCount(counts, minCount, settings);
     String message =
         "minCount %d exceeds the limit of %d frequent itemsets (%d with the border); minCount %d"
             .formatted(
@@ -34,5 +37,14 @@ final class ResultLimit {
       message += " (minSupport " + percentage.toPlainString() + "%)";
     }
     return new BordermineException(ErrorCode.RESULT_TOO_LARGE, message + " would fit");
+  }
+
+  private static long findFittingCount(TierCounts counts, long minCount, EngineSettings settings) {
+    long exactCount = Math.max(minCount, counts.getUntrackedBound()) + 1;
+    if (counts.countFrequent(exactCount) <= settings.maxResultItemsets()) {
+      return exactCount;
+    }
+    int[] rows = PlanItemsets.selectRows(counts.getTotals(), exactCount);
+    return counts.getTotals()[rows[settings.maxResultItemsets()]] + 1;
   }
 }

@@ -4,6 +4,7 @@ import io.bordermine.coordinator.engine.Approximation.Widening;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.RecentMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -65,7 +66,7 @@ final class TierSnapshot {
     long[] totals = counts.getTotals();
     int[] rows = PlanItemsets.selectRows(totals, minCount);
     if (rows.length > context.settings().maxResultItemsets()) {
-      throw ResultLimit.createError(counts, minCount, context.settings());
+      throw ResultLimit.createError(List.of(counts), minCount, context.settings());
     }
     return new Result(
         counts.getSharedPlan().getItemsets().createTable(rows, totals, null), minCount - 1);

@@ -116,6 +116,18 @@ class BorderMaintenanceTest extends SimulatedClusterTest {
   }
 
   @Test
+  void refusalSuggestsTheThresholdOfATierInService() {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(1)
+            .withEngine(new EngineSettings(false, 100, 400, 10_000, 0.75)));
+    client.insertBatch(0, "99x rye tea / 1x " + joinItems(500));
+    assertEquals(3, client.queryCounts("0.1").size());
+    BordermineException error =
+        assertThrows(BordermineException.class, () -> client.queryCounts("0.01"));
+    assertTrue(error.toString().contains("minCount 6 (minSupport 6%) would fit"), error.toString());
+  }
+
+  @Test
   void expansionProceedsInChunksWhenSitesWouldReportTooMuch() {
     startCluster(
         SimulatedCluster.Shape.createFlat(2)
