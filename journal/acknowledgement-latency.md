@@ -46,6 +46,39 @@ One run each, cumulative. A run has only about 300 inserts during the query at 0
 | Niceness 5 and 12; no huge pages; no C2 for request plumbing (C2: 17.1 s to 11.8 s) | 16 | 64 | 46 | 31 | 1.7 |
 | A short time slice for the request threads | 13 | 43 | 41 | 32 | 1.6 |
 
+The first row overstates the gain: without the profiler and on a quieter machine, the old build had a p99 of 102 ms and
+took 39 s. The final build also has a faster kernel and the [memory changes](site-memory.md#turnover). During its query at
+0.005%:
+
+| Case | Inserts | p50 ms | p99 ms | Maximum ms | Query s |
+|---|---|---|---|---|---|
+| Fresh processes, four runs | 203 to 228 each | 11 to 12 | 37, 44, 40, 32 | 69 | 20 to 23 |
+| The same at 0.05%, where the p99 is the maximum | 81 to 98 each | 14 to 15 | 42, 37, 50, 47 | 50 | 8 to 10 |
+| After a bulk load, at 30 a second | 1,446 | 8 | 33 | 67 | 48 |
+| Fresh processes with TLS | 217 | 12 | 46 | 56 | 22 |
+
+**Rare writes to a fresh node still miss the target.** With TLS, one write a second and a new connection for each, the
+first 28 took 35 to 114 ms, typically 55 ms, of which the handshake took about 25. Such a node interprets most of the
+write path, and at the real rate it does so for days. Compiling that path 30 times as early made it slower.
+
+## Packed processes
+
+Two processes with two cores, a heap of 3 GiB and four copies each; 30M baskets. The coordinator and the client shared those
+cores. Only the priorities apply to such processes. One run each:
+
+| Options | p99 ms | Maximum ms | Query s |
+|---|---|---|---|
+| Default | 49 | 148 | 26 |
+| Huge pages | 594 | 894 | 39 |
+| Huge pages and a fixed, pretouched heap | 25 | 68 | 23 |
+| A pause goal of 20 ms, tenuring threshold 2, no class unloading | 46 | 70 | 30 |
+
+With huge pages and a growing heap, reaching a safepoint took up to 679 ms, so they are not a default. The last options
+cut a young pause from about 30 to 13 ms, but were not tried with thousands of sites and are not a default either.
+
+With 96 sites on real machines the p99 was still 112 to 240 ms during scans. That was not reproduced here. Rare writes,
+interpreted TLS code on both sides and longer pauses in a heap of 12 GiB are the untested suspects.
+
 ## What failed
 
 | Option | Result |

@@ -88,9 +88,18 @@ twice more. One probe that also inserts cut parsing from 308 to about 215 micros
 context took 13 to 15 microseconds, on each side. The machine was also less loaded from the third row on, which may
 explain part of that step: starting a process took 1.7 to 2.0 s instead of 2.2 s.
 
-The first third is warm-up. The compilers take 6.5 s of the 22 s of a load, and Jetty is interpreted for the first few
-thousand requests. So a compiled primary loads 545,000 baskets a CPU second, but a whole load from a cold start makes
-345,000, or 250,000 with the replica's time. The benchmark process takes about 20 s, generation included.
+That table overstates the gain: its first row ran alone, on a busier machine and with native memory tracking. Huge pages
+were also dropped, for their [stalls](acknowledgement-latency.md#packed-processes). The old and the final build side by side:
+
+| Build | Primary CPU s | Replica CPU s |
+|---|---|---|
+| Old | 15.8, 7.2, 6.0 and 12.6, 8.9, 7.1 | 6.0, 3.2, 2.4 and 5.1, 4.0, 2.6 |
+| Final | 11.6, 6.9, 5.8 and 11.1, 7.5, 6.3 | 4.7, 2.7, 2.1 and 4.3, 3.0, 2.5 |
+
+**A load takes 15% less CPU time, and still misses the target.** The primary makes 305,000 baskets a CPU second from a cold
+start. The last third of seven runs made 395,000 to 488,000. The compilers take 6.5 s of a load, and Jetty is interpreted for
+the first few thousand requests. The benchmark process takes about 20 s, generation included, and was not profiled. The
+remaining profile is flat, so the target probably needs a request with several batches.
 
 | Failed option | Primary CPU s | Beside it |
 |---|---|---|

@@ -81,6 +81,28 @@ code, 46 for classes, and the collector's tables. That leaves about 670 MiB for 
   keeps 185 MB until the soft reference expires.
 - With a free ratio near G1's default reserve of 10%, the young generation shrank to a few regions and collections tripled.
 - Smaller partitions would shorten that stall, but need more memory: 195 MB for three and 215 MB for five.
+- C2 boxed a vector that a loop in `findIntersections` carried: 18.7 GB of garbage in two cold queries with new popular items,
+  and a peak of 1,064 MiB. Counting lanes instead cut the young collections from 1,195 to 107, and the peak to 993 MiB.
+
+### A whole turnover
+
+The same command with `--turnovers 1`, from empty processes: the load, both cold queries, then 12,960 inserts and expiries in
+432 s with 445 warm queries. Default options, one run. Pairs are primary and replica.
+
+| Phase | Resident MiB at its end | Peak MiB | Disk MB | Acknowledgement p99 ms |
+|---|---|---|---|---|
+| Load | 339, 352 | 342, 352 | 154, 154 | |
+| Cold queries | 768, 585 | 800, 589 | 177, 177 | 33 |
+| First sixth | 989, 867 | 1,002, 1,034 | 203, 203 | 35 |
+| Second | 980, 849 | 1,074, 980 | 204, 203 | 32 |
+| Third | 1,143, 884 | 1,157, 1,042 | 205, 204 | 26 |
+| Fourth | 992, 1,011 | 1,153, 1,011 | 205, 205 | 23 |
+| Fifth | 911, 784 | 1,072, 1,134 | 206, 205 | 26 |
+| Sixth | 835, 769 | 1,101, 1,010 | 206, 206 | 25 |
+
+**Memory and disk are level, but the peaks exceed 1 GiB by up to 13%.** Tuning on a sixth of a turnover was too optimistic.
+The peaks are mostly large arrays: that of the scans, several plan versions, and the reports of long refreshes. Sharing
+arrays between plan versions, and letting only one scan hold a large array, were not tried.
 
 ## What keeps the counts small
 
