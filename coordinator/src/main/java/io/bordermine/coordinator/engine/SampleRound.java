@@ -74,10 +74,13 @@ final class SampleRound implements Call.Handler {
     }
     groupsByPendingSite.values().removeIf(group::equals);
     onFirstReply.accept(reply, group);
-    if (++replyCount == Math.ceilDiv(2 * groupCount, 3)) {
-      context
-          .loop()
-          .schedule(MIN_GRACE_PERIOD.plusNanos(context.nanoTime() - startNanos), this::finish);
+    replyCount++;
+    long elapsedNanos = context.nanoTime() - startNanos;
+    if (replyCount == Math.ceilDiv(2 * groupCount, 3)) {
+      context.loop().schedule(MIN_GRACE_PERIOD.plusNanos(elapsedNanos), this::finish);
+    } else if (replyCount == Math.ceilDiv(groupCount, 2)) {
+      // Bounds the wait if over a third of the groups are late.
+      context.loop().schedule(MIN_GRACE_PERIOD.plusNanos(2 * elapsedNanos), this::finish);
     }
     finishIfComplete();
   }

@@ -9,6 +9,8 @@ import io.bordermine.core.Threshold;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A predicted plan saves steps, and a wrong prediction costs only time. */
 class SpeculationTest extends SimulatedClusterTest {
@@ -36,12 +38,13 @@ class SpeculationTest extends SimulatedClusterTest {
     assertEquals(1, cluster.sumCounter("bordermine.expansion.steps"));
   }
 
-  @Test
-  void estimatesDoNotWaitForLateSites() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20})
+  void estimatesDoNotWaitForLateSites(int lateSiteCount) {
     startCluster(40);
     insertAtEverySite("700x rye / 300x a b c");
     cluster.sites.stream()
-        .limit(10)
+        .limit(lateSiteCount)
         .forEach(site -> site.primary().machine.setMaxWorkerDelay(Duration.ofSeconds(20)));
     RecordingClient.AnswerStream stream =
         client.sendQuery(
