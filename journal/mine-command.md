@@ -230,4 +230,48 @@ popularity. They could agree only if both sorted every result by its items, so w
 ### An unexplained failure
 
 One paired run on kosarak ended with a non-zero status, and the script had discarded its output. There was no crash
-report. 294 repetitions with the same builds all succeeded with identical results.
+report. 294 repetitions with the same builds and 472 with a later one all succeeded with identical results.
+
+## Figures after the second pass
+
+Commit `f1fb064`, which also has the faster kernel. `PeerBenchmark`, wall s (range), median of three alternating runs on
+one pinned core, with four cases at once on different cores. **The load was 50 to 80 on 32 cores.** Generated baskets
+have seed 23, which we did not tune on; we did tune on kosarak and retail. The large cases ran only the peers that were
+fastest before.
+
+| Input | mine | Apriori | Eclat | FP-growth | LCM | Fastest peer / mine |
+|---|---|---|---|---|---|---|
+| 7.5M, 0.05% | 5.93 (5.39-6.14) | 21.3 (20.7-25.0) | 38.9 | | | 3.6 |
+| 7.5M, 0.005% | 7.70 (7.11-8.54) | | 62.3 (56.9-69.3) | | | 8.1 |
+| 0.75M, 0.05% | 1.18 (1.07-1.21) | 1.81 (1.65-2.07) | 2.49 | 4.89 | 3.54 | 1.5 |
+| 0.75M, 0.005% | 2.34 (1.75-2.38) | 14.6 | 4.66 (4.24-5.52) | 9.53 | 8.91 | 2.0 |
+| kosarak, 1% | 0.91 (0.91-1.06) | | 1.35 | 1.24 | 0.94 (0.89-0.99) | 1.0 |
+| kosarak, 0.2% | 1.35 (1.24-1.40) | 4.89 | 1.88 (1.76-2.11) | 3.38 | 2.57 | 1.4 |
+| kosarak, 0.2%, 11 runs | 1.17 (1.08-1.38) | | 2.00 (1.73-2.42) | | | 1.7 |
+| kosarak, 0.1% | 1.65 (1.50-1.88) | | 2.60 (2.55-3.00) | 6.10 | 4.74 | 1.6 |
+| kosarak, 0.1%, 11 runs | 1.50 (1.47-1.66) | | 2.52 (2.30-2.91) | | | 1.7 |
+| retail, 0.05% | 0.58 (0.55-0.62) | 0.31 | 0.17 (0.16-0.29) | 0.29 | 0.27 | 0.28 |
+| retail, 0.005% | 1.10 (1.05-1.39) | 2.74 | 0.56 (0.45-0.58) | 0.77 | 0.91 | 0.51 |
+| groceries, 0.05% | 0.39 (0.39-0.41) | 0.05 | 0.03 | 0.03 | 0.05 | 0.09 |
+| bread_basket, 0.05% | 0.24 (0.23-0.25) | 0.01 | 0.01 | 0.01 | 0.01 | 0.05 |
+| mushroom, 10% | 0.77 (0.76-0.84) | 0.26 | 0.07 | 0.06 | 0.12 | 0.07 |
+
+All results were equal, except for the itemset that Borgelt's programs omit on mushroom. **Kosarak still misses the
+factor of 2, and we lose on every smaller real file.** On kosarak, compiling takes about 0.3 s, and startup, the
+interpreter and page faults about 0.1 s each. Further JVM options gained at most 3% each. We did not try perfect
+extensions or merging equal baskets here; Eclat reduces kosarak to 296,000 distinct baskets of 990,000.
+
+The generator's own text, three alternating runs at a load of 45, against commit `3ba1386`: wall s (range) / peak MiB.
+
+| 7.5M baskets | 1 core | 8 cores | Speed-up |
+|---|---|---|---|
+| 0.05%, before | 7.0 (6.7-8.0) / 807 | 3.0 (2.9-3.4) / 1,872 | 2.4 |
+| 0.05% | 4.8 (4.0-5.4) / 486 | 1.8 (1.6-2.0) / 824 | 2.6 |
+| 0.005%, before | 11.3 (11.0-11.5) / 1,049 | 3.4 (3.3-3.7) / 1,997 | 3.3 |
+| 0.005% | 7.0 (6.6-7.7) / 571 | 2.3 (2.2-2.6) / 947 | 3.1 |
+
+**The speed-up of 6 is missed, and did not improve.** At 0.005% on 8 cores, startup and exit take 0.25 s, reading 0.8 s,
+mining 1.1 s and writing 0.13 s. User time is nearly twice that of one core.
+
+Also alternated with `3ba1386`: kosarak at 0.2% fell from 2.86 to 1.34 s, retail at 0.005% from 3.86 to 1.41 s, and 20
+baskets from 1.02 to 0.21 s.
