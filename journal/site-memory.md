@@ -104,6 +104,9 @@ The same command with `--turnovers 1`, from empty processes: the load, both cold
 The peaks are mostly large arrays: that of the scans, several plan versions, and the reports of long refreshes. Sharing
 arrays between plan versions, and letting only one scan hold a large array, were not tried.
 
+A heap limit does not solve it. With `-Xmx672m`, half a turnover peaked at 1,052 and 1,005 MiB, each copy ran five full
+collections, and the acknowledgement p99 of the last sixth was 140 ms.
+
 ## What keeps the counts small
 
 - Counters are 1, 2 or 4 bytes wide, chosen for each page or block.
