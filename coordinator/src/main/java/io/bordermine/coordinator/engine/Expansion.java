@@ -293,6 +293,7 @@ final class Expansion {
       LOGGER.info("{} refused an expansion step: {}", refusal.getSite(), refusal.getMessage());
       if (refusal.getReason() == RefusalReason.TOO_MANY_CANDIDATES) {
         requireNonNull(call).cancel();
+        predicted = false;
         planner.shrinkChunk(step.delta());
         planNextStep();
       } else if (refusal.getReason() == RefusalReason.HISTORY_RECLAIMED) {

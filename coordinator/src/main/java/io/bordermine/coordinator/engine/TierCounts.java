@@ -94,6 +94,10 @@ final class TierCounts {
    * exact. Every untracked itemset has a subset that is a candidate or is tracked but not expanded.
    */
   long getUntrackedBound() {
+    if (getPlan().getVersion() == Plan.EMPTY.getVersion()) {
+      // No site has reported its excesses yet.
+      return basketCount;
+    }
     if (untrackedBound < 0) {
       long bound =
           getQuotaSum()

@@ -2,9 +2,11 @@ package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.core.Threshold;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +57,19 @@ class SpeculationTest extends SimulatedClusterTest {
     runSeconds(1);
     assertFalse(stream.answers.getLast().isExact());
     assertEquals(8, stream.answers.getLast().itemsets().getRowCount());
+  }
+
+  @Test
+  void refusedPredictionIsFollowedByExpansionInSteps() {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(2)
+            .withEngine(new EngineSettings(false, 10_000, 40_000, 10, 0.75)));
+    client.insertBatch(0, "200x a / 200x b / 200x c / 200x d / 200x e / 200x f");
+    // At quota 0, these 15 pairs exceed maxReportedCandidates.
+    client.insertBatch(1, "1x a b c d e f");
+    assertEquals(6, client.queryCounts("0.1").size());
+    assertNotEquals(
+        0, cluster.sumCounter("bordermine.cross.site.refusals", "reason", "too_many_candidates"));
   }
 
   @Test
