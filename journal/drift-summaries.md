@@ -61,6 +61,23 @@ On four full-size sites (with inserts only) the set changed 41 times in 67 batch
 batch, against 5,550 for a refresh after every commit. It gains where its set is stable, and by leaving the other tiers
 alone. Sending changes straight from the summaries, where itemsets near the threshold are exact, would remove the refreshes.
 
+## Second measurement
+
+With the present codec Count Distribution needs only 49,150 bytes (`TrafficBaselines --sites 5 --baskets 37500000 --seed 4242`, mean
+of three batches), so the margin was indeed gone. These runs use the same chain, `--idle 130 --compression 700`, and one refresh each.
+
+| Version | Batches | Bytes a summary | All bytes a batch | Of Count Distribution |
+|---|---|---|---|---|
+| As above | 2,333 | 340 | 492 | 1.00% |
+| Round to the nearest of twice the step; removed | 2,043 | 347 | 505 | 1.03% |
+| Key a summary by step order instead of plan index | 2,042 | 281 | 442 | 0.90% |
+
+I expected rounding to halve the entries. But its first boundary lies where truncation's does, and most entries probably cross that
+one boundary back and forth. Hysteresis would stop that, but a reply would no longer be a function of three positions.
+
+The same cluster gave the exact refresh at 0.05%, as the mean of 60 batches: 2.5, 4.0, 5.9, 8.5 and 11.6 KB for sites of 1.0, 2.1, 4.5,
+9.6 and 20.2M baskets. That is 6.5 KB on average, and 7.5 KB interpolated at 7.5M.
+
 ## Tests
 
 `ClusterSimulationTest` has a second scenario with only watches, and windows large enough for steps above 1. At random

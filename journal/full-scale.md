@@ -1,6 +1,6 @@
 # The full-scale runs
 
-The setup is in [docs/performance.md](../docs/performance.md), and the reports are `data/full-*.txt`. It has half the cores
+The setup is in [docs/performance.md](../docs/performance.md), and the reports are `data/full-*.txt`. [The second set of runs](#the-second-set-of-runs) is current. The setup has half the cores
 of the target deployment, because each machine holds primaries and replicas.
 
 | Run | Seed | Commit | Warm p99 | Cold 0.005% | Finding |
@@ -62,3 +62,63 @@ Replies now wait in encoded form and are summed in groups, one group at a time.
 
 The comparison flatters the fix: the second run repeated the same burst, but its items were already tracked, so the plan did
 not have to grow. What remains is site CPU, since both copies of every site count the burst for both tiers on shared cores.
+
+## The second set of runs
+
+These follow the stratified prediction, the second kernel and the work on new items. The first set's reports have `748f68e` or
+`rehearsal` in their names. Each row is one run, and none had a violation.
+
+| Sites | Commit | Seed | Setup | Cold 0.005%, s | Warm p99, s | New items p99, s |
+|---|---|---|---|---|---|---|
+| 96 | 94aa13f | 11 | Links | 36.8 | 0.72 | |
+| 96 | d42fe2a | 11 | Links; 15 s while the standbys scan | 24.3 | 1.24 | |
+| 96 | d42fe2a | 11 | No links, 4 aggregators | 14.1 | | 7.4 |
+| 96 | 34ff907 | 5150 | Links; replicas on machines of their own | 24.0 | | 14.4 |
+| 200 | 34ff907 | 6502 | Links; default JVM options | 26.8 | 0.93 | |
+| 600 | f1fb064 | 90210 | Links | 25.9 | 0.98 | |
+| 600 | f1fb064 | 90210 | No links; until the exact line, unchecked | 14.1 | | |
+| 600 | f1fb064 | 90210 | No links, 24 aggregators of 2 cores | 14.8 | | 24.5 |
+| 6,000 | 8f4c4cc | 8086 | Links | Stopped after 130 | | |
+| 6,000 | 8f4c4cc | 8086 | Links, 24 aggregators of 4 cores | 36.3 | 0.81 | |
+
+The first row was hardly better than before. Its sketches took 5 s (`speculation.md`), and the new kernel used 1.9 times the CPU
+when split eight ways. Neither had shown on one machine.
+
+| Cold query, 600 sites | Limit | With links | Without |
+|---|---|---|---|
+| Sketches | 0.12 s | 0.3 s | 0.3 s |
+| Samples (1 MB at 10 Mbit/s) | 0.9 s | 2.3 s | 1.1 s |
+| Sum the samples and arrange the plan | 0.1 s | 0.7 s | 1.3 s |
+| Plan down (522 KB), scan, counts up (about 1.7 MB; more from a large site), sum | 9.7 s at 2 Mbit/s; 0.85 s without | 22.0 s | 11.8 s |
+| Repair steps | | None | None |
+| Probe and result | 0.18 s | 0.6 s | 0.4 s |
+| Total | 11.0 s; 1.2 s | 25.9 s | 14.8 s |
+
+The sites used 10 to 11 core-seconds each, for a scan that takes 3.6 s alone on one core. All eight hardware threads of a machine scan
+at once, on shared hosts. The warm p99 rose from 0.74 to 0.98 s, which is within the 0.74 to 0.99 s of the first set. Its slow queries
+are those with large results.
+
+### Aggregators
+
+At 600 sites they change nothing: 14.8 s with the download and analysts, against 14.1 s without either. The flat leader used 2.1 cores
+under ten times the real query rate, and had 2.7 GB of live heap.
+
+At 6,000 sites the flat leader had to receive and decode 8 GB. After a minute it paused for a second, lost the leadership, and the
+cold query began again, twice. Nothing wrong was answered, but nothing finished. With 24 aggregators the same query took 36 s, and
+the leader used 1.9 cores and 3.8 GB. So aggregators stay off by default, and the operations page asks for them above 1,000 sites.
+The limit between 600 and 6,000 was not measured.
+
+### New items remain the worst gap
+
+Four bursts, each 1% of every window in baskets of 35 items, arrive 15 s apart. That is 3.6 days of baskets in a minute. This
+time the plan had to grow too, by 1,600 items and their pairs. The p99 was 24.5 s, and 7.0 s at 0.05%. A site spent 31 core-seconds
+and sent 4.4 MB.
+
+- I expected cores to be the limit, since one site with a core for each copy has a p99 of 1.2 s. But giving the replicas of 96 sites their
+  own machines, with link limits, still gave 14.4 s. One burst's refresh of about 1 MB takes 4 s at 2 Mbit/s, before any counting.
+- At 600 sites the planner also waited up to 1.7 s behind the decoding of refreshes. Aggregators flush refreshes after 20 ms, so they
+  probably merge few of them.
+- A query that needs growth waits for one burst's refresh, the growth, and then the next burst's refresh.
+
+Next I would let aggregators hold large refreshes for a second, and send only the itemsets that can reach the query's threshold: half
+of the large plan is margin.

@@ -123,7 +123,7 @@ p50 / p99 in ms, and the slowest link's round trip is 120 ms. Coordinator cores 
 cancelled while new rounds went on starting: 35,614 repeats for 27 queries. Now a round with a backlog that still gets
 replies is not repeated, and no round starts above 1,500 queued probes. The same scenario then made 2 repeats.
 
-**The target for 6,000 sites, twice the warm latency target, is not shown.**
+**These runs did not show the target for 6,000 sites;** [later ones](full-scale.md#aggregators) did.
 The 27 queries at the real rate were within 2 s, but the burst was not, and backpressure did
 nothing for the compressed run, against expectation. There the standby copies count the new plan (6,000 scans) in the
 processes of the primaries, and the coordinator uses one whole core. Which of the two limits it was not profiled.
@@ -146,5 +146,4 @@ waiting queries, which explains the collapse to 30 s above. The lists are now ca
 
 ## Not measured
 
-Aggregators at 6,000 sites and larger fan-ins; the medium `sale`, `growth` and `faults` workloads and
-`--no-count-ahead` at 0.005%; the other sites' bytes in a flash sale at 600 sites.
+The medium `sale`, `growth` and `faults` workloads at 0.005%.

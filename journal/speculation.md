@@ -93,6 +93,9 @@ no longer waits for the repair of the margin: it is answered once the plan is ex
 
 - **Failed: a faster plan builder** with one hash table and one lookup in each pass. It took 0.90 instead of 0.99 s in a fresh
   JVM, which is the case that matters, and was 40 lines longer. It was removed.
+- **Ending early gave wrong answers.** If a site refused the predicted step, the plan was still empty, and its bound of 0 on
+  untracked itemsets looked exact. The simulation passed; the [independent check](fault-check.md) found it. The empty plan's bound is
+  now the basket count.
 - **A mistake that only the cluster showed.** The first sketch mined the items of the whole window with a length limit
   of 1. The miner still sorted and projected every basket, so the round took 4.7 to 5.9 s on 96 sites instead of 0.2 s.
 
