@@ -98,6 +98,9 @@ The sites used 10 to 11 core-seconds each, for a scan that takes 3.6 s alone on 
 at once, on shared hosts. The warm p99 rose from 0.74 to 0.98 s, which is within the 0.74 to 0.99 s of the first set. Its slow queries
 are those with large results.
 
+With default JVM options the plan was ready after 6.2 s instead of 3.3 s, so the estimates missed their 5 s. Summing and arranging took
+2.9 s instead of 0.7 s, probably because the growing heap had to fault in fresh memory.
+
 ### Aggregators
 
 At 600 sites they change nothing: 14.8 s with the download and analysts, against 14.1 s without either. The flat leader used 2.1 cores
@@ -119,6 +122,9 @@ and sent 4.4 MB.
 - At 600 sites the planner also waited up to 1.7 s behind the decoding of refreshes. Aggregators flush refreshes after 20 ms, so they
   probably merge few of them.
 - A query that needs growth waits for one burst's refresh, the growth, and then the next burst's refresh.
+
+The same items in regular batches (`rollout`, 200 sites, link limits, default options, 200 times the real rate) gave a p99 of 2.1 s,
+and 0.58 s at 0.05%. The plan grew once in that run, in 3.9 s.
 
 Next I would let aggregators hold large refreshes for a second, and send only the itemsets that can reach the query's threshold: half
 of the large plan is margin.

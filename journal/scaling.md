@@ -144,6 +144,19 @@ waiting queries, which explains the collapse to 30 s above. The lists are now ca
 | Only the unreachable sites cached | 861 / 3,176 | 984 | 732 |
 | All lists cached | 731 / 2,020 | 1,011 | 569 |
 
+## The series again
+
+Commit 34ff907, a flat coordinator, 4 site processes on 16 cores at a load of 25 to 60, 20M baskets of seed 303, down to 0.05%, link
+limits. Unlike the series above, it uses the compressed rate, with 331 to 381 warm queries in 40 s. Every answer was checked.
+
+| Sites | Warm p50 / p99, ms | Burst, ms | Cold, s | Cold, MB | Steady, MB | Coordinator cores | Peak MiB |
+|---|---|---|---|---|---|---|---|
+| 16 | 139 / 198 | 174 | 2.4 | 1.8 | 0.2 | 0.5 | 489 |
+| 60 | 141 / 269 | 188 | 2.6 | 4.9 | 1.0 | 0.6 | 625 |
+| 200 | 140 / 272 | 180 | 4.0 | 12.4 | 3.1 | 0.7 | 711 |
+| 600 | 174 / 476 | 260 | 13.4 | 66.4 | 7.7 | 1.1 | 1,601 |
+| 6,000 | 522 / 3,153 | 788 | 51.0 | 742.8 | 26.6 | 1.9 | 5,530 |
+
 ## Not measured
 
 The medium `sale`, `growth` and `faults` workloads at 0.005%.
