@@ -180,3 +180,100 @@ restored six, with correct answers afterwards. That path has the least coverage 
   in-memory request before it accepts connections.
 - At 0.01%, on eight oversubscribed cores, the slowest client needed 56 s after one round to succeed again. The tier grew
   repeatedly during the bulk inserts, for 6 to 36 s each time.
+
+## The third check
+
+A model that wrote none of the product checked the changes since 3ba1386. The last checked commit is 7a67591. It found
+one wrong answer and one latency regression, and fixed both.
+
+### Findings
+
+| | Fault | Found by | Fix |
+|---|---|---|---|
+| 1 | **Exact answers with no itemsets.** A small site with a very long basket refused the predicted step, with over 4 million candidates above its quota of 0. The expansion then read an untracked bound of 0 from the still empty plan, and completed an empty tier, which also displaced a correct one. The settings were the defaults, apart from `--no-count-ahead`. | One of eight real-process runs: 31 exact answers, 30 approximate answers and 2 watch states | b6a5c20: the empty plan's bound is the basket count, and a refused prediction expands in steps |
+| 2 | With half of the primaries stalled, a cold query had no estimates for 15 s. A sample round began its grace period only after two thirds of the replies. | Restoring the workload of a changed test | c28f809: a longer grace period starts after half of them. Estimates then take 0.75 s in the simulation. |
+
+Both came from 57dbe2b, and both have a case in `SpeculationTest` that fails without the fix. The empty tier has quota 0,
+so its refreshes also named rare items with their counts, sorted by name. Only that run raised the locality alarm.
+
+Reading the diff had not revealed finding 1. The randomized simulations missed it too, even 30 seeds of a variant with
+low candidate limits. It needs a site large enough to sample and a refusal of that very step.
+
+### Method
+
+The clients, proxies, generator and oracle were new and uncommitted, in Python and C++, and shared no code with the product.
+They checked the seven promises, freshness, `allowLag`, duplicate flags, error codes, equal final logs, and recovery after
+each round. Nearly every exact result and two thirds of the approximate ones were downloaded and compared whole. Rare
+planted items were searched for in the captured uplinks, logs and metrics.
+
+Each round overlapped faults of a site process, an aggregator and the leader: kills, pauses, partitions in either
+direction, and old, empty or corrupt disks. Some rounds killed all sites or all processes. A round started a query at a
+lower support just before its faults, from 0.2% down to 0.004% (156,161 itemsets).
+
+The data had 160,000 items with names such as `7`, `07`, `007` and `7:`, baskets of up to 120,000 draws, batches of 0 to
+100,000 baskets, bulk expiries and new popular items.
+
+| Layout | Sites | Baskets | Coordinators | Particular to it |
+|---|---|---|---|---|
+| Separate | 4, of 3,000 to 1.2 million baskets | 2.8 million | 3 | One process for each copy |
+| Packed | 16, of 0 to 800,000 | 4.0 million | 1 | Three site processes |
+| Count-ahead | 2 or 3, of up to 2.6 million | Up to 3.9 million | 3 | No aggregator; 38 s between rounds, so that checkpoints exist |
+| Watch | 8 | 1.1 million | 3 | Small batches and no queries, so drift summaries run. Writers pause, and each watch must then hold the set of the newest cut. |
+
+| Layout | Commit | Faults | Operations | Exact answers | Other answers | Violations |
+|---|---|---|---|---|---|---|
+| Separate | cc60be0 | 30 | 5,863 | 229 | 441 | None |
+| Packed | cc60be0 | 21 | 3,342 | 284 | 345 | None |
+| Count-ahead | cc60be0 | 23 | 9,040 | 537 | 473 | None |
+| Watch | cc60be0 | 11 | 899 | 1 | 111 | None |
+| Separate | c28f809 | 66 | 6,541 | 601 | 599 | Finding 1 |
+| Packed | c28f809 | 35 | 7,355 | 293 | 560 | None |
+| Count-ahead | c28f809 | 20 | 11,091 | 1,324 | 548 | None |
+| Watch | c28f809 | 24 | 1,869 | 1 | 172 | None |
+| Separate, the failed seed | b6a5c20 | 57 | 5,218 | 518 | 474 | None |
+| Packed | b6a5c20 | 36 | 4,326 | 610 | 496 | None |
+| Separate | 7a67591 | 44 | 6,036 | 418 | 540 | None |
+| Count-ahead | 7a67591 | 11 | 7,366 | 801 | 416 | None |
+| Watch | 7a67591 | 12 | 1,164 | 1 | 123 | None |
+
+b6a5c20 and 7a67591 have the same code. There the small sites also started with a long basket, and five predictions were
+refused. In the first count-ahead run a coordinator exited on SIGHUP, because the harness's shell ended while the process
+was paused. A paused `sleep` does the same.
+
+Print statements in the runs on c28f809 counted 648 raised watermarks, 1,000 scans of only the newest segments, 19 surge
+recounts, 47 tiers that deferred a refresh, and 19 restored site checkpoints. Two controls showed that the checker
+detects small errors: one replaced basket in 3.5 million gave 144 violations, and sites that report no drift gave 7.
+
+| Other check | Commits | Extent, without a failure |
+|---|---|---|
+| Parser, miner, each scope of `PlanCounter` and both codecs against brute force; scalar, AVX2 and AVX-512; 1 to 17 threads | cc60be0 to b6a5c20 | 322 inputs, 666 million counts, 1,918 cancelled scans. 105 inputs had over 65,280 frequent items, and 11 had over 20 million entries. |
+| `mine` against the oracle | c28f809 | Files of 2.5, 36 and 183 MB on 1, 3 and 16 cores |
+| `BorderPropertyTest`, `SiteSimulationTest` | cc60be0 | 5,000 and 1,000 seeds |
+| `ClusterSimulationTest`, from seed 9600000 | b6a5c20 | 600 seeds, 34,775 exact and 12,387 approximate answers |
+| `MembershipFaultsTest`, from seed 9500000 | b6a5c20 | 500 seeds, 4,185 epochs |
+| `ManySitesFaultsTest` with 2 to 11 sites and low candidate limits | b6a5c20 | 300 seeds, 387 refusals |
+| `FaultHistoryTest` with seed 91, and `LocalityTest` | 7a67591 | 6,277 operations, 2,286 exact answers |
+
+### Reviews of the changed tests
+
+| Commit | Change | As strict as before? |
+|---|---|---|
+| 3b92ee9 | `LinkProxy` half-closes and reads to the end | Yes. The byte comparison is still exact, the capture is larger, and the timeout is the same. A dead peer now always appears as an end of stream; this check's proxies also produced resets. |
+| e70c2cf, 6214596 | A node is paused while its disk is copied; failures attach logs | Yes. No assertion changed. |
+| 57dbe2b | `SpeculationTest` delayed 10 of 40 primaries instead of 20 | **No**: finding 2. It now requires both within the original second. |
+| 57dbe2b | Sample counts are rounded to multiples of 4, and a sketch is one more reply | Yes. The comparisons are still exact. |
+| 9293710 | The Raft fixture inlines `isReady` and shares a wait | Yes. The conditions are the same. |
+| 0041953 | Overlapping files count twice only with `--source` | Yes, for the new behavior. The old assertion remains with that option. |
+| cfceeb0, 2ae7020, 7732ce5, 95e27b1, c877897 | `PrimitivesTest` follows the new primitives | Yes. Copies have 300 trials instead of 1,000 over the same lengths, and sorting is now compared with `Arrays.sort`. |
+| 2c3647f, b20d809, b4ce56e, d42fe2a | Renamed constants and signatures, and more cases | Yes |
+
+The other commits only add cases or change tests that are newer than 3ba1386.
+
+### Gaps
+
+- Everything ran on one machine, without TLS or power loss. Full disks were covered only by `FaultHistoryTest`, and
+  membership changes only by the simulation.
+- Real processes had at most 16 sites, so each stratum had one site. Larger strata ran only in the committed simulations.
+- The `ingest` command's overlap check was read but not run. The release of segment memory was not measured.
+- After all site processes were killed, the next exact answer took up to 50 s once they were ready on cores shared with
+  other work, and up to 20 s otherwise. The cause was not isolated.
