@@ -10,11 +10,13 @@ import java.util.Arrays;
 public final class DriftSteps {
   private final byte[] countShifts;
   private final int excessShift;
+  private final int[] indexesByStep;
 
   /** Takes the binary logarithms of the steps; {@code countShifts} is by plan index. */
   public DriftSteps(byte[] countShifts, int excessShift) {
     this.countShifts = countShifts;
     this.excessShift = excessShift;
+    this.indexesByStep = sortIndexesByStep(countShifts);
   }
 
   public static DriftSteps decode(DriftTask task) {
@@ -42,9 +44,14 @@ public final class DriftSteps {
 
   /**
    * Returns the plan indexes by ascending step. A summary is keyed by position in this order,
-   * because most of its entries have small steps and are then adjacent.
+   * because most of its entries have small steps and are then adjacent. The caller must not modify
+   * the array.
    */
-  public int[] sortIndexesByStep() {
+  public int[] getIndexesByStep() {
+    return indexesByStep;
+  }
+
+  private static int[] sortIndexesByStep(byte[] countShifts) {
     int[] offsets = new int[Long.SIZE + 1];
     for (int index = 0; index < countShifts.length; index++) {
       offsets[countShifts[index] + 1]++;

@@ -119,7 +119,7 @@ final class DriftSum implements Call.Handler {
     DriftSteps steps = task.steps();
     Map<String, Long> itemExcesses = new HashMap<>(drift.itemExcesses());
     itemExcesses.replaceAll((_, stepCount) -> stepCount * steps.getExcessStep());
-    int[] indexes = steps.sortIndexesByStep();
+    int[] indexes = steps.getIndexesByStep();
     long[] keys =
         Arrays.stream(drift.counts().keys()).map(position -> indexes[(int) position]).toArray();
     long[] stepCounts = drift.counts().values();

@@ -33,7 +33,7 @@ record DriftReporter(PlanRegistry registry, Executor workers) {
   }
 
   private static Report quantizeChanges(Report changes, DriftSteps steps) {
-    int[] indexes = steps.sortIndexesByStep();
+    int[] indexes = steps.getIndexesByStep();
     long[] changesByIndex = new long[indexes.length];
     changes.counts().addTo(changesByIndex);
     long[] drift =
