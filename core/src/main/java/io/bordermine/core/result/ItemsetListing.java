@@ -1,0 +1,32 @@
+package io.bordermine.core.result;
+
+import io.bordermine.core.ItemsetTable;
+import java.util.Arrays;
+
+/**
+ * The itemsets of one answer: all of {@code snapshot} with an estimate of at least {@code
+ * minEstimate}, which is not negative, and those at {@code extraIndexes}.
+ *
+ * @param extraIndexes plan indexes, in any order, whose estimates are below {@code minEstimate}
+ * @param exact whether the estimates are exact counts and no frequent itemset is missing
+ */
+public record ItemsetListing(
+    CountSnapshot snapshot, long minEstimate, int[] extraIndexes, boolean exact) {
+
+  public static ItemsetListing ofExact(CountSnapshot snapshot, long minCount) {
+    return new ItemsetListing(snapshot, minCount, new int[0], true);
+  }
+
+  public int countRows() {
+    return snapshot.countItemsets(minEstimate, Long.MAX_VALUE) + extraIndexes.length;
+  }
+
+  /** Builds all rows on the heap. */
+  public ItemsetTable toTable() {
+    int[] shared = snapshot.selectIndexes(minEstimate, Long.MAX_VALUE);
+    int[] indexes = Arrays.copyOf(shared, shared.length + extraIndexes.length);
+    System.arraycopy(
+        snapshot.sortIndexes(extraIndexes), 0, indexes, shared.length, extraIndexes.length);
+    return snapshot.createTable(indexes, !exact);
+  }
+}
