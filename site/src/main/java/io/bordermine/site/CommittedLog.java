@@ -5,10 +5,14 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one copy's log that may be served to coordinators. All methods are thread-safe. */
 public interface CommittedLog {
+  /** The low bits of a batch key, which hold the sequence that inserted the batch. */
+  int SEQUENCE_BITS = 40;
+
   /** Returns the current state, without blocking. */
   State getState();
 
@@ -25,14 +29,35 @@ public interface CommittedLog {
    */
   boolean confirmPosition(SitePosition position, boolean published);
 
-  /** Returns a committed operation, without blocking. Operations outlive their batches. */
+  /**
+   * Returns the last sequence whose operation has been dropped, or 0. Every batch up to it expired
+   * long ago.
+   */
+  default long getBaseSequence() {
+    return 0;
+  }
+
+  /** Returns a committed operation above the base sequence, without blocking. */
   Operation getOperation(long sequence);
 
   /**
-   * Reads the baskets of an insert from disk. Returns null if the batch has expired and its space
-   * has been reclaimed; the most recently expired batches are retained.
+   * Reads the baskets of a batch from disk. Returns null if the batch has expired and its space has
+   * been reclaimed; the most recently expired batches are retained.
    */
-  @Nullable BasketBatch readBatch(long insertSequence) throws IOException;
+  @Nullable BasketBatch readBatch(long batchKey) throws IOException;
+
+  /** Returns the key of what remains of a batch after {@code revisionCount} revisions. */
+  static long createBatchKey(long insertSequence, int revisionCount) {
+    return insertSequence | (long) revisionCount << SEQUENCE_BITS;
+  }
+
+  static long getInsertSequence(long batchKey) {
+    return batchKey & ((1L << SEQUENCE_BITS) - 1);
+  }
+
+  static int getRevisionCount(long batchKey) {
+    return (int) (batchKey >>> SEQUENCE_BITS);
+  }
 
   /** Supplies the leading coordinator's wall clock. Call it on the site's event loop. */
   void observeCoordinatorTime(long timeMillis);
@@ -59,11 +84,20 @@ public interface CommittedLog {
    * An insert or an expiry.
    *
    * @param position the position after the operation
-   * @param insertSequence the sequence that inserted the operation's batch
+   * @param batchKey the batch that is inserted or expired; an insert's key is its sequence
+   * @param revisions the earlier batches in which this insert replaces receipts
    */
-  record Operation(SitePosition position, long insertSequence, int basketCount) {
+  record Operation(
+      SitePosition position, long batchKey, int basketCount, List<Revision> revisions) {
+    public Operation(SitePosition position, long batchKey, int basketCount) {
+      this(position, batchKey, basketCount, List.of());
+    }
+
     public boolean isInsert() {
-      return insertSequence == position.sequence();
+      return batchKey == position.sequence();
     }
   }
+
+  /** The batch {@code oldKey} leaves the window, and its other baskets enter as {@code newKey}. */
+  record Revision(long oldKey, long newKey) {}
 }

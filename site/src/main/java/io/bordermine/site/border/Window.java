@@ -83,8 +83,14 @@ final class Window {
       CommittedLog.Operation operation = log.getOperation(sequence);
       if (operation.isInsert()) {
         inserted.add(sequence);
-      } else if (!inserted.remove(operation.insertSequence())) {
-        expired.add(operation.insertSequence());
+      } else if (!inserted.remove(operation.batchKey())) {
+        expired.add(operation.batchKey());
+      }
+      for (CommittedLog.Revision revision : operation.revisions()) {
+        if (!inserted.remove(revision.oldKey())) {
+          expired.add(revision.oldKey());
+        }
+        inserted.add(revision.newKey());
       }
     }
     return fromSequence <= toSequence

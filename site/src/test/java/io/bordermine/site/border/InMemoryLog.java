@@ -62,7 +62,7 @@ final class InMemoryLog implements CommittedLog {
   void reclaimExpiredBatches() {
     operations.stream()
         .filter(operation -> !operation.isInsert())
-        .forEach(operation -> reclaimedBatches.add(operation.insertSequence()));
+        .forEach(operation -> reclaimedBatches.add(operation.batchKey()));
   }
 
   void setServing(boolean newServing) {
@@ -81,8 +81,8 @@ final class InMemoryLog implements CommittedLog {
   List<Long> listLiveBatches(SitePosition position) {
     Set<Long> live = new TreeSet<>();
     for (Operation operation : operations.subList(0, (int) position.sequence())) {
-      if (!live.remove(operation.insertSequence())) {
-        live.add(operation.insertSequence());
+      if (!live.remove(operation.batchKey())) {
+        live.add(operation.batchKey());
       }
     }
     return List.copyOf(live);
