@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.protocol.wire.PlanChain;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -17,15 +16,17 @@ public final class PlanCodec {
   public static ByteString encode(PlanDelta delta) {
     return VectorCodec.writeBytes(output -> {
       output.writeDoubleNoTag(delta.quotaSupport());
-      output.writeUInt32NoTag(delta.itemNames().size());
-      for (String name : delta.itemNames()) {
-        output.writeStringNoTag(name);
-      }
+      ScopeCodec.writeStrings(delta.itemNames(), output);
       Optional<long[]> rankedKeys =
           SiblingRanks.encodeKeys(delta.candidateKeys(), delta.itemNames().size());
       output.writeBoolNoTag(rankedKeys.isPresent());
       VectorCodec.writeKeys(rankedKeys.orElse(delta.candidateKeys()), output);
       VectorCodec.writeKeys(encodeRuns(delta.expandedIndexes()), output);
+      if (delta.hasTierParameters()) {
+        output.writeFixed64NoTag(delta.tierId());
+        output.writeUInt32NoTag(delta.minQuota());
+        output.writeBytesNoTag(ScopeCodec.encode(delta.scope()));
+      }
     });
   }
 
@@ -35,17 +36,23 @@ public final class PlanCodec {
         bytes,
         input -> {
           double quotaSupport = input.readDouble();
-          List<String> itemNames = new ArrayList<>();
-          for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
-            itemNames.add(input.readStringRequireUtf8());
-          }
+          List<String> itemNames = ScopeCodec.readStrings(input);
           boolean ranked = input.readBool();
           long[] candidateKeys = VectorCodec.readKeys(input);
           if (ranked) {
             SiblingRanks.decodeKeys(candidateKeys, itemNames.size());
           }
           int[] expandedIndexes = decodeRuns(VectorCodec.readKeys(input));
-          return new PlanDelta(quotaSupport, itemNames, candidateKeys, expandedIndexes);
+          return input.isAtEnd()
+              ? new PlanDelta(quotaSupport, itemNames, candidateKeys, expandedIndexes)
+              : new PlanDelta(
+                  quotaSupport,
+                  itemNames,
+                  candidateKeys,
+                  expandedIndexes,
+                  input.readFixed64(),
+                  input.readUInt32(),
+                  ScopeCodec.decode(input.readBytes()));
         });
   }
 

@@ -2,10 +2,12 @@ package io.bordermine.core.plan;
 
 import io.bordermine.core.Digests;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An immutable prefix tree of the <em>tracked</em> itemsets, whose exact counts all sites report.
@@ -30,6 +32,9 @@ public final class Plan {
       new Plan(
           0,
           0,
+          0,
+          0,
+          BasketScope.ALL,
           List.of(),
           new int[] {ABSENT},
           new int[] {Integer.MAX_VALUE},
@@ -40,6 +45,9 @@ public final class Plan {
 
   private final long version;
   private final double quotaSupport;
+  private final int minQuota;
+  private final long tierId;
+  private final BasketScope scope;
   private final List<String> itemNames;
   private final int[] parents;
   private final int[] items;
@@ -51,12 +59,18 @@ public final class Plan {
   private Plan(
       long version,
       double quotaSupport,
+      int minQuota,
+      long tierId,
+      BasketScope scope,
       List<String> itemNames,
       int[] parents,
       int[] items,
       BitSet expanded) {
     this.version = version;
     this.quotaSupport = quotaSupport;
+    this.minQuota = minQuota;
+    this.tierId = tierId;
+    this.scope = scope;
     this.itemNames = itemNames;
     this.parents = parents;
     this.items = items;
@@ -136,6 +150,9 @@ public final class Plan {
         : new Plan(
             newVersion,
             deltas.getLast().quotaSupport(),
+            deltas.getLast().minQuota(),
+            deltas.getLast().tierId(),
+            version == EMPTY.version ? deltas.getFirst().scope() : scope,
             List.copyOf(newNames),
             newParents,
             newItems,
@@ -155,10 +172,21 @@ public final class Plan {
     }
     Arrays.stream(delta.candidateKeys()).forEach(buffer::putLong);
     Arrays.stream(delta.expandedIndexes()).forEach(buffer::putInt);
-    return ByteBuffer.wrap(Digests.createSha256().digest(buffer.array())).getLong();
+    MessageDigest digest = Digests.createSha256();
+    if (delta.hasTierParameters()) {
+      BasketScope scope = delta.scope();
+      long mapping = scope.mapping() == null ? 0 : scope.mapping().getDigest();
+      ItemMapping.addStrings(
+          digest,
+          Stream.of(delta.tierId(), delta.minQuota(), scope.fromDate(), scope.toDate(), mapping)
+              .map(String::valueOf)
+              .toList());
+      ItemMapping.addStrings(digest, scope.requiredItems());
+    }
+    return ByteBuffer.wrap(digest.digest(buffer.array())).getLong();
   }
 
-  /** Returns a hash of the itemsets, their order, the expansion marks and the quota. */
+  /** Returns a hash of the itemsets, their order and marks, the quota, the tier and the scope. */
   public long getVersion() {
     return version;
   }
@@ -167,9 +195,26 @@ public final class Plan {
     return quotaSupport;
   }
 
+  public int getMinQuota() {
+    return minQuota;
+  }
+
+  public long getTierId() {
+    return tierId;
+  }
+
+  public BasketScope getScope() {
+    return scope;
+  }
+
   /** Returns the count up to which a site with {@code basketCount} baskets reports no candidate. */
   public long getQuota(long basketCount) {
-    return (long) (quotaSupport * basketCount);
+    return computeQuota(quotaSupport, minQuota, basketCount);
+  }
+
+  /** Returns the quota of a site with {@code basketCount} baskets in scope. */
+  public static long computeQuota(double quotaSupport, int minQuota, long basketCount) {
+    return Math.max((long) (quotaSupport * basketCount), Math.min(minQuota, basketCount));
   }
 
   /**

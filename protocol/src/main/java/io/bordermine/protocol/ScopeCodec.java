@@ -1,0 +1,99 @@
+package io.bordermine.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.bordermine.core.plan.BasketScope;
+import io.bordermine.core.plan.ItemMapping;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/** Encodes scopes. The scope of all baskets takes no bytes. */
+public final class ScopeCodec {
+  private ScopeCodec() {}
+
+  public static ByteString encode(BasketScope scope) {
+    if (scope.equals(BasketScope.ALL)) {
+      return ByteString.EMPTY;
+    }
+    return VectorCodec.writeBytes(output -> {
+      output.writeSInt64NoTag(scope.fromDate().toEpochDay());
+      output.writeSInt64NoTag(scope.toDate().toEpochDay());
+      writeStrings(scope.requiredItems(), output);
+      if (scope.mapping() != null) {
+        output.writeBytesNoTag(compressMapping(scope.mapping()));
+      }
+    });
+  }
+
+  /** Decodes a scope, or throws {@link IllegalArgumentException} if the bytes are malformed. */
+  public static BasketScope decode(ByteString bytes) {
+    if (bytes.isEmpty()) {
+      return BasketScope.ALL;
+    }
+    return VectorCodec.readBytes(
+        bytes,
+        input -> {
+          LocalDate fromDate = LocalDate.ofEpochDay(input.readSInt64());
+          LocalDate toDate = LocalDate.ofEpochDay(input.readSInt64());
+          List<String> requiredItems = readStrings(input);
+          ItemMapping mapping = input.isAtEnd() ? null : decompressMapping(input.readBytes());
+          return new BasketScope(fromDate, toDate, mapping, requiredItems);
+        });
+  }
+
+  /** Lists the items by value, so that each value is written once. */
+  private static ByteString compressMapping(ItemMapping mapping) throws IOException {
+    Map<String, List<String>> itemsByValue = new TreeMap<>();
+    mapping
+        .getValuesByItem()
+        .forEach(
+            (item, value) -> itemsByValue.computeIfAbsent(value, _ -> new ArrayList<>()).add(item));
+    ByteString.Output compressed = ByteString.newOutput();
+    try (OutputStream stream = new DeflaterOutputStream(compressed)) {
+      CodedOutputStream output = CodedOutputStream.newInstance(stream);
+      for (Map.Entry<String, List<String>> entry : itemsByValue.entrySet()) {
+        output.writeStringNoTag(entry.getKey());
+        writeStrings(entry.getValue(), output);
+      }
+      output.flush();
+    }
+    return compressed.toByteString();
+  }
+
+  private static ItemMapping decompressMapping(ByteString compressed) throws IOException {
+    Map<String, String> valuesByItem = new HashMap<>();
+    try (InputStream stream = new InflaterInputStream(compressed.newInput())) {
+      CodedInputStream input = CodedInputStream.newInstance(stream);
+      while (!input.isAtEnd()) {
+        String value = input.readStringRequireUtf8();
+        readStrings(input).forEach(item -> valuesByItem.put(item, value));
+      }
+    }
+    return new ItemMapping(valuesByItem);
+  }
+
+  static void writeStrings(List<String> strings, CodedOutputStream output) throws IOException {
+    output.writeUInt32NoTag(strings.size());
+    for (String string : strings) {
+      output.writeStringNoTag(string);
+    }
+  }
+
+  static List<String> readStrings(CodedInputStream input) throws IOException {
+    List<String> strings = new ArrayList<>();
+    for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
+      strings.add(input.readStringRequireUtf8());
+    }
+    return strings;
+  }
+}
