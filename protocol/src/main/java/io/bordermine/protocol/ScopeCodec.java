@@ -3,8 +3,8 @@ package io.bordermine.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import io.bordermine.core.plan.BasketScope;
 import io.bordermine.core.plan.ItemMapping;
+import io.bordermine.core.plan.PlanScope;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,8 +21,8 @@ import java.util.zip.InflaterInputStream;
 public final class ScopeCodec {
   private ScopeCodec() {}
 
-  public static ByteString encode(BasketScope scope) {
-    if (scope.equals(BasketScope.ALL)) {
+  public static ByteString encode(PlanScope scope) {
+    if (scope.equals(PlanScope.ALL)) {
       return ByteString.EMPTY;
     }
     return VectorCodec.writeBytes(output -> {
@@ -36,9 +36,9 @@ public final class ScopeCodec {
   }
 
   /** Decodes a scope, or throws {@link IllegalArgumentException} if the bytes are malformed. */
-  public static BasketScope decode(ByteString bytes) {
+  public static PlanScope decode(ByteString bytes) {
     if (bytes.isEmpty()) {
-      return BasketScope.ALL;
+      return PlanScope.ALL;
     }
     return VectorCodec.readBytes(
         bytes,
@@ -47,7 +47,7 @@ public final class ScopeCodec {
           LocalDate toDate = LocalDate.ofEpochDay(input.readSInt64());
           List<String> requiredItems = readStrings(input);
           ItemMapping mapping = input.isAtEnd() ? null : decompressMapping(input.readBytes());
-          return new BasketScope(fromDate, toDate, mapping, requiredItems);
+          return new PlanScope(fromDate, toDate, mapping, requiredItems);
         });
   }
 

@@ -34,7 +34,7 @@ public final class Plan {
           0,
           0,
           0,
-          BasketScope.ALL,
+          PlanScope.ALL,
           List.of(),
           new int[] {ABSENT},
           new int[] {Integer.MAX_VALUE},
@@ -47,7 +47,7 @@ public final class Plan {
   private final double quotaSupport;
   private final int minQuota;
   private final long tierId;
-  private final BasketScope scope;
+  private final PlanScope scope;
   private final List<String> itemNames;
   private final int[] parents;
   private final int[] items;
@@ -61,7 +61,7 @@ public final class Plan {
       double quotaSupport,
       int minQuota,
       long tierId,
-      BasketScope scope,
+      PlanScope scope,
       List<String> itemNames,
       int[] parents,
       int[] items,
@@ -174,7 +174,7 @@ public final class Plan {
     Arrays.stream(delta.expandedIndexes()).forEach(buffer::putInt);
     MessageDigest digest = Digests.createSha256();
     if (delta.hasTierParameters()) {
-      BasketScope scope = delta.scope();
+      PlanScope scope = delta.scope();
       long mapping = scope.mapping() == null ? 0 : scope.mapping().getDigest();
       ItemMapping.addStrings(
           digest,
@@ -203,7 +203,7 @@ public final class Plan {
     return tierId;
   }
 
-  public BasketScope getScope() {
+  public PlanScope getScope() {
     return scope;
   }
 

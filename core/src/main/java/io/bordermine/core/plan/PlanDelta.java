@@ -21,15 +21,15 @@ public record PlanDelta(
     int[] expandedIndexes,
     long tierId,
     int minQuota,
-    BasketScope scope) {
+    PlanScope scope) {
   /** Creates a delta of a plan that belongs to no tier and counts all baskets. */
   public PlanDelta(
       double quotaSupport, List<String> itemNames, long[] candidateKeys, int[] expandedIndexes) {
-    this(quotaSupport, itemNames, candidateKeys, expandedIndexes, 0, 0, BasketScope.ALL);
+    this(quotaSupport, itemNames, candidateKeys, expandedIndexes, 0, 0, PlanScope.ALL);
   }
 
   /** Returns whether {@code tierId}, {@code minQuota} or {@code scope} is set. */
   public boolean hasTierParameters() {
-    return tierId != 0 || minQuota != 0 || !scope.equals(BasketScope.ALL);
+    return tierId != 0 || minQuota != 0 || !scope.equals(PlanScope.ALL);
   }
 }

@@ -12,15 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param mapping replaces each item; null to keep the items
  * @param requiredItems a basket that lacks one of them after the mapping counts as an empty basket
  */
-public record BasketScope(
+public record PlanScope(
     LocalDate fromDate,
     LocalDate toDate,
     @Nullable ItemMapping mapping,
     List<String> requiredItems) {
-  public static final BasketScope ALL =
-      new BasketScope(LocalDate.MIN, LocalDate.MAX, null, List.of());
+  public static final PlanScope ALL = new PlanScope(LocalDate.MIN, LocalDate.MAX, null, List.of());
 
-  public BasketScope {
+  public PlanScope {
     requiredItems = requiredItems.stream().distinct().sorted().toList();
   }
 
@@ -29,7 +28,7 @@ public record BasketScope(
     return !fromDate.equals(LocalDate.MIN) || !toDate.equals(LocalDate.MAX);
   }
 
-  public BasketScope withRequiredItems(List<String> items) {
-    return new BasketScope(fromDate, toDate, mapping, items);
+  public PlanScope withRequiredItems(List<String> items) {
+    return new PlanScope(fromDate, toDate, mapping, items);
   }
 }
