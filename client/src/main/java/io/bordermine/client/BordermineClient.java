@@ -34,17 +34,23 @@ public final class BordermineClient implements AutoCloseable {
 
   private final ClientSettings settings;
   private final HttpTransport transport;
+  private final Consumer<BordermineException> failureListener;
   private final NodeGroup coordinators;
   private final Map<String, NodeGroup> siteNodes = new ConcurrentHashMap<>();
 
   public BordermineClient(ClientSettings settings) {
-    this(settings, new HttpTransport(settings));
+    this(settings, new HttpTransport(settings), _ -> {});
   }
 
-  private BordermineClient(ClientSettings settings, HttpTransport transport) {
+  private BordermineClient(
+      ClientSettings settings,
+      HttpTransport transport,
+      Consumer<BordermineException> failureListener) {
     this.settings = settings;
     this.transport = transport;
-    coordinators = new NodeGroup(transport, settings.queryUrls(), settings.retryTimeout());
+    this.failureListener = failureListener;
+    coordinators =
+        new NodeGroup(transport, settings.queryUrls(), settings.retryTimeout(), failureListener);
   }
 
   /** Creates a client without a token. */
@@ -54,7 +60,15 @@ public final class BordermineClient implements AutoCloseable {
 
   /** Returns a client that shares the connections of this one, and is closed with it. */
   public BordermineClient withRetryTimeout(Duration timeout) {
-    return new BordermineClient(settings.withRetryTimeout(timeout), transport);
+    return new BordermineClient(settings.withRetryTimeout(timeout), transport, failureListener);
+  }
+
+  /**
+   * Returns a client that shares the connections of this one, and passes each transient failure to
+   * {@code listener} before it retries. An exception from the listener ends the request.
+   */
+  public BordermineClient withFailureListener(Consumer<BordermineException> listener) {
+    return new BordermineClient(settings, transport, listener);
   }
 
   /** Returns the sorted ids of the sites whose URL is known. */
@@ -116,7 +130,8 @@ public final class BordermineClient implements AutoCloseable {
           for (JsonNode line = reader.readLine(); line != null; line = reader.readLine()) {
             QueryAnswer answer = Json.MAPPER.treeToValue(line, QueryAnswer.class);
             onAnswer.accept(answer);
-            if (answer.isExact()) {
+            if (answer.isExact()
+                || (answer.converged() && Boolean.TRUE.equals(query.get("stopWhenConverged")))) {
               reader.discardRemainder();
               return answer;
             }
@@ -174,7 +189,8 @@ public final class BordermineClient implements AutoCloseable {
               .formatted(site, settings.siteUrls().keySet().stream().sorted().limit(5).toList()));
     }
     return siteNodes
-        .computeIfAbsent(site, _ -> new NodeGroup(transport, urls, settings.retryTimeout()))
+        .computeIfAbsent(
+            site, _ -> new NodeGroup(transport, urls, settings.retryTimeout(), failureListener))
         .sendRequest(() -> request, SITE_IDLE_TIMEOUT, reader);
   }
 

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,15 +27,21 @@ final class NodeGroup {
   private final HttpTransport transport;
   private final List<URI> urls;
   private final Duration retryTimeout;
+  private final Consumer<BordermineException> failureListener;
   private final AtomicBoolean failureLogged = new AtomicBoolean();
 
   /** The node that last accepted a request, which saves the redirect to the leader. */
   private volatile int preferredIndex;
 
-  NodeGroup(HttpTransport transport, List<URI> urls, Duration retryTimeout) {
+  NodeGroup(
+      HttpTransport transport,
+      List<URI> urls,
+      Duration retryTimeout,
+      Consumer<BordermineException> failureListener) {
     this.transport = transport;
     this.urls = urls.stream().map(url -> url.resolve("/")).toList();
     this.retryTimeout = retryTimeout;
+    this.failureListener = failureListener;
   }
 
   /**
@@ -72,6 +79,7 @@ final class NodeGroup {
             throw failure;
           }
         }
+        failureListener.accept(failure);
         failures[attempt % urls.size()] = failure;
         if (attempt == 0) {
           deadlineNanos = System.nanoTime() + retryTimeout.toNanos();

@@ -14,7 +14,9 @@ public record QueryAnswer(
     long unlistedUpperBound,
     List<String> laggingSites,
     List<String> unreachableSites,
-    List<Itemset> itemsets) {
+    List<Itemset> itemsets,
+    boolean converged,
+    long catalogVersion) {
   public boolean isExact() {
     return status.equals("exact");
   }

@@ -305,7 +305,9 @@ final class RecordingClient {
               answer.unlistedUpperBound(),
               answer.laggingSites(),
               answer.unreachableSites(),
-              List.of());
+              List.of(),
+              false,
+              0);
       query.answers().add(new ReceivedAnswer(simulation.getNanoTime(), line, answer::itemsets));
       answers.add(answer);
       if (answer.isExact()) {

@@ -1,9 +1,9 @@
 package io.bordermine.workload.history;
 
 import io.bordermine.client.QueryAnswer;
-import io.bordermine.workload.oracle.BatchSource;
 import io.bordermine.workload.oracle.Itemset;
 import io.bordermine.workload.oracle.ItemsetCounter;
+import io.bordermine.workload.oracle.ScopedBatches;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,9 +14,10 @@ import java.util.Set;
 
 /** Compares one answer with the true counts of some itemsets at its cut. For a single use. */
 final class AnswerComparison {
+  private final CheckedAnswer checked;
   private final ReceivedAnswer answer;
   private final QueryAnswer line;
-  private final BatchSource source;
+  private final ScopedBatches source;
   private final ItemsetCounter counter;
   private final long[] counts;
   private final CheckReport report;
@@ -29,12 +30,13 @@ final class AnswerComparison {
   private long truePositiveCount;
 
   AnswerComparison(
-      ReceivedAnswer answer,
-      BatchSource source,
+      CheckedAnswer checked,
+      ScopedBatches source,
       ItemsetCounter counter,
       long[] counts,
       CheckReport report) {
-    this.answer = answer;
+    this.checked = checked;
+    this.answer = checked.getAnswer();
     this.line = answer.line();
     this.source = source;
     this.counter = counter;
@@ -76,7 +78,21 @@ final class AnswerComparison {
         report.addAccuracy(line.resultId(), computeAccuracy());
       }
     }
+    checked
+        .findPredecessor()
+        .ifPresent(previous ->
+            new RefinementChecker(source, report)
+                .compareAnswers(previous, answer, this::findCount));
     return uncounted;
+  }
+
+  private long findCount(Itemset itemset) {
+    int index = counter.findIndex(itemset);
+    if (index == ItemsetCounter.ABSENT) {
+      uncounted.add(itemset);
+      return 0;
+    }
+    return counts[index];
   }
 
   private void compareRow(ListedItemset row) {
@@ -91,6 +107,10 @@ final class AnswerComparison {
     }
     if (line.isExact() && (!predicted || row.lowerBound() != row.upperBound())) {
       reportRow(countRule, row, "is not an exact count of at least minCount");
+    }
+    if (!source.matchesItemset(row.itemset())) {
+      reportRow(Rule.ANSWER_FORMAT, row, "does not match " + source.getRestriction());
+      return;
     }
     int index = counter.findIndex(row.itemset());
     if (index == ItemsetCounter.ABSENT) {
@@ -117,7 +137,10 @@ final class AnswerComparison {
           line,
           "itemsetCount=%d, but the result has %d rows".formatted(line.itemsetCount(), rowCount));
     }
-    long bound = line.isExact() ? line.minCount() - 1 : line.unlistedUpperBound();
+    if (line.isExact() && rowCount > source.getRestriction().topK()) {
+      report.addViolation(Rule.ANSWER_FORMAT, line, rowCount + " rows exceed topK");
+    }
+    long bound = line.isExact() ? checked.computeExactBound(source) : line.unlistedUpperBound();
     for (int index = 0; index < counts.length; index++) {
       if (counts[index] > bound && !listed.get(index)) {
         report.addViolation(
@@ -145,11 +168,7 @@ final class AnswerComparison {
   }
 
   private void reportRow(Rule rule, ListedItemset row, String message) {
-    report.addViolation(
-        rule,
-        line,
-        "%s with bounds %d..%d %s"
-            .formatted(getNames(row.itemset()), row.lowerBound(), row.upperBound(), message));
+    report.addViolation(rule, line, row.formatRow(source) + " " + message);
   }
 
   private List<String> getNames(Itemset itemset) {

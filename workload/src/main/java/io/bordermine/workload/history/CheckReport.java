@@ -1,12 +1,13 @@
 package io.bordermine.workload.history;
 
 import io.bordermine.client.QueryAnswer;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The findings of a check. Thread-safe. */
@@ -14,9 +15,10 @@ public final class CheckReport {
   private static final int MAX_MESSAGES_PER_RULE = 10;
 
   private final Map<Rule, Long> violationCounts = new EnumMap<>(Rule.class);
-  private final List<String> violations = new ArrayList<>();
+  private final Set<String> violations = new LinkedHashSet<>();
   private final Map<String, Accuracy> accuracies = new HashMap<>();
   private Totals totals = new Totals(0, 0, 0, 0);
+  private long lookupCount;
 
   /**
    * How much was compared with the oracle's counts.
@@ -59,6 +61,15 @@ public final class CheckReport {
             totals.partialAnswers() + (complete ? 0 : 1),
             totals.itemsets()
                 + (complete ? answer.line().itemsetCount() : answer.line().itemsets().size()));
+  }
+
+  synchronized void addCheckedLookup() {
+    lookupCount++;
+  }
+
+  /** Returns the number of count requests that were compared with the oracle's counts. */
+  public synchronized long getLookupCount() {
+    return lookupCount;
   }
 
   synchronized void addAccuracy(String resultId, Accuracy accuracy) {

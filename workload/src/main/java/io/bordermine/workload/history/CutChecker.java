@@ -2,9 +2,10 @@ package io.bordermine.workload.history;
 
 import io.bordermine.client.LogEntry;
 import io.bordermine.client.QueryAnswer;
-import io.bordermine.core.Threshold;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
+import io.bordermine.workload.oracle.BatchSource;
+import io.bordermine.workload.oracle.Restriction;
+import io.bordermine.workload.oracle.Scope;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,91 +16,124 @@ final class CutChecker {
   private final SequenceTimeline acknowledged;
   private final SequenceTimeline published = new SequenceTimeline();
   private final CheckReport report;
+  private final Map<String, List<LogEntry>> logs;
+  private final BatchSource source;
 
-  /** For each site, its basket count at each sequence. */
-  private final Map<String, long[]> windowSizes = new TreeMap<>();
+  /** For each scope and site, the basket count at each sequence. */
+  private final Map<Scope, Map<String, long[]>> windowSizes = new HashMap<>();
 
   CutChecker(
       History history,
       Map<String, List<LogEntry>> logs,
+      BatchSource source,
       SequenceTimeline acknowledged,
       CheckReport report) {
     this.history = history;
+    this.logs = new TreeMap<>(logs);
+    this.source = source;
     this.acknowledged = acknowledged;
     this.report = report;
-    logs.forEach((site, log) -> {
-      long[] sizes = new long[log.size() + 1];
-      for (int index = 0; index < log.size(); index++) {
-        LogEntry entry = log.get(index);
-        sizes[index + 1] = sizes[index] + (entry.isInsert() ? 1 : -1) * entry.basketCount();
-      }
-      windowSizes.put(site, sizes);
-    });
-    for (Query query : history.getQueries()) {
-      for (ReceivedAnswer answer : query.answers()) {
-        answer
-            .line()
-            .cut()
-            .forEach((site, sequence) ->
-                published.addObservation(site, answer.receivedNanos(), sequence));
-      }
-    }
+    history.getQueries().forEach(query -> query.answers().forEach(this::addPublication));
+    history.getLookups().forEach(lookup -> addPublication(lookup.toAnswer()));
+  }
+
+  private void addPublication(ReceivedAnswer answer) {
+    answer
+        .line()
+        .cut()
+        .forEach(
+            (site, sequence) -> published.addObservation(site, answer.receivedNanos(), sequence));
   }
 
   void checkQuery(Query query) {
     Map<String, Long> previousCut = Map.of();
     for (ReceivedAnswer answer : query.answers()) {
       QueryAnswer line = answer.line();
-      for (String site : windowSizes.keySet()) {
-        Long sequence = line.cut().get(site);
-        if (sequence != null) {
-          checkSequence(query, line, site, sequence, previousCut.getOrDefault(site, 0L));
-        } else if (!history.isAbsenceAllowed(site, query.sentNanos(), answer.receivedNanos())) {
-          report.addViolation(Rule.NO_OMITTED_SITE, line, "its cut lacks " + site);
-        }
+      checkCut(query.scope(), query.sentNanos(), answer, previousCut);
+      if (line.isExact()) {
+        checkAllowedLag(query.allowLag(), line);
       }
-      checkBasketCount(line);
-      long minCount = computeMinCount(query.threshold(), line.basketCount());
-      if (line.minCount() != minCount) {
+      if (line.isExact() || line.converged()) {
+        checkFreshness(query.sentNanos(), line);
+      }
+      long minCount = query.computeMinCount(line.basketCount());
+      boolean mayEndHigher = query.restriction().topK() != Restriction.UNLIMITED;
+      if (line.minCount() < minCount || (line.minCount() > minCount && !mayEndHigher)) {
         report.addViolation(Rule.ANSWER_FORMAT, line, "expected minCount=" + minCount);
       }
       previousCut = line.cut();
     }
   }
 
-  private void checkSequence(
-      Query query, QueryAnswer line, String site, long sequence, long previousInStream) {
-    long previous =
-        Math.max(previousInStream, published.getSequenceBefore(site, query.sentNanos()));
-    if (sequence < previous) {
-      report.addViolation(
-          Rule.MONOTONIC_CUTS,
-          line,
-          "%s is at sequence %d after a cut at %d".formatted(site, sequence, previous));
-    }
-    if (!line.isExact()) {
-      return;
-    }
-    long required = acknowledged.getSequenceBefore(site, query.sentNanos());
-    if (line.laggingSites().contains(site)) {
-      if (query.allowLag().equals("none")
-          || (query.allowLag().equals("slow") && line.unreachableSites().contains(site))) {
-        report.addViolation(
-            Rule.FRESHNESS, line, site + " lags despite allowLag=" + query.allowLag());
+  void checkLookup(Lookup lookup) {
+    ReceivedAnswer answer = lookup.toAnswer();
+    checkCut(lookup.scope(), lookup.sentNanos(), answer, Map.of());
+    checkAllowedLag(lookup.allowLag(), answer.line());
+    checkFreshness(lookup.sentNanos(), answer.line());
+  }
+
+  private void checkCut(
+      Scope scope, long sentNanos, ReceivedAnswer answer, Map<String, Long> previousCut) {
+    QueryAnswer line = answer.line();
+    for (String site : logs.keySet()) {
+      Long sequence = line.cut().get(site);
+      if (sequence == null) {
+        if (scope.includesSite(site)
+            && !history.isAbsenceAllowed(site, sentNanos, answer.receivedNanos())) {
+          report.addViolation(Rule.NO_OMITTED_SITE, line, "its cut lacks " + site);
+        }
+        continue;
       }
-    } else if (sequence < required) {
-      report.addViolation(
-          Rule.FRESHNESS,
-          line,
-          "%s is at sequence %d, but %d was acknowledged before the query"
-              .formatted(site, sequence, required));
+      if (!scope.includesSite(site)) {
+        report.addViolation(Rule.NO_OMITTED_SITE, line, site + " is outside its scope");
+      }
+      long previous =
+          Math.max(
+              previousCut.getOrDefault(site, 0L), published.getSequenceBefore(site, sentNanos));
+      if (sequence < previous) {
+        report.addViolation(
+            Rule.MONOTONIC_CUTS,
+            line,
+            "%s is at sequence %d after a cut at %d".formatted(site, sequence, previous));
+      }
+    }
+    checkBasketCount(scope, line);
+  }
+
+  private void checkAllowedLag(String allowLag, QueryAnswer line) {
+    for (String site : line.laggingSites()) {
+      if (allowLag.equals("none")
+          || (allowLag.equals("slow") && line.unreachableSites().contains(site))) {
+        report.addViolation(Rule.FRESHNESS, line, site + " lags despite allowLag=" + allowLag);
+      }
     }
   }
 
-  private void checkBasketCount(QueryAnswer line) {
+  private void checkFreshness(long sentNanos, QueryAnswer line) {
+    line.cut()
+        .forEach((site, sequence) -> {
+          long required = acknowledged.getSequenceBefore(site, sentNanos);
+          // A converged answer promises freshness only for the reachable sites.
+          boolean exempt =
+              line.laggingSites().contains(site)
+                  || (!line.isExact()
+                      && line.converged()
+                      && line.unreachableSites().contains(site));
+          if (sequence < required && !exempt) {
+            report.addViolation(
+                Rule.FRESHNESS,
+                line,
+                "%s is at sequence %d, but %d was acknowledged before the query"
+                    .formatted(site, sequence, required));
+          }
+        });
+  }
+
+  private void checkBasketCount(Scope scope, QueryAnswer line) {
+    Map<String, long[]> sizesBySite = windowSizes.computeIfAbsent(scope, this::computeWindowSizes);
     long basketCount = 0;
     for (Map.Entry<String, Long> position : line.cut().entrySet()) {
-      long[] sizes = windowSizes.get(position.getKey());
+      long[] sizes = sizesBySite.get(position.getKey());
       if (sizes == null || position.getValue() < 0 || position.getValue() >= sizes.length) {
         report.addViolation(Rule.DURABILITY, line, "no log contains " + position);
         return;
@@ -111,17 +145,17 @@ final class CutChecker {
     }
   }
 
-  /** Repeats the engine's arithmetic on purpose, so that an error in it is found. */
-  private static long computeMinCount(Threshold threshold, long basketCount) {
-    return switch (threshold) {
-      case Threshold.MinCount(long count) -> count;
-      case Threshold.MinSupport(BigDecimal fraction) ->
-          Math.max(
-              1,
-              new BigDecimal(basketCount)
-                  .multiply(fraction)
-                  .setScale(0, RoundingMode.UP)
-                  .longValue());
-    };
+  private Map<String, long[]> computeWindowSizes(Scope scope) {
+    Map<String, long[]> sizesBySite = new HashMap<>();
+    logs.forEach((site, log) -> {
+      long[] sizes = new long[log.size() + 1];
+      for (int index = 0; index < log.size(); index++) {
+        LogEntry entry = log.get(index);
+        long count = scope.includesBatch(source, site, entry.batchId()) ? entry.basketCount() : 0;
+        sizes[index + 1] = sizes[index] + (entry.isInsert() ? count : -count);
+      }
+      sizesBySite.put(site, sizes);
+    });
+    return sizesBySite;
   }
 }

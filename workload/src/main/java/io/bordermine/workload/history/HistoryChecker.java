@@ -1,8 +1,11 @@
 package io.bordermine.workload.history;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import io.bordermine.client.LogEntry;
 import io.bordermine.workload.oracle.BatchSource;
 import io.bordermine.workload.oracle.Oracle;
+import io.bordermine.workload.oracle.ScopedBatches;
 import java.util.List;
 import java.util.Map;
 
@@ -13,19 +16,33 @@ public final class HistoryChecker {
   /** Checks every rule, and compares every answer with the oracle. */
   public static CheckReport checkHistory(
       History history, Map<String, List<LogEntry>> logs, BatchSource batches) {
-    CheckReport report = checkWritesAndCuts(history, logs);
+    CheckReport report = checkWritesAndCuts(history, logs, batches);
     if (report.areLogsValid()) {
-      new ResultChecker(new Oracle(logs, batches), report).checkQueries(history.getQueries());
+      history.getQueries().stream()
+          .flatMap(CheckedAnswer::streamAnswers)
+          .collect(groupingBy(CheckedAnswer::getSearch))
+          .forEach((search, answers) ->
+              new ResultChecker(logs, search.selectBatches(batches, history), report)
+                  .checkAnswers(answers));
+      history.getLookups().stream()
+          .collect(groupingBy(Search::of))
+          .forEach((search, lookups) -> {
+            ScopedBatches source = search.selectBatches(batches, history);
+            new LookupChecker(source, report).checkLookups(lookups, new Oracle(logs, source));
+          });
     }
     return report;
   }
 
   /** Checks everything but the itemsets. */
-  public static CheckReport checkWritesAndCuts(History history, Map<String, List<LogEntry>> logs) {
+  public static CheckReport checkWritesAndCuts(
+      History history, Map<String, List<LogEntry>> logs, BatchSource batches) {
     CheckReport report = new CheckReport();
     SequenceTimeline acknowledged = SequenceTimeline.fromAcknowledgements(history.getWrites());
     new WriteChecker(history.getWrites(), acknowledged, report).checkLogs(logs);
-    history.getQueries().forEach(new CutChecker(history, logs, acknowledged, report)::checkQuery);
+    CutChecker cuts = new CutChecker(history, logs, batches, acknowledged, report);
+    history.getQueries().forEach(cuts::checkQuery);
+    history.getLookups().forEach(cuts::checkLookup);
     return report;
   }
 }

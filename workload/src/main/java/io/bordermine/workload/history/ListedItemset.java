@@ -46,6 +46,14 @@ record ListedItemset(
         });
   }
 
+  String formatRow(BatchSource source) {
+    return "%s with bounds %d..%d"
+        .formatted(
+            Arrays.stream(itemset.items()).mapToObj(source::getItemName).toList(),
+            lowerBound,
+            upperBound);
+  }
+
   private record Vocabulary(int[] codes, int[][] codePoints) {
     Vocabulary(List<String> names, BatchSource source) {
       this(

@@ -1,9 +1,11 @@
 package io.bordermine.workload.history;
 
+import io.bordermine.client.LogEntry;
 import io.bordermine.client.QueryAnswer;
 import io.bordermine.workload.oracle.Itemset;
 import io.bordermine.workload.oracle.ItemsetCounter;
 import io.bordermine.workload.oracle.Oracle;
+import io.bordermine.workload.oracle.ScopedBatches;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,8 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Compares the itemsets of every answer with the oracle. Answers at nearby cuts share one mined
- * superset, whose counts move from cut to cut by the batches in between.
+ * Compares the itemsets of the answers of one search with the oracle. Answers at nearby cuts share
+ * one mined superset, whose counts move from cut to cut by the batches in between.
  */
 final class ResultChecker {
   /** Below this, one answer's minCount can yield too many itemsets at another answer's cut. */
@@ -29,26 +31,18 @@ final class ResultChecker {
       Math.min(64, 8 * Runtime.getRuntime().availableProcessors());
 
   private final Oracle oracle;
+  private final ScopedBatches source;
   private final CheckReport report;
 
-  /** An answer, and the count from which the oracle must know every itemset to check it. */
-  private record Task(ReceivedAnswer answer, long requiredCount) {
-    Map<String, Long> getCut() {
-      return answer.line().cut();
-    }
-  }
-
-  ResultChecker(Oracle oracle, CheckReport report) {
-    this.oracle = oracle;
+  ResultChecker(Map<String, List<LogEntry>> logs, ScopedBatches source, CheckReport report) {
+    this.oracle = new Oracle(logs, source);
+    this.source = source;
     this.report = report;
   }
 
-  void checkQueries(List<Query> queries) {
-    List<Task> tasks =
-        queries.stream()
-            .flatMap(query ->
-                query.answers().stream()
-                    .map(answer -> new Task(answer, computeRequiredCount(query, answer))))
+  void checkAnswers(List<CheckedAnswer> answers) {
+    List<CheckedAnswer> tasks =
+        answers.stream()
             .sorted(
                 Comparator.comparingLong(
                     task -> task.getCut().values().stream().mapToLong(Long::longValue).sum()))
@@ -61,13 +55,15 @@ final class ResultChecker {
     }
   }
 
-  private static long computeRequiredCount(Query query, ReceivedAnswer answer) {
+  private long computeRequiredCount(CheckedAnswer task) {
+    Query query = task.query();
+    ReceivedAnswer answer = task.getAnswer();
     QueryAnswer line = answer.line();
     if (!answer.isComplete()) {
       return Long.MAX_VALUE;
     }
     if (line.isExact()) {
-      return line.minCount();
+      return task.computeExactBound(source) + 1;
     }
     long aboveBound = Math.clamp(line.unlistedUpperBound(), 0, Long.MAX_VALUE - 1) + 1;
     // Accuracy needs the frequent itemsets, which may be too many if the query was refused.
@@ -76,29 +72,36 @@ final class ResultChecker {
     return measurable ? Math.min(aboveBound, line.minCount()) : aboveBound;
   }
 
-  private boolean canShareSuperset(Task first, Task other) {
-    long basketCount = first.answer().line().basketCount();
+  private boolean canShareSuperset(CheckedAnswer first, CheckedAnswer other) {
+    long basketCount = first.getAnswer().line().basketCount();
     return first.getCut().equals(other.getCut())
         || (basketCount >= MIN_SHARED_BASKETS
             && oracle.countChangedBaskets(first.getCut(), other.getCut())
                 <= MAX_SHARED_TURNOVER * basketCount);
   }
 
-  private void checkGroup(List<Task> tasks) {
+  private void checkGroup(List<CheckedAnswer> tasks) {
     Map<String, Long> lowCut = new HashMap<>();
     Map<String, Long> highCut = new HashMap<>();
-    for (Task task : tasks) {
+    for (CheckedAnswer task : tasks) {
       for (String site : oracle.logs().keySet()) {
         lowCut.merge(site, task.getCut().getOrDefault(site, 0L), Math::min);
         highCut.merge(site, task.getCut().getOrDefault(site, 0L), Math::max);
       }
     }
-    long minCount = Math.max(1, tasks.stream().mapToLong(Task::requiredCount).min().orElseThrow());
-    ItemsetCounter superset = new ItemsetCounter(oracle.mineSuperset(lowCut, highCut, minCount));
+    long minCount =
+        Math.max(1, tasks.stream().mapToLong(this::computeRequiredCount).min().orElseThrow());
+    ItemsetCounter superset =
+        new ItemsetCounter(
+            oracle
+                .mineSuperset(lowCut, highCut, minCount, source.getRestriction().maxLength())
+                .stream()
+                .filter(source::matchesItemset)
+                .toList());
     Set<Itemset> uncounted = new HashSet<>();
-    List<Task> unfinished = new ArrayList<>();
+    List<CheckedAnswer> unfinished = new ArrayList<>();
     Iterator<List<Itemset>> remainders = compareAnswers(tasks, superset, minCount).iterator();
-    for (Task task : tasks) {
+    for (CheckedAnswer task : tasks) {
       List<Itemset> remainder = remainders.next();
       if (!remainder.isEmpty()) {
         uncounted.addAll(remainder);
@@ -108,7 +111,7 @@ final class ResultChecker {
     // Approximate answers may list itemsets below the superset's threshold.
     compareAnswers(unfinished, new ItemsetCounter(List.copyOf(uncounted)), Long.MAX_VALUE)
         .forEach(_ -> {});
-    tasks.forEach(task -> report.addCheckedAnswer(task.answer()));
+    tasks.forEach(task -> report.addCheckedAnswer(task.getAnswer()));
   }
 
   /**
@@ -117,18 +120,17 @@ final class ResultChecker {
    * @param completeFrom {@code counter} has every itemset with at least this count
    */
   private Stream<List<Itemset>> compareAnswers(
-      List<Task> tasks, ItemsetCounter counter, long completeFrom) {
+      List<CheckedAnswer> tasks, ItemsetCounter counter, long completeFrom) {
     long[] counts = new long[counter.getItemsets().size()];
     return IntStream.range(0, tasks.size())
         .mapToObj(index -> {
-          Task task = tasks.get(index);
+          CheckedAnswer task = tasks.get(index);
           oracle.addDifference(
               counter,
               index == 0 ? Map.of() : tasks.get(index - 1).getCut(),
               task.getCut(),
               counts);
-          return new AnswerComparison(
-              task.answer(), oracle.source(), counter, counts.clone(), report);
+          return new AnswerComparison(task, source, counter, counts.clone(), report);
         })
         .gather(
             Gatherers.mapConcurrent(

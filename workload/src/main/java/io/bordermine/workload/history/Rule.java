@@ -11,8 +11,14 @@ public enum Rule {
   EXACTNESS,
   MONOTONIC_CUTS,
   SOUND_BOUNDS,
+  /** Within a stream and at one cut, no bound gets weaker and no frequent itemset is delisted. */
+  REFINEMENT,
+  /** A cut names exactly the sites of its scope. */
   NO_OMITTED_SITE,
-  /** An exact cut includes all earlier acknowledgements, except at sites that may and do lag. */
+  /**
+   * The cut of an exact or converged answer or of a count includes all earlier acknowledgements,
+   * except at sites that may and do lag.
+   */
   FRESHNESS,
   /** An answer has the documented order, size and {@code minCount}, and repeats no itemset. */
   ANSWER_FORMAT

@@ -1,8 +1,13 @@
 package io.bordermine.workload.history;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import io.bordermine.workload.oracle.BatchSource;
 import io.bordermine.workload.oracle.Itemset;
 import io.bordermine.workload.oracle.ItemsetCounter;
+import io.bordermine.workload.oracle.Restriction;
+import io.bordermine.workload.oracle.Scope;
+import io.bordermine.workload.oracle.ScopedBatches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,26 +26,82 @@ import java.util.stream.Stream;
  */
 public final class SampleChecker {
   private static final int MIN_BORDER_DRAWS = 50_000;
+  private static final int MAX_LOOKUPS = 3;
 
-  private final List<ReceivedAnswer> answers;
-  private final BatchSource source;
+  private final List<CheckedAnswer> answers;
+  private final List<Lookup> lookups;
+  private final ScopedBatches source;
   private final ItemsetCounter counter;
 
-  /** Selects up to {@code queryCount} queries, whose first, early and last answers are checked. */
-  public SampleChecker(History history, int queryCount, BatchSource source, int maxItemCode) {
+  /**
+   * Returns one checker for each search in the sample. The sample has up to {@code queryCount}
+   * plain queries, one query for each combination of scope fields and filters, and a few count
+   * requests.
+   */
+  public static List<SampleChecker> selectSamples(
+      History history, int queryCount, BatchSource source, int maxItemCode) {
+    Search plain = new Search(Scope.DEFAULT, Restriction.NONE, 0);
+    List<Boolean> plainFields = listUsedFields(plain.scope(), plain.restriction());
+    List<Query> selected = new ArrayList<>();
+    history.getQueries().stream()
+        .collect(groupingBy(query -> listUsedFields(query.scope(), query.restriction())))
+        .forEach((fields, queries) ->
+            selected.addAll(
+                selectQueries(
+                    queries, fields.equals(plainFields) ? queryCount : Math.min(1, queryCount))));
+    List<SampleChecker> checkers = new ArrayList<>();
+    selected.stream()
+        .flatMap(CheckedAnswer::streamAnswers)
+        .filter(SampleChecker::isSampled)
+        .sorted(Comparator.comparingLong(answer -> answer.getAnswer().receivedNanos()))
+        .collect(groupingBy(CheckedAnswer::getSearch))
+        .forEach((search, answers) ->
+            checkers.add(
+                new SampleChecker(
+                    answers,
+                    history.getLookups().reversed().stream()
+                        .filter(lookup -> Search.of(lookup).equals(search))
+                        .limit(MAX_LOOKUPS)
+                        .toList(),
+                    search.selectBatches(source, history),
+                    maxItemCode)));
+    return checkers;
+  }
+
+  private static List<Boolean> listUsedFields(Scope scope, Restriction restriction) {
+    return List.of(
+        scope.sites() != null,
+        scope.fromDate() != null || scope.toDate() != null,
+        scope.level() != null,
+        !restriction.equals(Restriction.NONE));
+  }
+
+  /** Selects the first, the early and the last answer of a query. */
+  private static boolean isSampled(CheckedAnswer answer) {
+    Query query = answer.query();
+    return answer.index() == 0
+        || answer.index() == query.answers().size() - 1
+        || Query.findEarlyAnswer(query.sentNanos(), query.answers())
+            .filter(answer.getAnswer()::equals)
+            .isPresent();
+  }
+
+  private SampleChecker(
+      List<CheckedAnswer> answers, List<Lookup> lookups, ScopedBatches source, int maxItemCode) {
+    this.answers = answers;
+    this.lookups = lookups;
     this.source = source;
-    answers =
-        selectQueries(history, queryCount).stream()
-            .flatMap(query ->
-                Stream.concat(
-                    Stream.of(query.answers().getFirst(), query.answers().getLast()),
-                    Query.findEarlyAnswer(query.sentNanos(), query.answers()).stream()))
-            .distinct()
-            .sorted(Comparator.comparingLong(ReceivedAnswer::receivedNanos))
-            .toList();
     Set<Itemset> itemsets = ConcurrentHashMap.newKeySet();
-    IntStream.rangeClosed(1, maxItemCode).forEach(code -> itemsets.add(new Itemset(code)));
+    int[] required =
+        source.getRestriction().include().stream().mapToInt(source::getItemCode).toArray();
+    for (int code = 1; code <= maxItemCode; code++) {
+      itemsets.add(
+          new Itemset(
+              IntStream.concat(IntStream.of(code), IntStream.of(required)).distinct().toArray()));
+    }
+    itemsets.addAll(LookupChecker.listItemsets(lookups, source));
     answers.parallelStream()
+        .map(CheckedAnswer::getAnswer)
         .forEach(answer -> {
           List<Itemset> listed =
               ListedItemset.streamResult(answer, source).map(ListedItemset::itemset).toList();
@@ -53,14 +114,15 @@ public final class SampleChecker {
     counter =
         new ItemsetCounter(
             itemsets.parallelStream()
+                .filter(source::matchesItemset)
                 .sorted(Comparator.comparing(Itemset::items, Arrays::compare))
                 .toList());
   }
 
   /** Returns the slowest query, the one with the largest result, and evenly spaced others. */
-  private static List<Query> selectQueries(History history, int queryCount) {
+  private static List<Query> selectQueries(List<Query> queries, int queryCount) {
     List<Query> answered =
-        history.getQueries().stream()
+        queries.stream()
             .filter(query -> !query.answers().isEmpty() && query.answers().getLast().isComplete())
             .sorted(Comparator.comparingLong(Query::sentNanos).reversed())
             .toList();
@@ -76,7 +138,7 @@ public final class SampleChecker {
     for (int index = 0; index < queryCount - 2 && !answered.isEmpty(); index++) {
       selected.add(answered.get(index * answered.size() / (queryCount - 2)));
     }
-    return selected.stream().limit(queryCount).toList();
+    return selected.stream().distinct().limit(queryCount).toList();
   }
 
   /** Favors the rows with high counts, whose extensions are the likeliest to be frequent. */
@@ -103,12 +165,19 @@ public final class SampleChecker {
     return (int) (size * Math.pow(random.nextDouble(), 3));
   }
 
+  public ScopedBatches getSource() {
+    return source;
+  }
+
   public List<Itemset> getItemsets() {
     return counter.getItemsets();
   }
 
   public List<Map<String, Long>> getCuts() {
-    return answers.stream().map(answer -> answer.line().cut()).toList();
+    return Stream.concat(
+            answers.stream().map(CheckedAnswer::getCut),
+            lookups.stream().map(lookup -> lookup.reply().cut()))
+        .toList();
   }
 
   /** Compares the answers with {@code counts[cut index][itemset index]}. */
@@ -116,10 +185,14 @@ public final class SampleChecker {
     IntStream.range(0, answers.size())
         .parallel()
         .forEach(index -> {
-          ReceivedAnswer answer = answers.get(index);
+          CheckedAnswer answer = answers.get(index);
           // Accuracy is relative to the sample, which includes the same query's exact result.
           new AnswerComparison(answer, source, counter, counts[index], report).compareAnswer(1);
-          report.addCheckedAnswer(answer);
+          report.addCheckedAnswer(answer.getAnswer());
         });
+    for (int index = 0; index < lookups.size(); index++) {
+      new LookupChecker(source, report)
+          .compareCounts(lookups.get(index), counter, counts[answers.size() + index]);
+    }
   }
 }

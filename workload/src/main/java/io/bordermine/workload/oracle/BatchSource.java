@@ -1,6 +1,7 @@
 package io.bordermine.workload.oracle;
 
 import io.bordermine.workload.generator.Baskets;
+import java.time.LocalDate;
 
 /** The contents of the batches that clients sent. Implementations are thread-safe. */
 public interface BatchSource {
@@ -8,6 +9,8 @@ public interface BatchSource {
   int UNKNOWN_ITEM = 0;
 
   Baskets getBatch(String site, String batchId);
+
+  LocalDate getDate(String site, String batchId);
 
   /** Returns the positive code that batches use for {@code name}, or {@link #UNKNOWN_ITEM}. */
   int getItemCode(String name);

@@ -26,6 +26,12 @@ public record Oracle(Map<String, List<LogEntry>> logs, BatchSource source) {
    */
   public List<Itemset> mineSuperset(
       Map<String, Long> lowCut, Map<String, Long> highCut, long minCount) {
+    return mineSuperset(lowCut, highCut, minCount, Restriction.UNLIMITED);
+  }
+
+  /** Returns those itemsets of that superset that have at most {@code maxLength} items. */
+  public List<Itemset> mineSuperset(
+      Map<String, Long> lowCut, Map<String, Long> highCut, long minCount, int maxLength) {
     Set<BatchReference> union = new LinkedHashSet<>();
     listChanges(Map.of(), lowCut).forEach(change -> union.add(change.batch()));
     for (String site : logs.keySet()) {
@@ -36,7 +42,8 @@ public record Oracle(Map<String, List<LogEntry>> logs, BatchSource source) {
         List.copyOf(union).parallelStream()
             .map(batch -> source.getBatch(batch.site(), batch.batchId()))
             .toList(),
-        minCount);
+        minCount,
+        maxLength);
   }
 
   /** Returns the number of baskets that are inserted or expired between two cuts. */

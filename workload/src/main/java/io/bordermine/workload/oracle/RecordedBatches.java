@@ -1,6 +1,7 @@
 package io.bordermine.workload.oracle;
 
 import io.bordermine.workload.generator.Baskets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Objects;
 /** Keeps batches of arbitrary item names in memory. */
 public final class RecordedBatches implements BatchSource {
   private final Map<BatchReference, Baskets> batches = new HashMap<>();
+  private final Map<BatchReference, LocalDate> dates = new HashMap<>();
   private final Map<String, Integer> codes = new HashMap<>();
   private final List<String> names = new ArrayList<>(List.of("(unknown)"));
 
@@ -24,6 +26,17 @@ public final class RecordedBatches implements BatchSource {
             .toList();
     batches.put(new BatchReference(site, batchId), Baskets.copyOf(encoded));
     return encoded.size();
+  }
+
+  /** Records the date of a batch. A scope with dates needs that of every batch at its sites. */
+  public synchronized void setDate(String site, String batchId, LocalDate date) {
+    dates.put(new BatchReference(site, batchId), date);
+  }
+
+  @Override
+  public synchronized LocalDate getDate(String site, String batchId) {
+    BatchReference reference = new BatchReference(site, batchId);
+    return Objects.requireNonNull(dates.get(reference), () -> reference + " has no recorded date");
   }
 
   private int assignCode(String name) {

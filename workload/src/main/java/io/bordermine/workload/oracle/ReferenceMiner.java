@@ -24,11 +24,13 @@ public final class ReferenceMiner {
 
   private final int[] basketEnds;
   private final long minCount;
+  private final int maxLength;
 
   /** The database offsets at which {@code rank} occurs in the baskets that contain a prefix. */
   private record Projection(int rank, int[] offsets) {}
 
-  private ReferenceMiner(List<Baskets> batches, long minCount) {
+  private ReferenceMiner(List<Baskets> batches, long minCount, int maxLength) {
+    this.maxLength = maxLength;
     this.minCount = minCount;
     this.ranking = new ItemRanking(batches, minCount);
     int[] firstBaskets = new int[batches.size() + 1];
@@ -54,7 +56,11 @@ public final class ReferenceMiner {
 
   /** Returns every non-empty itemset that at least {@code minCount} (1 or more) baskets contain. */
   public static List<Itemset> mineItemsets(List<Baskets> batches, long minCount) {
-    ReferenceMiner miner = new ReferenceMiner(batches, minCount);
+    return mineItemsets(batches, minCount, Restriction.UNLIMITED);
+  }
+
+  static List<Itemset> mineItemsets(List<Baskets> batches, long minCount, int maxLength) {
+    ReferenceMiner miner = new ReferenceMiner(batches, minCount, maxLength);
     List<Projection> projections =
         miner.projectExtensions(miner.basketEnds, new int[miner.ranking.size()]);
     // The popular items, which cost most, would otherwise fall into one task of the stream.
@@ -76,6 +82,9 @@ public final class ReferenceMiner {
           "minCount=%d yields more than %d itemsets".formatted(minCount, MAX_ITEMSETS));
     }
     output.add(itemset);
+    if (itemset.size() >= maxLength) {
+      return;
+    }
     for (Projection extension : projectExtensions(projection.offsets(), counts)) {
       mineSubtree(itemset, extension, counts, output);
     }

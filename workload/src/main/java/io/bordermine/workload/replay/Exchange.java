@@ -3,6 +3,8 @@ package io.bordermine.workload.replay;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStream;
 import io.bordermine.workload.generator.Baskets;
+import io.bordermine.workload.oracle.Restriction;
+import io.bordermine.workload.oracle.Scope;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -31,10 +33,11 @@ final class Exchange {
   /** {@code clockNanos} is the analysts' monotonic clock. */
   record State(Scenario scenario, Stage stage, long clockNanos) {}
 
-  record Sample(Baskets itemsets, List<Map<String, Long>> cuts) {}
+  record Sample(
+      Scope scope, Restriction restriction, Baskets itemsets, List<Map<String, Long>> cuts) {}
 
-  /** For each cut of the sample, the encoded differences from the counts at the previous cut. */
-  record Counts(List<String> sites, List<byte[]> differences) {}
+  /** For each sample and cut, the encoded differences from the counts at the previous cut. */
+  record Counts(List<String> sites, List<List<byte[]>> differences) {}
 
   private Exchange() {}
 

@@ -5,11 +5,14 @@ import io.bordermine.workload.generator.Baskets;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.oracle.BatchSource;
+import java.time.LocalDate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Regenerates batches from their ids, which name the chain so that other data is recognized. */
 final class GeneratedBatches implements BatchSource {
+  static final LocalDate FIRST_DATE = LocalDate.of(2020, 1, 1);
+
   private static final Pattern ITEM_NAME = Pattern.compile("[1-9][0-9]{0,5}");
 
   private final Chain chain;
@@ -54,6 +57,16 @@ final class GeneratedBatches implements BatchSource {
   @Override
   public Baskets getBatch(String site, String batchId) {
     return chain.generateBatch(parseBatchId(site, batchId));
+  }
+
+  @Override
+  public LocalDate getDate(String site, String batchId) {
+    return getDate(parseBatchId(site, batchId));
+  }
+
+  /** A batch has the date of its first interval. */
+  static LocalDate getDate(BatchKey key) {
+    return FIRST_DATE.plusDays(key.firstInterval() / Chain.DAY_INTERVALS);
   }
 
   @Override

@@ -106,29 +106,41 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
 
   @Override
   public CheckReport checkHistory(History history, Map<String, List<LogEntry>> logs) {
-    CheckReport report = HistoryChecker.checkWritesAndCuts(history, logs);
-    SampleChecker checker =
-        new SampleChecker(
-            history,
-            report.areLogsValid() ? checkedQueryCount : 0,
-            new GeneratedBatches(scenario),
-            Chain.MAX_ITEM_CODE);
-    Baskets itemsets = Baskets.copyOf(checker.getItemsets().stream().map(Itemset::items).toList());
-    encodedSample = Exchange.encodeDocument(new Exchange.Sample(itemsets, checker.getCuts()));
+    GeneratedBatches batches = new GeneratedBatches(scenario);
+    CheckReport report = HistoryChecker.checkWritesAndCuts(history, logs, batches);
+    List<SampleChecker> checkers =
+        SampleChecker.selectSamples(
+            history, report.areLogsValid() ? checkedQueryCount : 0, batches, Chain.MAX_ITEM_CODE);
+    encodedSample =
+        Exchange.encodeDocument(checkers.stream().map(RemoteSites::describeSample).toList());
     stage = Stage.SAMPLED;
-    checker.compareCounts(
-        sumCounts(counts.awaitDocuments(), checker.getCuts().size(), itemsets.size()), report);
+    List<Exchange.Counts> uploads = counts.awaitDocuments();
+    for (int index = 0; index < checkers.size(); index++) {
+      SampleChecker checker = checkers.get(index);
+      checker.compareCounts(
+          sumCounts(uploads, index, checker.getCuts().size(), checker.getItemsets().size()),
+          report);
+    }
     return report;
   }
 
-  private static long[][] sumCounts(List<Exchange.Counts> uploads, int cutCount, int itemsetCount) {
+  private static Exchange.Sample describeSample(SampleChecker checker) {
+    return new Exchange.Sample(
+        checker.getSource().getScope(),
+        checker.getSource().getRestriction(),
+        Baskets.copyOf(checker.getItemsets().stream().map(Itemset::items).toList()),
+        checker.getCuts());
+  }
+
+  private static long[][] sumCounts(
+      List<Exchange.Counts> uploads, int sampleIndex, int cutCount, int itemsetCount) {
     long[][] totals = new long[cutCount][itemsetCount];
     IntStream.range(0, cutCount)
         .parallel()
         .forEach(cut -> {
           for (Exchange.Counts upload : uploads) {
             IntBuffer differences =
-                Exchange.decodeCounts(upload.differences().get(cut), itemsetCount);
+                Exchange.decodeCounts(upload.differences().get(sampleIndex).get(cut), itemsetCount);
             Arrays.setAll(totals[cut], index -> totals[cut][index] + differences.get(index));
           }
         });

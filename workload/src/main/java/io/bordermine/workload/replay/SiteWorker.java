@@ -9,6 +9,7 @@ import io.bordermine.workload.history.Write;
 import io.bordermine.workload.oracle.Itemset;
 import io.bordermine.workload.oracle.ItemsetCounter;
 import io.bordermine.workload.oracle.Oracle;
+import io.bordermine.workload.oracle.ScopedBatches;
 import io.bordermine.workload.replay.Exchange.Stage;
 import java.io.InputStream;
 import java.net.URI;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes to some sites during a replay whose analysts run elsewhere, and then recounts them. */
 public final class SiteWorker implements AutoCloseable {
@@ -52,11 +54,22 @@ public final class SiteWorker implements AutoCloseable {
     uploadDocument(
         Exchange.COUNTS_PATH,
         new Exchange.Counts(
-            siteIds, countSample(new Oracle(recording.logs(), sites.getBatches()))));
+            siteIds,
+            Stream.of(fetchDocument(Exchange.SAMPLE_PATH, Exchange.Sample[].class))
+                .map(sample ->
+                    countSample(
+                        sample,
+                        new Oracle(
+                            recording.logs(),
+                            new ScopedBatches(
+                                sites.getBatches(),
+                                sample.scope(),
+                                sample.restriction(),
+                                Map.of()))))
+                .toList()));
   }
 
-  private List<byte[]> countSample(Oracle oracle) {
-    Exchange.Sample sample = fetchDocument(Exchange.SAMPLE_PATH, Exchange.Sample.class);
+  private static List<byte[]> countSample(Exchange.Sample sample, Oracle oracle) {
     int itemsetCount = sample.itemsets().size();
     ItemsetCounter counter =
         new ItemsetCounter(

@@ -1,5 +1,6 @@
 package io.bordermine.workload.history;
 
+import static io.bordermine.workload.oracle.Restriction.UNLIMITED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.client.LogEntry;
@@ -7,6 +8,9 @@ import io.bordermine.client.QueryAnswer;
 import io.bordermine.client.WriteReply;
 import io.bordermine.core.Threshold;
 import io.bordermine.workload.oracle.RecordedBatches;
+import io.bordermine.workload.oracle.Restriction;
+import io.bordermine.workload.oracle.Scope;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each test injects one defect into a correct history. Every letter is an item. */
 class HistoryCheckerTest {
+  private static final long CATALOG_VERSION = 7;
   private static final Map<String, Long> OLD_CUT = Map.of("east", 1L, "west", 0L);
   private static final Map<String, Long> NEW_CUT = Map.of("east", 1L, "west", 1L);
   private static final QueryAnswer OLD_ANSWER = createExact(OLD_CUT, 3, "a 3", "b 2", "ab 2");
@@ -85,7 +90,7 @@ class HistoryCheckerTest {
               lower));
     }
     return new QueryAnswer(
-        status,
+        status.equals("exact") ? "exact" : "approximate",
         status,
         cut,
         basketCount,
@@ -94,7 +99,9 @@ class HistoryCheckerTest {
         unlistedUpperBound,
         heldSites,
         heldSites,
-        itemsets);
+        itemsets,
+        status.equals("converged"),
+        CATALOG_VERSION);
   }
 
   private static QueryAnswer createExact(Map<String, Long> cut, long basketCount, String... rows) {
@@ -112,6 +119,44 @@ class HistoryCheckerTest {
             allowLag,
             sentNanos,
             Stream.of(lines).map(line -> new ReceivedAnswer(sentNanos + 1, line, null)).toList()));
+  }
+
+  private void addStream(Scope scope, Restriction restriction, QueryAnswer... lines) {
+    history.addQuery(
+        new Query(
+            new Threshold.MinCount(2),
+            "slow",
+            30,
+            Stream.of(lines).map(line -> new ReceivedAnswer(31, line, null)).toList(),
+            scope,
+            restriction,
+            true));
+  }
+
+  private void addStream(QueryAnswer... lines) {
+    addStream(Scope.DEFAULT, Restriction.NONE, lines);
+  }
+
+  /** Adds a count request for the item "a". */
+  private void addLookup(
+      Map<String, Long> cut,
+      long basketCount,
+      List<String> absentSites,
+      long lowerBound,
+      long upperBound) {
+    history.addLookup(
+        new Lookup(
+            Scope.DEFAULT,
+            "unreachable",
+            30,
+            31,
+            new Lookup.Reply(
+                cut,
+                basketCount,
+                0,
+                absentSites,
+                absentSites,
+                List.of(new Lookup.Count(List.of("a"), lowerBound, upperBound)))));
   }
 
   private CheckReport assertViolatedRules(Rule... expected) {
@@ -259,5 +304,116 @@ class HistoryCheckerTest {
   void detectsUnsortedItems() {
     addQuery(30, "slow", createExact(NEW_CUT, 5, "a 4", "b 3", "ba 2", "c 2"));
     assertViolatedRules(Rule.ANSWER_FORMAT);
+  }
+
+  @Test
+  void requiresFreshConvergedCutAtReachableSites() {
+    addStream(
+        createLine("approximate", OLD_CUT, 3, 3, List.of()),
+        createLine("converged", OLD_CUT, 3, 3, List.of("west")));
+    assertViolatedRules();
+    addStream(createLine("converged", OLD_CUT, 3, 3, List.of()));
+    assertViolatedRules(Rule.FRESHNESS);
+  }
+
+  @Test
+  void acceptsRefinedAnswersAndWiderBoundsAtNewCut() {
+    addStream(
+        createLine("approximate", OLD_CUT, 3, 2, List.of(), "a 3 3"),
+        createApproximate(5, "a 3 5", "d 0 2"),
+        createApproximate(3, "a 4 5", "c 1 3"),
+        NEW_ANSWER);
+    assertViolatedRules();
+  }
+
+  @Test
+  void detectsWidenedInterval() {
+    addStream(createApproximate(5, "a 4 5"), createApproximate(5, "a 3 5"));
+    addStream(createApproximate(5, "a 3 4"), createApproximate(5, "a 4 5"));
+    assertEquals(2, assertViolatedRules(Rule.REFINEMENT).getViolations().size());
+  }
+
+  @Test
+  void detectsRisingUnlistedUpperBound() {
+    addStream(createApproximate(4), createApproximate(5));
+    assertViolatedRules(Rule.REFINEMENT);
+  }
+
+  @Test
+  void detectsDelistedFrequentItemset() {
+    addStream(createApproximate(5, "c 1 3"), createApproximate(5));
+    assertViolatedRules(Rule.REFINEMENT);
+  }
+
+  @Test
+  void checksIntervalOfCountThatLacksSite() {
+    addLookup(NEW_CUT, 5, List.of(), 4, 4);
+    addLookup(NEW_CUT, 5, List.of("west"), 3, 5);
+    assertEquals(2, assertViolatedRules().getLookupCount());
+    addLookup(NEW_CUT, 5, List.of("west"), 3, 3);
+    assertViolatedRules(Rule.SOUND_BOUNDS);
+  }
+
+  @Test
+  void requiresExactAndFreshCountIfNoSiteIsNamed() {
+    addLookup(NEW_CUT, 5, List.of(), 3, 5);
+    addLookup(OLD_CUT, 3, List.of(), 3, 3);
+    assertViolatedRules(Rule.EXACTNESS, Rule.FRESHNESS);
+  }
+
+  @Test
+  void requiresExactlyTheSitesOfScope() {
+    Scope scope = new Scope(Set.of("east"), null, null, null);
+    addStream(scope, Restriction.NONE, createExact(Map.of("east", 1L), 3, "a 3", "b 2", "ab 2"));
+    assertViolatedRules();
+    addStream(scope, Restriction.NONE, createExact(NEW_CUT, 3, "a 3", "b 2", "ab 2"));
+    assertViolatedRules(Rule.NO_OMITTED_SITE);
+  }
+
+  @Test
+  void countsOnlyBatchesInInclusiveDateRange() {
+    LocalDate date = LocalDate.of(2027, 1, 1);
+    batches.setDate("east", "first", date);
+    batches.setDate("west", "first", date.plusDays(1));
+    Scope firstDay = new Scope(null, date, date, null);
+    addStream(firstDay, Restriction.NONE, createExact(NEW_CUT, 3, "a 3", "b 2", "ab 2"));
+    addStream(
+        new Scope(null, date.plusDays(1), null, null), Restriction.NONE, createExact(NEW_CUT, 2));
+    assertViolatedRules();
+    addStream(firstDay, Restriction.NONE, createExact(NEW_CUT, 3, "a 3", "b 3", "ab 2"));
+    assertViolatedRules(Rule.EXACTNESS);
+  }
+
+  @Test
+  void countsEqualLevelValuesOnceAndDropsItemsWithoutValue() {
+    history.addCatalogLevel(CATALOG_VERSION, "category", Map.of("a", "x", "b", "x", "c", "y"));
+    history.addCatalogLevel(CATALOG_VERSION + 1, "category", Map.of("a", "z"));
+    Scope scope = new Scope(null, null, null, "category");
+    addStream(scope, Restriction.NONE, createExact(NEW_CUT, 5, "x 5", "y 2", "xy 2"));
+    assertViolatedRules();
+    addStream(scope, Restriction.NONE, createExact(NEW_CUT, 5, "x 7", "y 2", "xy 2"));
+    assertViolatedRules(Rule.EXACTNESS);
+  }
+
+  @Test
+  void requiresExactlyTheMatchingItemsets() {
+    Restriction withItem = new Restriction(Set.of("b"), UNLIMITED, UNLIMITED);
+    Restriction singleItems = new Restriction(Set.of(), 1, UNLIMITED);
+    addStream(Scope.DEFAULT, withItem, createExact(NEW_CUT, 5, "b 3", "ab 2"));
+    addStream(Scope.DEFAULT, singleItems, createExact(NEW_CUT, 5, "a 4", "b 3", "c 2"));
+    assertViolatedRules();
+    addStream(Scope.DEFAULT, singleItems, NEW_ANSWER);
+    assertViolatedRules(Rule.ANSWER_FORMAT);
+    addStream(Scope.DEFAULT, withItem, createExact(NEW_CUT, 5, "b 3"));
+    assertViolatedRules(Rule.ANSWER_FORMAT, Rule.EXACTNESS);
+  }
+
+  @Test
+  void requiresTheHighestCountsForTopK() {
+    Restriction topTwo = new Restriction(Set.of(), UNLIMITED, 2);
+    addStream(Scope.DEFAULT, topTwo, createExact(NEW_CUT, 5, "a 4", "b 3"));
+    assertViolatedRules();
+    addStream(Scope.DEFAULT, topTwo, createExact(NEW_CUT, 5, "a 4", "c 2"));
+    assertViolatedRules(Rule.EXACTNESS);
   }
 }
