@@ -17,6 +17,7 @@
     <module>counting</module>
     <module>formats</module>
     <module>site</module>
+    <module>node</module>
     <module>client</module>
     <module>workload</module>
     <module>cli</module>
@@ -59,6 +60,11 @@
       <dependency>
         <groupId>io.bordermine</groupId>
         <artifactId>bordermine-export</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bordermine</groupId>
+        <artifactId>bordermine-node</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

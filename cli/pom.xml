@@ -15,11 +15,7 @@
     </dependency>
     <dependency>
       <groupId>io.bordermine</groupId>
-      <artifactId>bordermine-coordinator</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.bordermine</groupId>
-      <artifactId>bordermine-site</artifactId>
+      <artifactId>bordermine-node</artifactId>
     </dependency>
     <dependency>
       <groupId>io.bordermine</groupId>

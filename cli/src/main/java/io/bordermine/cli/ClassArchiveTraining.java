@@ -1,10 +1,10 @@
 package io.bordermine.cli;
 
-import io.bordermine.cli.configuration.ClusterSettings;
-import io.bordermine.cli.configuration.StrictJson;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
+import io.bordermine.node.configuration.ClusterSettings;
+import io.bordermine.node.configuration.StrictJson;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
 import java.io.IOException;

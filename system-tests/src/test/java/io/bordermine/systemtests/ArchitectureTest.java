@@ -22,6 +22,7 @@ final class ArchitectureTest {
           "counting",
           "formats",
           "site",
+          "node",
           "client",
           "workload",
           "cli");

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.cli.cluster.LocalCluster;
-import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.client.BordermineClient;
+import io.bordermine.node.configuration.ClusterConfiguration;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.bordermine.cli.backup;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.SiteConfiguration;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.site.log.LogBackup;
 import java.io.IOException;
 import java.nio.file.Path;

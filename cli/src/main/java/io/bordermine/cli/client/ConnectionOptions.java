@@ -1,11 +1,11 @@
 package io.bordermine.cli.client;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile;
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.ClusterConfiguration;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

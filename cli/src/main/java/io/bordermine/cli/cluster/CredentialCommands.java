@@ -2,8 +2,8 @@ package io.bordermine.cli.cluster;
 
 import static io.bordermine.core.Validation.checkArgument;
 
-import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Token;
 import java.io.IOException;

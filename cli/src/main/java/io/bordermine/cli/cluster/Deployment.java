@@ -1,10 +1,11 @@
 package io.bordermine.cli.cluster;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.ProcessConfiguration;
-import io.bordermine.cli.configuration.Role;
-import io.bordermine.cli.configuration.SiteConfiguration;
-import io.bordermine.cli.configuration.StrictJson;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
+import io.bordermine.node.configuration.StrictJson;
+import io.bordermine.node.process.JvmOptions;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;

@@ -1,9 +1,9 @@
 package io.bordermine.cli.cluster;
 
-import io.bordermine.cli.configuration.ProcessConfiguration;
-import io.bordermine.cli.configuration.Role;
-import io.bordermine.cli.configuration.SiteConfiguration;
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.runtime.security.Loopback;
 import java.net.URI;
 import java.nio.file.Path;

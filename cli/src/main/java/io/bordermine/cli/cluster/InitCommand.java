@@ -1,9 +1,9 @@
 package io.bordermine.cli.cluster;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.ClusterSettings;
-import io.bordermine.cli.configuration.Role;
-import io.bordermine.cli.configuration.SiteConfiguration;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ClusterSettings;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.runtime.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;

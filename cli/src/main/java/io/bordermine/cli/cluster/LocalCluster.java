@@ -1,12 +1,13 @@
 package io.bordermine.cli.cluster;
 
 import io.bordermine.cli.Main;
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.ProcessConfiguration;
-import io.bordermine.cli.node.PidFile;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.process.JvmOptions;
+import io.bordermine.node.process.PidFile;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -3,11 +3,11 @@ package io.bordermine.cli.cluster;
 import static io.bordermine.core.Validation.checkArgument;
 import static io.bordermine.core.Validation.checkRange;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.ClusterSettings;
-import io.bordermine.cli.configuration.ProcessConfiguration;
-import io.bordermine.cli.configuration.Role;
-import io.bordermine.cli.configuration.SiteConfiguration;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ClusterSettings;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.runtime.transport.LinkLimit;
 import io.bordermine.workload.generator.Chain;
 import java.net.URI;

@@ -1,9 +1,9 @@
 package io.bordermine.cli.cluster;
 
 import io.bordermine.cli.client.ConnectionOptions;
-import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.RequestBody;
+import io.bordermine.node.configuration.ProcessConfiguration;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

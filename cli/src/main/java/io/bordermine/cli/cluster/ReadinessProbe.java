@@ -1,7 +1,7 @@
 package io.bordermine.cli.cluster;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.client.ClientTls;
+import io.bordermine.node.configuration.ClusterConfiguration;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -2,7 +2,7 @@ package io.bordermine.cli.cluster;
 
 import static io.bordermine.coordinator.engine.EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS;
 
-import io.bordermine.cli.configuration.ClusterSettings;
+import io.bordermine.node.configuration.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -1,8 +1,9 @@
 package io.bordermine.cli.cluster;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.ClusterSettings;
-import io.bordermine.cli.configuration.StrictJson;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ClusterSettings;
+import io.bordermine.node.configuration.StrictJson;
+import io.bordermine.node.process.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,11 +2,12 @@ package io.bordermine.cli.cluster;
 
 import static io.bordermine.core.Validation.checkArgument;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.ProcessConfiguration;
-import io.bordermine.cli.configuration.Role;
-import io.bordermine.cli.configuration.SiteConfiguration;
-import io.bordermine.cli.configuration.StrictJson;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
+import io.bordermine.node.configuration.StrictJson;
+import io.bordermine.node.process.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package io.bordermine.cli.workload;
 
 import io.bordermine.cli.cluster.LocalCluster;
-import io.bordermine.cli.configuration.Role;
-import io.bordermine.cli.configuration.SiteConfiguration;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.workload.replay.Fault;
 import java.io.IOException;
 import java.time.Duration;

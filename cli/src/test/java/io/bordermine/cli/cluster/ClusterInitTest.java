@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
 import io.bordermine.core.BordermineException;
+import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import java.nio.file.Files;

@@ -39,7 +39,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
 
   private record Subscription(Executor executor, Listener listener) {}
 
-  private CoordinatorStore(NodeRuntime runtime, StateLog log, List<SiteNodes> initialSites) {
+  CoordinatorStore(NodeRuntime runtime, StateLog log, List<SiteNodes> initialSites) {
     this.loop = runtime.loop();
     this.log = log;
     this.checkpointFile = new CheckpointFile(runtime);

@@ -3,32 +3,34 @@ package io.bordermine.systemtests.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.coordinator.ClusterStateStore;
-import io.bordermine.coordinator.aggregation.Aggregator;
 import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.coordinator.engine.MiningEngine;
-import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.ConsensusModel;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.SiteNodes;
-import io.bordermine.core.Membership;
-import io.bordermine.protocol.Uplink;
+import io.bordermine.node.AggregatorServices;
+import io.bordermine.node.CoordinatorServices;
+import io.bordermine.node.NodeContext;
+import io.bordermine.node.NodeTuning;
+import io.bordermine.node.SiteServices;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ClusterSettings;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
-import io.bordermine.runtime.Address;
-import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SiteNode;
-import io.bordermine.site.SiteSettings;
-import io.bordermine.site.border.BorderService;
-import io.bordermine.site.border.SharedResources;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.log.LogSettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,8 +41,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,8 @@ final class SimulatedCluster {
   private final Map<String, Runnable> starters = new LinkedHashMap<>();
   private final Shape shape;
   private final boolean spares;
-  private final Supplier<Uplink.Parents> nextParents;
+  private final List<ProcessConfiguration> processes = new ArrayList<>();
+  private @Nullable ClusterConfiguration configuration;
 
   record Shape(
       int siteCount,
@@ -86,7 +87,7 @@ final class SimulatedCluster {
   }
 
   /** The roles follow the highest epoch that any of the nodes has stored. */
-  record Site(String id, List<Copy> nodes) {
+  record Site(String id, List<Copy> nodes, Supplier<ClusterConfiguration> cluster) {
     Copy primary() {
       return findAssignedNode(SiteAssignment::getPrimary).orElse(nodes.get(0));
     }
@@ -107,10 +108,17 @@ final class SimulatedCluster {
     }
 
     SiteNodes toSiteNodes() {
-      List<NodeEndpoint> endpoints =
-          nodes.stream().map(node -> createEndpoint(node.machine.getHost())).toList();
-      return new SiteNodes(
-          id, endpoints.get(0), endpoints.get(1), endpoints.subList(2, nodes.size()));
+      return cluster.get().createSiteNodes(toConfiguration());
+    }
+
+    private SiteConfiguration toConfiguration() {
+      return SiteConfiguration.fromProcessIds(
+          id, nodes.stream().map(node -> node.machine.getHost()).toList(), null);
+    }
+
+    @Override
+    public String toString() {
+      return id + nodes;
     }
 
     List<Copy> getCopies() {
@@ -126,34 +134,21 @@ final class SimulatedCluster {
     this(seed, shape, false);
   }
 
-  /** With {@code spares}, each site has a third node, and a single coordinator is required. */
+  /** With {@code spares}, each site has a third node. */
   SimulatedCluster(long seed, Shape shape, boolean spares) {
     this.spares = spares;
     this.simulation = new Simulation(seed);
     this.shape = shape;
-    List<Address> coordinatorAddresses = createAddresses("coordinator-", shape.coordinatorCount());
-    List<Address> aggregatorAddresses = createAddresses("aggregator-", shape.aggregatorCount());
-    Uplink.Parents allCoordinators = new Uplink.Parents(coordinatorAddresses, true);
-    nextParents =
-        () -> {
-          Collections.rotate(aggregatorAddresses, 1);
-          return aggregatorAddresses.isEmpty()
-              ? allCoordinators
-              : new Uplink.Parents(List.copyOf(aggregatorAddresses), false);
-        };
-    for (Address address : aggregatorAddresses) {
-      SimulatedNode machine = simulation.addNode(address.host());
-      starters.put(address.host(), () -> new Aggregator(machine.start(), allCoordinators).start());
+    consensus = shape.coordinatorCount() == 1 ? null : new ConsensusModel(simulation);
+    for (int index = 0; index < shape.aggregatorCount(); index++) {
+      addProcess("aggregator-" + index, Role.AGGREGATOR, AggregatorServices::start);
     }
     for (int index = 0; index < shape.siteCount(); index++) {
       createSite();
     }
-    consensus =
-        shape.coordinatorCount() == 1
-            ? null
-            : new ConsensusModel(
-                simulation, Membership.createInitial(sites.stream().map(Site::id).toList()));
-    coordinatorAddresses.forEach(address -> coordinators.add(new Coordinator(address.host())));
+    for (int index = 0; index < shape.coordinatorCount(); index++) {
+      coordinators.add(new Coordinator("coordinator-" + index));
+    }
     starters.values().forEach(Runnable::run);
     waitUntilHealthy();
   }
@@ -166,8 +161,9 @@ final class SimulatedCluster {
             id,
             Stream.of("-primary", "-replica", "-spare")
                 .limit(spares ? 3 : 2)
-                .map(suffix -> new Copy(id, suffix, nextParents.get()))
-                .toList()));
+                .map(suffix -> new Copy(id + suffix))
+                .toList(),
+            this::getConfiguration));
     return sites.getLast();
   }
 
@@ -210,43 +206,51 @@ final class SimulatedCluster {
             .sum();
   }
 
-  private static List<Address> createAddresses(String prefix, int count) {
-    return IntStream.range(0, count)
-        .mapToObj(index -> new Address(prefix + index, 1, Uplink.SERVICE))
-        .collect(Collectors.toCollection(ArrayList::new));
+  private interface RoleStarter {
+    void startRole(NodeContext context) throws IOException;
   }
 
-  static SiteAssignment createInitialAssignment(String site) {
-    return SiteAssignment.newBuilder()
-        .setSite(site)
-        .setPrimary(createEndpoint(site + "-primary"))
-        .setReplica(createEndpoint(site + "-replica"))
-        .build();
+  private SimulatedNode addProcess(String host, Role role, RoleStarter starter) {
+    SimulatedNode machine = simulation.addNode(host);
+    processes.add(
+        new ProcessConfiguration(
+            host, role, URI.create("https://" + host + ":1"), 2, null, host, host + ".pid"));
+    configuration = null;
+    starters.put(
+        host,
+        () -> {
+          var platform = new SimulatedPlatform(machine, machine.start(), consensus);
+          var tuning = new NodeTuning(shape.engine(), LOG, shape.borderBytes());
+          try {
+            starter.startRole(new NodeContext(getConfiguration(), host, platform, tuning, meters));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    return machine;
   }
 
-  private static NodeEndpoint createEndpoint(String host) {
-    return NodeEndpoint.newBuilder().setId(host).setHost(host).build();
+  private ClusterConfiguration getConfiguration() {
+    if (configuration == null) {
+      configuration =
+          ClusterConfiguration.create(
+              "simulation",
+              "ca.pem",
+              ClusterSettings.DEFAULT,
+              List.copyOf(processes),
+              sites.stream().map(Site::toConfiguration).toList());
+    }
+    return configuration;
   }
 
   final class Copy {
     final SimulatedNode machine;
     private @Nullable SiteNode node;
 
-    Copy(String site, String suffix, Uplink.Parents parents) {
-      String host = site + suffix;
-      machine = simulation.addNode(host);
-      starters.put(
-          host,
-          () -> {
-            node =
-                new SiteNode(
-                    machine.start(),
-                    new SiteSettings(createEndpoint(host), createInitialAssignment(site), 0, LOG),
-                    new BorderService.Settings(
-                        site, host, parents, shape.borderBytes(), new SharedResources()),
-                    meters);
-            node.start();
-          });
+    Copy(String host) {
+      machine =
+          addProcess(
+              host, Role.SITE, context -> node = SiteServices.start(context).nodes().getFirst());
     }
 
     @Override
@@ -272,39 +276,20 @@ final class SimulatedCluster {
 
   final class Coordinator {
     final SimulatedNode machine;
-    private @Nullable MiningEngine engine;
-    private @Nullable MembershipService membership;
+    private @Nullable CoordinatorServices services;
 
     Coordinator(String host) {
-      machine = simulation.addNode(host);
-      starters.put(host, this::start);
-    }
-
-    private void start() {
-      NodeRuntime runtime = machine.start();
-      List<SiteNodes> members = sites.stream().map(Site::toSiteNodes).toList();
-      try {
-        ClusterStateStore store =
-            consensus != null
-                ? consensus.openStore(machine)
-                : CoordinatorStore.openSingle(runtime, machine.getHost(), members);
-        engine = new MiningEngine(runtime, shape.engine(), store, meters);
-        engine.start();
-        if (spares) {
-          membership = new MembershipService((CoordinatorStore) store, engine);
-          membership.start();
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      machine =
+          addProcess(
+              host, Role.COORDINATOR, context -> services = CoordinatorServices.start(context));
     }
 
     MembershipService getMembership() {
-      return requireNonNull(membership);
+      return requireNonNull(services).membership();
     }
 
     MiningEngine getEngine() {
-      return requireNonNull(engine);
+      return requireNonNull(services).engine();
     }
   }
 }

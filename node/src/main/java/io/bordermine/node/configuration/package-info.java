@@ -1,2 +1,2 @@
 /** The records of {@code cluster.json}. Their constructors reject invalid settings by name. */
-package io.bordermine.cli.configuration;
+package io.bordermine.node.configuration;

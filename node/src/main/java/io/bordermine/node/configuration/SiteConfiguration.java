@@ -1,4 +1,4 @@
-package io.bordermine.cli.configuration;
+package io.bordermine.node.configuration;
 
 import io.bordermine.core.Validation;
 import io.bordermine.runtime.transport.LinkLimit;

@@ -1,9 +1,9 @@
-package io.bordermine.cli.cluster;
+package io.bordermine.node.process;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.ProcessConfiguration;
-import io.bordermine.cli.configuration.Role;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -17,7 +17,7 @@ import java.util.Locale;
  * Writes {@code jvm/ID.options}, which divides a machine among its processes. A process derives its
  * memory budgets from its heap size and its thread pools from its processor count.
  */
-final class JvmOptions {
+public final class JvmOptions {
   /** Permits the largest batch. Small clusters never fill these heaps, so they may overcommit. */
   private static final double MIN_LOCAL_HEAP_BYTES = 2.3e9;
 
@@ -86,12 +86,12 @@ final class JvmOptions {
 
   private JvmOptions() {}
 
-  static Path getFile(Path directory, String processId) {
+  public static Path getFile(Path directory, String processId) {
     return directory.resolve("jvm", processId + ".options");
   }
 
   /** Writes the options for a cluster whose processes all run on this machine. */
-  static void writeForLocalCluster(Path directory, ClusterConfiguration cluster)
+  public static void writeForLocalCluster(Path directory, ClusterConfiguration cluster)
       throws IOException {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -109,7 +109,7 @@ final class JvmOptions {
   }
 
   /** Writes the options for the processes of one host, whose size is unknown. */
-  static void writeForHost(
+  public static void writeForHost(
       Path directory, ClusterConfiguration cluster, List<ProcessConfiguration> hostProcesses)
       throws IOException {
     for (ProcessConfiguration process : hostProcesses) {

@@ -1,4 +1,4 @@
-package io.bordermine.cli.node;
+package io.bordermine.node.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;

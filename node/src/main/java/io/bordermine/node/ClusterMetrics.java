@@ -1,4 +1,4 @@
-package io.bordermine.cli.node;
+package io.bordermine.node;
 
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;

@@ -1,4 +1,4 @@
-package io.bordermine.cli.configuration;
+package io.bordermine.node.configuration;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;

@@ -1,9 +1,9 @@
-package io.bordermine.cli.node;
+package io.bordermine.node.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.bordermine.cli.configuration.StrictJson;
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.StrictJson;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
-package io.bordermine.cli.node;
+package io.bordermine.node.process;
 
-import io.bordermine.cli.configuration.ProcessConfiguration;
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import io.micrometer.core.instrument.MeterRegistry;

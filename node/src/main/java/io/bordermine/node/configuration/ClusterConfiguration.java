@@ -1,9 +1,11 @@
-package io.bordermine.cli.configuration;
+package io.bordermine.node.configuration;
 
 import static io.bordermine.core.Validation.checkArgument;
 import static io.bordermine.core.Validation.checkUnique;
 
+import io.bordermine.coordinator.state.SiteNodes;
 import io.bordermine.core.Validation;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.security.Loopback;
 import java.net.URI;
 import java.nio.file.Files;
@@ -93,6 +95,24 @@ public record ClusterConfiguration(
 
   public List<String> listHostedSiteIds(String processId) {
     return listHostedSites(processId).stream().map(SiteConfiguration::id).toList();
+  }
+
+  public NodeEndpoint createEndpoint(String id) {
+    ProcessConfiguration process = getProcess(id);
+    return NodeEndpoint.newBuilder()
+        .setId(id)
+        .setHost(process.getHost())
+        .setNodePort(process.nodePort())
+        .setUrl(process.url().toString())
+        .build();
+  }
+
+  public SiteNodes createSiteNodes(SiteConfiguration site) {
+    return new SiteNodes(
+        site.id(),
+        createEndpoint(site.primary()),
+        createEndpoint(site.replica()),
+        site.spares().stream().map(this::createEndpoint).toList());
   }
 
   private static Stream<ProcessConfiguration> filterByRole(

@@ -1,4 +1,4 @@
-package io.bordermine.cli.configuration;
+package io.bordermine.node.configuration;
 
 import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.core.Validation;

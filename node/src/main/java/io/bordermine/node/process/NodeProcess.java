@@ -1,8 +1,10 @@
-package io.bordermine.cli.node;
+package io.bordermine.node.process;
 
-import io.bordermine.cli.configuration.ClusterConfiguration;
-import io.bordermine.cli.configuration.ProcessConfiguration;
-import io.bordermine.cli.configuration.Role;
+import io.bordermine.node.NodeContext;
+import io.bordermine.node.NodeTuning;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.system.HeapGrowthMonitor;
 import io.bordermine.runtime.system.ProcessExecutors;
@@ -19,24 +21,16 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
-/** The command {@code node}. */
-@Command(name = "node", description = "Runs one process of a cluster in the foreground.")
-public final class NodeCommand implements Callable<Integer> {
-  @Option(names = "--cluster", paramLabel = "FILE", required = true, description = "cluster.json.")
-  private Path clusterFile;
+/** Runs one role of a cluster in this JVM. */
+public final class NodeProcess {
+  private NodeProcess() {}
 
-  @Option(names = "--id", paramLabel = "ID", required = true, description = "The process id.")
-  private String processId;
-
-  @Override
-  public Integer call() throws IOException, InterruptedException {
-    Path file = clusterFile.toAbsolutePath();
+  /** {@code file} is the absolute path of {@code cluster.json}. */
+  public static void runUntilKilled(Path file, String processId)
+      throws IOException, InterruptedException {
     ClusterConfiguration cluster = ClusterConfiguration.readFile(file);
     ProcessConfiguration process = cluster.getProcess(processId);
     List<String> sites = cluster.listHostedSiteIds(processId);
@@ -45,7 +39,7 @@ public final class NodeCommand implements Callable<Integer> {
     PidFile.acquireLock(dataDirectory.resolve("lock"));
     DirectoryIdentity.claimDirectory(
         dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
-    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::haltProcess);
+    Thread.setDefaultUncaughtExceptionHandler(NodeProcess::haltProcess);
     HeapGrowthMonitor.startIfEnabled();
 
     PrometheusMeterRegistry metrics = createMetrics(dataDirectory);
@@ -56,13 +50,14 @@ public final class NodeCommand implements Callable<Integer> {
                 file.resolveSibling(cluster.caFile()).resolveSibling(""), process, sites, metrics);
     TcpNetwork network = openNetwork(cluster.clusterId(), process, credentials);
     ProcessExecutors executors = startExecutors(process.role(), sites.size());
-    var context =
-        new NodeContext(cluster, file, processId, dataDirectory, executors, network, metrics);
-    RoleServices services =
+    var platform = new SystemPlatform(cluster.clusterId(), dataDirectory, executors, network);
+    var tuning = NodeTuning.createForHeap(cluster.settings(), Runtime.getRuntime().maxMemory());
+    var context = new NodeContext(cluster, processId, platform, tuning, metrics);
+    RoleEndpoints endpoints =
         switch (process.role()) {
-          case COORDINATOR -> CoordinatorWiring.startCoordinator(context);
-          case AGGREGATOR -> CoordinatorWiring.startAggregator(context);
-          case SITE -> SiteWiring.startSites(context);
+          case COORDINATOR -> RoleEndpoints.startCoordinator(context, file, dataDirectory);
+          case AGGREGATOR -> RoleEndpoints.startAggregator(context);
+          case SITE -> RoleEndpoints.startSites(context);
         };
     var options =
         new HttpServer.Options(
@@ -72,15 +67,14 @@ public final class NodeCommand implements Callable<Integer> {
             credentials,
             cluster.queryUrls(),
             metrics,
-            services.notReadyReason());
-    try (var _ = new HttpServer(options, services.routes())) {
+            endpoints.notReadyReason());
+    try (var _ = new HttpServer(options, endpoints.routes())) {
       if (process.role() == Role.SITE) {
         ProcessExecutors.prioritizeRequestThreads();
       }
-      LoggerFactory.getLogger(NodeCommand.class).info("{} serves {}", processId, process.url());
+      LoggerFactory.getLogger(NodeProcess.class).info("{} serves {}", processId, process.url());
       Thread.currentThread().join();
     }
-    return 0;
   }
 
   private static TcpNetwork openNetwork(
@@ -115,7 +109,7 @@ public final class NodeCommand implements Callable<Integer> {
   /** A task that failed halfway may have left counts inconsistent; a restart recomputes them. */
   private static void haltProcess(Thread thread, Throwable failure) {
     try {
-      LoggerFactory.getLogger(NodeCommand.class)
+      LoggerFactory.getLogger(NodeProcess.class)
           .error("halting after an uncaught exception in thread {}", thread.getName(), failure);
     } finally {
       Runtime.getRuntime().halt(1);

@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.bordermine</groupId>
+    <artifactId>bordermine</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>bordermine-node</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bordermine</groupId>
+      <artifactId>bordermine-site</artifactId>
+    </dependency>
+  </dependencies>
+</project>

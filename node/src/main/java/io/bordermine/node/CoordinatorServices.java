@@ -1,0 +1,49 @@
+package io.bordermine.node;
+
+import io.bordermine.coordinator.engine.MiningEngine;
+import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.NodeRuntime;
+import java.io.IOException;
+import java.util.List;
+
+/** The running components of a coordinator. */
+public record CoordinatorServices(
+    CoordinatorStore store, MiningEngine engine, MembershipService membership) {
+  public static CoordinatorServices start(NodeContext context) throws IOException {
+    CoordinatorStore store = openStore(context);
+    NodeRuntime runtime = context.platform().createRuntime("engine");
+    var engine = new MiningEngine(runtime, context.tuning().engine(), store, context.metrics());
+    engine.start();
+    new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();
+    var membership = new MembershipService(store, engine);
+    membership.start();
+    return new CoordinatorServices(store, engine, membership);
+  }
+
+  /** Returns an empty string once the coordinator has caught up. */
+  public String getNotReadyReason() {
+    return store.findProblem().or(engine::findProblem).orElse("");
+  }
+
+  private static CoordinatorStore openStore(NodeContext context) throws IOException {
+    ClusterConfiguration cluster = context.cluster();
+    List<SiteNodes> initialSites = cluster.sites().stream().map(cluster::createSiteNodes).toList();
+    NodeRuntime runtime = context.platform().createRuntime("state");
+    String id = context.processId();
+    List<NodeEndpoint> peers =
+        cluster.listProcesses(Role.COORDINATOR).stream()
+            .map(ProcessConfiguration::id)
+            .filter(peerId -> !peerId.equals(id))
+            .map(cluster::createEndpoint)
+            .toList();
+    return peers.isEmpty()
+        ? CoordinatorStore.openSingle(runtime, id, initialSites)
+        : context.platform().openReplicatedStore(runtime, id, peers, initialSites);
+  }
+}

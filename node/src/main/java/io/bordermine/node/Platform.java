@@ -1,0 +1,22 @@
+package io.bordermine.node;
+
+import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.node.configuration.SiteConfiguration;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.NodeRuntime;
+import java.io.IOException;
+import java.util.List;
+
+/** What differs between a real and a simulated process. */
+public interface Platform {
+  /** Creates the runtime of a component of a coordinator or an aggregator. */
+  NodeRuntime createRuntime(String component) throws IOException;
+
+  NodeRuntime createSiteRuntime(SiteConfiguration site) throws IOException;
+
+  /** Opens the store of one of three coordinators. Ratis cannot run in the simulation. */
+  CoordinatorStore openReplicatedStore(
+      NodeRuntime runtime, String id, List<NodeEndpoint> peers, List<SiteNodes> initialSites)
+      throws IOException;
+}

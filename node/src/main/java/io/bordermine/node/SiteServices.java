@@ -1,0 +1,77 @@
+package io.bordermine.node;
+
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.Address;
+import io.bordermine.site.SiteNode;
+import io.bordermine.site.SiteSettings;
+import io.bordermine.site.border.BorderService;
+import io.bordermine.site.border.SharedResources;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/** The running site nodes of one process. */
+public record SiteServices(List<SiteNode> nodes) {
+  public static SiteServices start(NodeContext context) throws IOException {
+    List<SiteConfiguration> sites = context.cluster().listHostedSites(context.processId());
+    var shared = new SharedResources();
+    List<SiteNode> nodes = new ArrayList<>();
+    for (SiteConfiguration site : sites) {
+      SiteNode node =
+          createNode(context, site, context.tuning().borderBytes() / sites.size(), shared);
+      node.start();
+      nodes.add(node);
+    }
+    return new SiteServices(List.copyOf(nodes));
+  }
+
+  /** Returns an empty string once every node has caught up. */
+  public String getNotReadyReason() {
+    return nodes.stream()
+        .map(SiteNode::getNotReadyReason)
+        .filter(reason -> !reason.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  private static SiteNode createNode(
+      NodeContext context, SiteConfiguration site, long borderBytes, SharedResources shared)
+      throws IOException {
+    ClusterConfiguration cluster = context.cluster();
+    SiteAssignment assignment =
+        SiteAssignment.newBuilder()
+            .setSite(site.id())
+            .setPrimary(cluster.createEndpoint(site.primary()))
+            .setReplica(cluster.createEndpoint(site.replica()))
+            .build();
+    int windowDays = Objects.requireNonNullElse(cluster.settings().windowDays(), 0);
+    return new SiteNode(
+        context.platform().createSiteRuntime(site),
+        new SiteSettings(
+            cluster.createEndpoint(context.processId()),
+            assignment,
+            windowDays,
+            context.tuning().log()),
+        new BorderService.Settings(
+            site.id(), context.processId(), selectParents(context, site), borderBytes, shared),
+        context.metrics());
+  }
+
+  /** The nodes of a site share one order of aggregators, and each starts at another index. */
+  private static Uplink.Parents selectParents(NodeContext context, SiteConfiguration site) {
+    List<Address> aggregators = new ArrayList<>(context.listUplinkAddresses(Role.AGGREGATOR));
+    if (aggregators.isEmpty()) {
+      return context.getCoordinatorParents();
+    }
+    Collections.shuffle(aggregators, new SplittableRandom(site.id().hashCode()));
+    Collections.rotate(aggregators, site.getProcessIds().indexOf(context.processId()));
+    return new Uplink.Parents(aggregators, false);
+  }
+}

@@ -1,0 +1,75 @@
+package io.bordermine.node.process;
+
+import io.bordermine.coordinator.api.LeaderRouter;
+import io.bordermine.coordinator.api.MembershipApi;
+import io.bordermine.coordinator.api.QueryApi;
+import io.bordermine.node.AggregatorServices;
+import io.bordermine.node.CoordinatorServices;
+import io.bordermine.node.NodeContext;
+import io.bordermine.node.SiteServices;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.server.Routes;
+import io.bordermine.site.ingestion.SiteRoutes;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * What the running components of a role give to the HTTP server.
+ *
+ * @param notReadyReason returns an empty string once the process has caught up
+ */
+record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
+  static RoleEndpoints startCoordinator(NodeContext context, Path clusterFile, Path dataDirectory)
+      throws IOException {
+    var services = CoordinatorServices.start(context);
+    Map<String, URI> urlsById =
+        context.cluster().listProcesses(Role.COORDINATOR).stream()
+            .collect(Collectors.toMap(ProcessConfiguration::id, ProcessConfiguration::url));
+    var router = new LeaderRouter(context.processId(), urlsById, services.store()::getLeaderId);
+    var queries =
+        new QueryApi(
+            services.engine(),
+            services.store(),
+            router,
+            dataDirectory.resolve("results"),
+            QueryApi.Limits.createDefault(),
+            context.metrics());
+    var membership =
+        new MembershipApi(
+            services.membership(),
+            router,
+            (site, node) -> isConfigured(context.cluster(), clusterFile, site, node));
+    return new RoleEndpoints(
+        routes -> {
+          queries.registerRoutes(routes);
+          membership.registerRoutes(routes);
+        },
+        services::getNotReadyReason);
+  }
+
+  static RoleEndpoints startAggregator(NodeContext context) throws IOException {
+    AggregatorServices.start(context);
+    return new RoleEndpoints(_ -> {}, () -> "");
+  }
+
+  static RoleEndpoints startSites(NodeContext context) throws IOException {
+    var services = SiteServices.start(context);
+    var routes = new SiteRoutes();
+    services.nodes().forEach(node -> routes.addSite(node.getIngestion()));
+    return new RoleEndpoints(routes::registerRoutes, services::getNotReadyReason);
+  }
+
+  /** The nodes of a local cluster start from the coordinator's own file, so it cannot lack one. */
+  private static boolean isConfigured(
+      ClusterConfiguration cluster, Path clusterFile, String site, String node) {
+    return cluster.caFile() == null
+        || ClusterConfiguration.readFile(clusterFile).listHostedSiteIds(node).contains(site);
+  }
+}

@@ -1,0 +1,47 @@
+package io.bordermine.node.process;
+
+import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.RaftSettings;
+import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.node.Platform;
+import io.bordermine.node.configuration.SiteConfiguration;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.Network;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.runtime.system.ProcessExecutors;
+import io.bordermine.runtime.transport.TcpNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The threads, sockets and files of this process. */
+record SystemPlatform(
+    String clusterId, Path dataDirectory, ProcessExecutors executors, TcpNetwork network)
+    implements Platform {
+  @Override
+  public NodeRuntime createRuntime(String component) throws IOException {
+    return executors.createRuntime(network, new FileDisk(dataDirectory.resolve(component)));
+  }
+
+  @Override
+  public NodeRuntime createSiteRuntime(SiteConfiguration site) throws IOException {
+    Path directory = SiteConfiguration.resolveLogDirectory(dataDirectory, site.id());
+    DirectoryIdentity.claimDirectory(directory, clusterId, List.of(site.id()));
+    Network siteNetwork =
+        site.link() == null
+            ? network
+            : network.withLinkLimit(
+                site.link(), address -> address.service().equals(Uplink.SERVICE));
+    return executors.createRuntime(siteNetwork, new FileDisk(directory));
+  }
+
+  @Override
+  public CoordinatorStore openReplicatedStore(
+      NodeRuntime runtime, String id, List<NodeEndpoint> peers, List<SiteNodes> initialSites)
+      throws IOException {
+    return CoordinatorStore.openReplicated(
+        runtime, new RaftSettings(id, peers, dataDirectory.resolve("raft")), initialSites);
+  }
+}

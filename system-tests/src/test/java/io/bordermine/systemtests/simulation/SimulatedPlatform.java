@@ -1,0 +1,35 @@
+package io.bordermine.systemtests.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.coordinator.state.ConsensusModel;
+import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.node.Platform;
+import io.bordermine.node.configuration.SiteConfiguration;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.simulation.SimulatedNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated process, whose components share its event loop and its disk. */
+record SimulatedPlatform(
+    SimulatedNode machine, NodeRuntime runtime, @Nullable ConsensusModel consensus)
+    implements Platform {
+  @Override
+  public NodeRuntime createRuntime(String component) {
+    return runtime;
+  }
+
+  @Override
+  public NodeRuntime createSiteRuntime(SiteConfiguration site) {
+    return runtime;
+  }
+
+  @Override
+  public CoordinatorStore openReplicatedStore(
+      NodeRuntime runtime, String id, List<NodeEndpoint> peers, List<SiteNodes> initialSites) {
+    return requireNonNull(consensus).openStore(machine, runtime, initialSites);
+  }
+}
