@@ -4,9 +4,8 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.CopyStatus;
 import java.util.List;
-import java.util.Optional;
 
 /** The leading coordinator's view of the cluster. */
 public record EngineStatus(
@@ -60,23 +59,27 @@ public record EngineStatus(
   /**
    * One copy of a site that has connected since this coordinator started.
    *
+   * @param report its last heartbeat
    * @param serving whether the copy is connected and answers requests
-   * @param incomplete whether it lacks a record from before the last replacement
-   * @param corrupt whether it lacks the payload of an unexpired batch
    * @param silenceMillis the time since its last heartbeat
-   * @param problem why it cannot serve or cannot accept writes; empty when it is healthy
-   * @param newerAssignment an assignment that the copy holds and this coordinator has lost
    */
   public record NodeStatus(
-      String node,
-      long epoch,
-      boolean serving,
-      long sequence,
-      long chainHash,
-      long loggedSequence,
-      boolean incomplete,
-      boolean corrupt,
-      long silenceMillis,
-      String problem,
-      Optional<SiteAssignment> newerAssignment) {}
+      CopyStatus report, boolean connected, boolean serving, long silenceMillis) {
+    public String node() {
+      return report.getNode();
+    }
+
+    public long epoch() {
+      return report.getEpoch();
+    }
+
+    public long sequence() {
+      return report.getCommitted().getSequence();
+    }
+
+    /** Returns, for display, why the copy cannot serve or cannot accept writes, or "". */
+    public String problem() {
+      return connected ? report.getProblem() : "not connected";
+    }
+  }
 }

@@ -5,6 +5,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.ProbeTask;
 import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -182,7 +183,13 @@ final class Prober {
               }
               context.onProgress().run();
             });
-    sites.forEach(site -> call.addSite(site, verified[site], SitePosition.ORIGIN));
+    sites.forEach(site ->
+        call.addSite(
+            site,
+            verified[site],
+            SitePosition.ORIGIN,
+            SiteRange.newBuilder()
+                .setEpoch(context.sites().getMembership().members().get(site).epoch())));
     call.start();
     return call;
   }

@@ -8,7 +8,6 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
-import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -142,17 +140,10 @@ final class SiteDirectory {
     return children.getCopies(getName(site)).stream()
         .map(copy ->
             new NodeStatus(
-                copy.getNode(),
-                copy.status().getEpoch(),
+                copy.status(),
+                copy.isConnected(),
                 isServing(site, copy),
-                copy.status().getCommitted().getSequence(),
-                copy.status().getCommitted().getChainHash(),
-                copy.status().getLoggedSequence(),
-                copy.status().getIncomplete(),
-                copy.status().getCorrupt(),
-                TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.heardNanos()),
-                copy.isConnected() ? copy.status().getProblem() : "not connected",
-                Optional.of(copy.status().getNewerAssignment()).filter(SiteAssignment::hasPrimary)))
+                TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.heardNanos())))
         .toList();
   }
 

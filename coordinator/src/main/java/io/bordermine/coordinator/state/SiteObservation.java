@@ -111,7 +111,7 @@ record SiteObservation(
   /** A single coordinator forgets replacements when it loses its disk, but the site does not. */
   private Optional<Reassignment> planAdoption() {
     return reports.stream()
-        .flatMap(report -> report.newerAssignment().stream())
+        .map(node -> node.report().getNewerAssignment())
         .filter(newer -> newer.getSite().equals(getNodes().site()) && newer.getEpoch() > getEpoch())
         .max(Comparator.comparingLong(SiteAssignment::getEpoch))
         .flatMap(newer ->
@@ -156,8 +156,8 @@ record SiteObservation(
       SiteRecord.Builder next = createNextEpoch(target);
       next.getAssignmentBuilder()
           .setMinSequence(survivor.sequence())
-          .setMinChainHash(survivor.chainHash())
-          .setMaxSequence(survivor.loggedSequence());
+          .setMinChainHash(survivor.report().getCommitted().getChainHash())
+          .setMaxSequence(survivor.report().getLoggedSequence());
       return createReassignment(next, "assigned the replacement");
     }
     // The survivor has restarted or is corrupt, or a coordinator's disk lost the pending change.
@@ -170,11 +170,12 @@ record SiteObservation(
   /** If the survivor loses its disk before the new replica has caught up, no write has followed. */
   private Optional<Reassignment> planRollback() {
     SiteAssignment assignment = record.getAssignment();
-    if (!listCopies().stream().allMatch(node -> hasCurrentReport(node, NodeStatus::incomplete))) {
+    if (!listCopies().stream()
+        .allMatch(node -> hasCurrentReport(node, status -> status.report().getIncomplete()))) {
       return Optional.empty();
     }
     return record.getSparesList().stream()
-        .filter(node -> hasCurrentReport(node, report -> !report.incomplete()))
+        .filter(node -> hasCurrentReport(node, report -> !report.report().getIncomplete()))
         .findFirst()
         .flatMap(node ->
             createReassignment(
@@ -214,7 +215,7 @@ record SiteObservation(
   }
 
   private boolean isIntact(NodeEndpoint node) {
-    return hasCurrentReport(node, report -> report.serving() && !report.corrupt());
+    return hasCurrentReport(node, report -> report.serving() && !report.report().getCorrupt());
   }
 
   private boolean hasCurrentReport(NodeEndpoint node, Predicate<NodeStatus> condition) {

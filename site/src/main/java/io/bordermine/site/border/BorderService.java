@@ -186,7 +186,9 @@ public final class BorderService {
     }
     SiteRange.Builder range = request.getRanges(0).toBuilder();
     requireCommittedPosition();
-    confirmPosition(range.getFrom(), request.hasProbe());
+    // A delayed probe of an earlier epoch may name a position that a restore has since discarded.
+    confirmPosition(
+        range.getFrom(), request.hasProbe() && range.getEpoch() >= log.getState().epoch());
     confirmPosition(range.getTo(), false);
     SitePosition committed = requireCommittedPosition();
     if (request.hasProbe()) {
