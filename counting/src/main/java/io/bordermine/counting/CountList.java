@@ -13,8 +13,6 @@ public final class CountList {
   private int[] counts = new int[16];
   private int size;
 
-  CountList() {}
-
   public int size() {
     return size;
   }
@@ -64,7 +62,7 @@ public final class CountList {
     }
   }
 
-  void add(long key, int count) {
+  public void add(long key, int count) {
     if (size == keys.length) {
       reserveCapacity(size + 1);
     }

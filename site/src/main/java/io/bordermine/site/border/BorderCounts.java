@@ -189,6 +189,24 @@ final class BorderCounts {
         SparseVector.EMPTY);
   }
 
+  void setQuota(long newQuota) {
+    quota = newQuota;
+  }
+
+  /** Returns the number of candidates with an excess that have none in {@code base}. */
+  long countAddedExcesses(Plan base) {
+    long baseQuota =
+        base.getVersion() == Plan.EMPTY.getVersion()
+            ? Long.MAX_VALUE
+            : base.getQuota(getTrackedCount(Plan.ROOT));
+    long[] total = {0};
+    explicit.visitCountsAbove(
+        quota,
+        (key, count) -> total[0] += count > baseQuota && PlanRelations.isJoin(base, key) ? 0 : 1);
+    untrackedItems.visitCountsAbove(quota, (_, count) -> total[0] += count > baseQuota ? 0 : 1);
+    return total[0];
+  }
+
   /** Changes the quota. Returns the change of the excesses. */
   Report changeQuota(long newQuota) {
     long oldQuota = quota;

@@ -2,6 +2,8 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.CountList;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
@@ -22,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * may be called again.
  */
 final class LocalCounts {
-  /** A move over up to this many baskets is short: it never becomes a recount to save time. */
-  private static final long SHORT_MOVE_BASKETS = 50_000;
 
   /** How many baskets a window scan counts in the time that an update takes for one. */
   private static final int UPDATE_COST_RATIO = 4;
@@ -134,7 +134,9 @@ final class LocalCounts {
   boolean moveTo(SitePosition target, boolean longRunning, ScanContext context) {
     chargedBytes = getByteSize();
     long maxBaskets =
-        Math.max(SHORT_MOVE_BASKETS, longRunning ? target.getBasketCount() / UPDATE_COST_RATIO : 0);
+        Math.max(
+            budget.getTuning().shortMoveBaskets(),
+            longRunning ? target.getBasketCount() / UPDATE_COST_RATIO : 0);
     if (countChangedBaskets(position, target) <= maxBaskets && applyOperations(target, context)) {
       if (counts.getImplicitBounds().findMaxSuspectBound() > counts.getQuota()) {
         resolveSuspects(context);
@@ -198,7 +200,7 @@ final class LocalCounts {
       List<Segment> added, List<Segment> removed, SitePosition target, ScanContext context) {
     long basketCount = Segment.countBaskets(added) + Segment.countBaskets(removed);
     BitSet surgeRows = Surge.findRows(prepared, counts, added, context);
-    boolean inPlace = basketCount <= SHORT_MOVE_BASKETS && surgeRows.isEmpty();
+    boolean inPlace = basketCount <= budget.getTuning().shortMoveBaskets() && surgeRows.isEmpty();
     BorderCounts updated = inPlace ? counts : counts.copy();
     CountUpdate update =
         new CountUpdate(prepared, counts, updated, surgeRows, () -> enforceLimits(updated));
@@ -225,6 +227,7 @@ final class LocalCounts {
     } catch (RefusalException e) {
       // The counters are between two positions, so only a recount may follow.
       updated.getImplicitBounds().discardBounds();
+      stopRecording();
       throw e;
     }
   }
@@ -305,7 +308,18 @@ final class LocalCounts {
     if (successor.plan().getVersion() == getPlan().getVersion()) {
       return;
     }
+    long quota = successor.plan().getQuota(position.getBasketCount());
+    if (counts.getImplicitBounds().getCommonBound() > quota) {
+      LocalCounts recounted = new LocalCounts(successor, window, budget, metrics);
+      recounted.recount(position, context);
+      prepared = successor;
+      counts = recounted.counts;
+      peakQuota = quota;
+      return;
+    }
     BorderCounts extended = counts.copy();
+    extended.setQuota(quota);
+    peakQuota = Math.max(peakQuota, quota);
 
     int[] unknownIndexes = trackKnownItemsets(successor.plan(), extended);
     BitSet scannedIndexes = successor.plan().findAddedExpansions(getPlan());
@@ -340,6 +354,48 @@ final class LocalCounts {
       }
     }
     return unknownIndexes.toIntArray();
+  }
+
+  /** Refuses if this plan has more than {@code maxExcessCount} excesses that {@code base} lacks. */
+  void checkExcessCount(Plan base, long maxExcessCount) {
+    if (maxExcessCount > 0 && counts.countAddedExcesses(base) > maxExcessCount) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "more than max_excess_count=%d candidates exceed the quota of %d"
+              .formatted(maxExcessCount, counts.getQuota()));
+    }
+  }
+
+  /** Returns the reply to an advance from the plan and the position of {@code base}. */
+  Report reportAdvance(LocalCounts base) {
+    Report report = counts.createReport(Plan.EMPTY, getPlan(), Long.MAX_VALUE);
+    Plan basePlan = base.getPlan();
+    return basePlan.getVersion() == Plan.EMPTY.getVersion()
+        ? report
+        : report
+            .add(reportPolledExcesses(basePlan))
+            .subtract(base.counts.createReport(Plan.EMPTY, basePlan, Long.MAX_VALUE));
+  }
+
+  /**
+   * Returns the excesses, under the quota of {@code base}, of its candidates that are now tracked.
+   */
+  private Report reportPolledExcesses(Plan base) {
+    Plan plan = getPlan();
+    long quota = base.getQuota(counts.getTrackedCount(Plan.ROOT));
+    CountList excesses = new CountList();
+    CountList itemExcesses = new CountList();
+    for (int index = base.size(); index < plan.size(); index++) {
+      int excess = (int) Plan.computeExcess(counts.getTrackedCount(index), quota);
+      long key = Plan.createKey(plan.getParent(index), plan.getItem(index));
+      if (excess > 0 && plan.getParent(index) == Plan.ROOT) {
+        itemExcesses.add(
+            window.getDictionary().findCode(plan.getItemNames().get(plan.getItem(index))), excess);
+      } else if (excess > 0 && PlanRelations.isJoin(base, key)) {
+        excesses.add(key, excess);
+      }
+    }
+    return new Report(SparseVector.EMPTY, excesses.toVector(), itemExcesses.toVector());
   }
 
   /** Reports the counts and the excesses that this plan has and {@code base} lacks. */

@@ -13,26 +13,23 @@ final class MemoryBudget {
    */
   private static final int SMALL_QUOTA_BYTES_PER_ENTRY = 3;
 
-  /** Candidates above the quota are explicit whatever the budget, up to this number. */
-  private static final long MAX_ENTRIES = 32_000_000;
-
   /**
-   * From this quota on, bounds rarely need a scan, and more than {@link #PREFERRED_ENTRIES} entries
-   * only slow down refreshes. See journal/border-maintenance.md.
+   * From this quota on, bounds rarely need a scan, and millions of entries only slow down
+   * refreshes. See journal/border-maintenance.md.
    */
   private static final long MIN_QUOTA_FOR_BOUNDS = 16;
-
-  private static final long PREFERRED_ENTRIES = 5_000_000;
 
   /** A low estimate of the distinct candidates in a basket, for a large plan. */
   private static final int CANDIDATES_PER_BASKET = 32;
 
   private final long equalShareBytes;
+  private final BorderTuning tuning;
   private volatile long budgetBytes;
   private volatile long usedBytes;
   private volatile long budgetedBytes;
 
-  MemoryBudget(long equalShareBytes) {
+  MemoryBudget(long equalShareBytes, BorderTuning tuning) {
+    this.tuning = tuning;
     this.equalShareBytes = equalShareBytes;
     this.budgetBytes = equalShareBytes;
   }
@@ -40,6 +37,10 @@ final class MemoryBudget {
   /** Sets the budget to a multiple of an equal share of the process's memory. */
   void setShare(double share) {
     budgetBytes = (long) (share * equalShareBytes);
+  }
+
+  BorderTuning getTuning() {
+    return tuning;
   }
 
   long getUsedBytes() {
@@ -79,7 +80,7 @@ final class MemoryBudget {
         counts.getWatermark() < counts.getQuota()
             ? limit
             : Math.max(limit, 2 * counts.getRetainedCount());
-    if (counts.getExplicitCount() <= Math.min(trigger, MAX_ENTRIES)) {
+    if (counts.getExplicitCount() <= Math.min(trigger, tuning.maxExplicitCandidates())) {
       return;
     }
     counts.raiseWatermark(counts.getWatermark());
@@ -87,7 +88,7 @@ final class MemoryBudget {
         && counts.getWatermark() < counts.getQuota()) {
       counts.raiseWatermark(getNextWatermark(counts));
     }
-    if (counts.getExplicitCount() > MAX_ENTRIES * 7 / 8) {
+    if (counts.getExplicitCount() > tuning.maxExplicitCandidates() * 7 / 8) {
       throw new RefusalException(
           RefusalReason.TOO_MANY_CANDIDATES,
           "%d candidates exceed the quota of %d"
@@ -99,11 +100,13 @@ final class MemoryBudget {
     long freeBytes =
         Math.clamp(budgetBytes - budgetedBytes + chargedBytes, budgetBytes / 8, budgetBytes);
     if (counts.getWatermark() == 0 && counts.getQuota() < MIN_QUOTA_FOR_BOUNDS) {
-      return Math.min(freeBytes / SMALL_QUOTA_BYTES_PER_ENTRY, MAX_ENTRIES);
+      return Math.min(freeBytes / SMALL_QUOTA_BYTES_PER_ENTRY, tuning.maxExplicitCandidates());
     }
     return Math.min(
         freeBytes / BUDGET_BYTES_PER_ENTRY,
-        counts.getWatermark() == 0 ? PREFERRED_ENTRIES : MAX_ENTRIES);
+        counts.getWatermark() == 0
+            ? tuning.preferredExplicitCandidates()
+            : tuning.maxExplicitCandidates());
   }
 
   /** Returns the lowest of 1/2, 3/4 and all of the quota that is above the watermark. */

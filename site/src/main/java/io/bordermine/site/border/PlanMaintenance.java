@@ -21,15 +21,6 @@ import java.util.function.Function;
  * to the event loop.
  */
 final class PlanMaintenance {
-  private static final Duration GRACE_PERIOD = Duration.ofSeconds(30);
-
-  /** Covers the requests for a replaced plan that are still in transit. */
-  private static final Duration SUPERSEDED_GRACE_PERIOD = Duration.ofSeconds(3);
-
-  /** A standby copy counts the batches of this interval together. */
-  private static final Duration ADVANCE_INTERVAL = Duration.ofSeconds(10);
-
-  private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofSeconds(30);
 
   /** A checkpoint is replaced once the baskets changed since are this fraction of the window. */
   private static final double MAX_CHECKPOINT_LAG = 0.004;
@@ -66,7 +57,9 @@ final class PlanMaintenance {
       slot.active = plans.getVersionsList().contains(slot.version);
       slot.everActive |= slot.active;
       Duration gracePeriod =
-          slot.superseded || registry.isRedundant(slot) ? SUPERSEDED_GRACE_PERIOD : GRACE_PERIOD;
+          slot.superseded || registry.isRedundant(slot)
+              ? shared.tuning.supersededGracePeriod()
+              : shared.tuning.gracePeriod();
       if (!slot.active && slot.userCount == 0 && now - slot.lastUseNanos > gracePeriod.toNanos()) {
         registry.dropSlot(slot);
       }
@@ -103,7 +96,7 @@ final class PlanMaintenance {
       SitePosition target = held ? counts.getPosition() : committed;
       startJob(slot, job -> tightenBounds(slot, target, job));
     } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {
-      slot.holdUntilNanos = now + ADVANCE_INTERVAL.toNanos();
+      slot.holdUntilNanos = now + shared.tuning.standbyInterval().toNanos();
       startJob(
           slot,
           job ->
@@ -118,8 +111,8 @@ final class PlanMaintenance {
   }
 
   private boolean isCheckpointDue(PlanSlot slot, SitePosition position, long nowNanos) {
-    return position.getBasketCount() >= shared.minCheckpointBaskets
-        && nowNanos - slot.checkpointNanos > MIN_CHECKPOINT_INTERVAL.toNanos()
+    return position.getBasketCount() >= shared.tuning.minCheckpointBaskets()
+        && nowNanos - slot.checkpointNanos > shared.tuning.minCheckpointInterval().toNanos()
         && LocalCounts.countChangedBaskets(slot.checkpointPosition, position)
             > MAX_CHECKPOINT_LAG * position.getBasketCount();
   }
@@ -143,7 +136,10 @@ final class PlanMaintenance {
                     slot.maintenanceJob = null;
                   } else {
                     Failures.logIfUnexpected(failure);
-                    runtime.loop().schedule(ADVANCE_INTERVAL, () -> slot.maintenanceJob = null);
+                    runtime
+                        .loop()
+                        .schedule(
+                            shared.tuning.standbyInterval(), () -> slot.maintenanceJob = null);
                   }
                 },
                 runtime.loop());

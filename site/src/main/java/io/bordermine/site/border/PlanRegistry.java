@@ -7,6 +7,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.protocol.PlanCodec;
+import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.ExpandTask;
 import io.bordermine.protocol.wire.PlanChain;
 import io.bordermine.protocol.wire.RefusalReason;
@@ -77,14 +78,14 @@ final class PlanRegistry {
     }
   }
 
-  /** The versions of a tier have the same quota support, and only one outlasts its growth. */
+  /** Only one version of a tier outlasts its growth. */
   void updateUsedBytes() {
     long usedBytes = 0;
-    Map<Double, Long> tierBytes = new HashMap<>();
+    Map<Long, Long> tierBytes = new HashMap<>();
     for (PlanSlot slot : slots.values()) {
       if (slot.counts != null) {
         usedBytes += slot.byteSize;
-        tierBytes.merge(slot.counts.getPlan().getQuotaSupport(), slot.byteSize, Math::max);
+        tierBytes.merge(PlanRelations.getTierKey(slot.counts.getPlan()), slot.byteSize, Math::max);
       }
     }
     long retainedBytes = tierBytes.values().stream().mapToLong(Long::longValue).sum();
@@ -102,7 +103,8 @@ final class PlanRegistry {
             .anyMatch(other ->
                 other.everActive
                     && other.counts != null
-                    && other.counts.getPlan().getQuotaSupport() == plan.getQuotaSupport()
+                    && PlanRelations.getTierKey(other.counts.getPlan())
+                        == PlanRelations.getTierKey(plan)
                     && (slot.counts == null || other.counts.getPlan().size() > plan.size()));
   }
 
@@ -178,6 +180,76 @@ final class PlanRegistry {
                     context -> Objects.requireNonNull(counts.refresh(from, to, true, context))));
   }
 
+  CompletableFuture<Report> advancePlan(
+      AdvanceTask task, SitePosition from, SitePosition to, Job job) {
+    if (task.getBaseVersion() == task.getPlanVersion() && !task.getPrepareOnly()) {
+      return refreshPlan(task.getPlanVersion(), from, to, job);
+    }
+    return useSlot(
+        task.getBaseVersion(),
+        baseSlot ->
+            useSlot(
+                task.getPlanVersion(),
+                slot -> {
+                  baseSlot.everActive = true; // Refreshes of the base may follow.
+                  return fetchPlan(baseSlot)
+                      .thenCompose(base ->
+                          task.getPrepareOnly()
+                              ? countSuccessor(slot, base.plan(), task, to, job, _ -> Report.EMPTY)
+                              : copyCounts(baseSlot, base, from, job)
+                                  .thenComposeAsync(
+                                      baseCounts ->
+                                          countSuccessor(
+                                              slot,
+                                              base.plan(),
+                                              task,
+                                              to,
+                                              job,
+                                              counts -> counts.reportAdvance(baseCounts)),
+                                      runtime.loop()));
+                }));
+  }
+
+  private CompletableFuture<LocalCounts> copyCounts(
+      PlanSlot slot, PreparedPlan plan, SitePosition position, Job job) {
+    if (slot.version == Plan.EMPTY.getVersion()) {
+      return completedFuture(new LocalCounts(plan, window, budget, metrics));
+    }
+    return slot.runExclusively(() ->
+            ensureCounts(slot, plan, position, job)
+                .thenApplyAsync(LocalCounts::fork, runtime.workers()))
+        .thenCompose(fork -> refreshCounts(fork, position, position, job).thenApply(_ -> fork));
+  }
+
+  private CompletableFuture<Report> countSuccessor(
+      PlanSlot slot,
+      Plan base,
+      AdvanceTask task,
+      SitePosition to,
+      Job job,
+      Function<LocalCounts, Report> reporter) {
+    CompletableFuture<PreparedPlan> decoded =
+        task.getDeltasCount() == 0
+            ? fetchPlan(slot)
+            : slot.reference.decodePlan(
+                () -> base.extendAll(task.getDeltasList().stream().map(PlanCodec::decode).toList()),
+                runtime.workers());
+    return decoded.thenComposeAsync(
+        plan ->
+            slot.runExclusively(() ->
+                ensureCounts(slot, plan, to, job)
+                    .thenCompose(counts ->
+                        refreshCounts(counts, to, to, job)
+                            .thenApplyAsync(
+                                _ -> {
+                                  counts.checkExcessCount(
+                                      base, Integer.toUnsignedLong(task.getMaxExcessCount()));
+                                  return reporter.apply(counts);
+                                },
+                                runtime.workers()))),
+        runtime.loop());
+  }
+
   /** Returns the counts and excesses at {@code to} that the task's delta adds. */
   CompletableFuture<Report> expandPlan(ExpandTask task, SitePosition to, Job job) {
     return useSlot(
@@ -244,7 +316,12 @@ final class PlanRegistry {
         .thenCompose(fork -> scanCounts(plan, fork, position, job))
         .whenCompleteAsync(
             (_, failure) ->
-                source.superseded |= failure == null && source.version != plan.plan().getVersion(),
+                source.superseded |=
+                    failure == null
+                        && source.version != plan.plan().getVersion()
+                        && source.counts != null
+                        && PlanRelations.getTierKey(source.counts.getPlan())
+                            == PlanRelations.getTierKey(plan.plan()),
             runtime.loop());
   }
 
@@ -263,6 +340,9 @@ final class PlanRegistry {
           if (fork.isPresent()) {
             fork.get().moveTo(position, true, context);
             fork.get().extendPlan(plan, context);
+            fork.get()
+                .moveTo(position, true, context); // A lower quota may leave suspects above it.
+
             return fork.get();
           }
           LocalCounts counts = new LocalCounts(plan, window, budget, metrics);

@@ -20,10 +20,17 @@ final class PlanRelations {
     return sibling != Plan.ABSENT && plan.isExpanded(sibling);
   }
 
+  /** Returns the tier's id. A plan without one is identified by its quota. */
+  static long getTierKey(Plan plan) {
+    return plan.getTierId() != 0
+        ? plan.getTierId()
+        : Double.doubleToLongBits(plan.getQuotaSupport());
+  }
+
   /** Returns whether some deltas, or none, turn {@code base} into {@code plan}. */
   static boolean isPredecessor(Plan base, Plan plan) {
     List<String> names = base.getItemNames();
-    if (base.getQuotaSupport() != plan.getQuotaSupport()
+    if (!base.getScope().equals(plan.getScope())
         || base.size() > plan.size()
         || names.size() > plan.getItemNames().size()
         || !names.equals(plan.getItemNames().subList(0, names.size()))) {

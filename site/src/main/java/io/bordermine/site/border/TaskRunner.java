@@ -40,7 +40,7 @@ final class TaskRunner {
     SharedResources shared = settings.shared();
     this.runtime = runtime;
     window = new Window(log, shared.dictionary, metrics);
-    budget = new MemoryBudget(settings.memoryBudgetBytes());
+    budget = new MemoryBudget(settings.memoryBudgetBytes(), shared.tuning);
     registry = new PlanRegistry(runtime, shared.plans, window, budget, metrics, chainRequester);
     maintenance = new PlanMaintenance(runtime, settings.site(), shared, window, registry);
   }
@@ -53,6 +53,10 @@ final class TaskRunner {
       case REFRESH ->
           registry
               .refreshPlan(request.getRefresh().getPlanVersion(), from, to, job)
+              .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
+      case ADVANCE ->
+          registry
+              .advancePlan(request.getAdvance(), from, to, job)
               .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
       case DRIFT ->
           new DriftReporter(registry, runtime.workers())

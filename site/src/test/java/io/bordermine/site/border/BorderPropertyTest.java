@@ -64,7 +64,11 @@ class BorderPropertyTest {
 
     Scenario(long seed) {
       random = new SplittableRandom(seed);
-      coordinator = new TestCoordinator(seed, chooseElement(List.of(0, 64, 256, 1024, 1 << 26)));
+      coordinator =
+          new TestCoordinator(
+              seed,
+              chooseElement(List.of(0, 64, 256, 1024, 1 << 26)),
+              BorderTuning.drawRandom(random));
       log = coordinator.log;
       itemNames = IntStream.range(0, random.nextInt(2, 16)).mapToObj(item -> "i" + item).toList();
       itemProbability = random.nextDouble(0.05, 0.6);
@@ -128,20 +132,48 @@ class BorderPropertyTest {
       steps.add(step);
       // Some plans reach the site only as a chain, as they reach a standby copy.
       if (random.nextInt(5) > 0) {
-        SitePosition position = choosePosition();
-        countedPositions.put(step.plan().getVersion(), position);
-        expectReport(
-            coordinator.createExpansion(step, position),
-            ReferenceReport.compute(step.base(), step.plan(), log.listBaskets(position)));
+        sendAdvance(step);
       }
+    }
+
+    /** Advances from any earlier version, with or without the deltas and a preparation. */
+    private void sendAdvance(Step step) {
+      Plan base = step.base();
+      for (Step earlier : steps.reversed()) {
+        if (earlier.plan().getVersion() == base.getVersion() && random.nextInt(4) == 0) {
+          base = earlier.base();
+        }
+      }
+      if (random.nextBoolean()) {
+        Request.Builder preparation =
+            coordinator.createAdvance(base, choosePosition(), step.plan(), choosePosition());
+        preparation.getAdvanceBuilder().setPrepareOnly(true);
+        expectReport(preparation, ReferenceReport.decode(Reply.getDefaultInstance()));
+        insertBatch();
+      }
+      SitePosition from = countedPositions.getOrDefault(base.getVersion(), choosePosition());
+      SitePosition to = choosePosition();
+      countedPositions.put(step.plan().getVersion(), to);
+      Request.Builder request = coordinator.createAdvance(base, from, step.plan(), to);
+      if (random.nextInt(3) == 0) {
+        request.getAdvanceBuilder().clearDeltas();
+      }
+      expectReport(request, coordinator.computeAdvance(base, from, step.plan(), to));
     }
 
     /** Returns a delta of up to three levels. */
     private PlanDelta createDelta(Plan base) {
       double quotaSupport =
-          base.getVersion() == 0
+          base.getVersion() == 0 || random.nextInt(6) == 0
               ? chooseElement(List.of(0.0, 0.02, 0.1, 0.2, 0.4))
-              : base.getQuotaSupport();
+              : base.getQuotaSupport() * chooseElement(List.of(1.0, 1.0, 0.9, 0.7));
+      long tierId =
+          base.getVersion() == 0 || random.nextInt(6) == 0 ? random.nextLong() : base.getTierId();
+      int minQuota = random.nextInt(4) == 0 ? random.nextInt(17) : base.getMinQuota();
+      if (base.getVersion() != 0 && random.nextInt(8) == 0) {
+        return new PlanDelta(
+            quotaSupport, List.of(), new long[0], new int[0], tierId, minQuota, base.getScope());
+      }
       List<String> names =
           itemNames.stream()
               .filter(name -> !base.getItemNames().contains(name) && random.nextInt(4) > 0)
@@ -157,7 +189,10 @@ class BorderPropertyTest {
                 quotaSupport,
                 names,
                 keys.stream().mapToLong(Long::longValue).toArray(),
-                expandedIndexes.stream().mapToInt(Integer::intValue).toArray());
+                expandedIndexes.stream().mapToInt(Integer::intValue).toArray(),
+                tierId,
+                minQuota,
+                base.getScope());
         if (remainingLevels == 0) {
           return delta;
         }

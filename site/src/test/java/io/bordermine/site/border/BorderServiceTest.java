@@ -142,6 +142,34 @@ class BorderServiceTest {
   }
 
   @Test
+  void refusedUpdateLeavesNoUnrecordedChange() {
+    TestCoordinator limited = new TestCoordinator(1, 1 << 26, TestCoordinator.createTuning(2));
+    SitePosition from = limited.log.insertBatch(nCopies(5, Set.of("a")));
+    Plan plan = limited.assertExpansion(Plan.EMPTY, ITEMS);
+    SitePosition peak = limited.log.insertBatch(nCopies(10, Set.of("a", "b", "c")));
+    limited.assertRefusal(
+        RefusalReason.TOO_MANY_CANDIDATES, limited.createRefresh(plan, from, peak));
+    limited.assertRefresh(plan, from, limited.log.expireBatch(peak.sequence()));
+  }
+
+  @Test
+  void advanceAfterItsPreparationScansNothing() {
+    Request.Builder preparation = coordinator.createAdvance(Plan.EMPTY, ORIGIN, step.plan(), first);
+    preparation.getAdvanceBuilder().setPrepareOnly(true).setMaxExcessCount(2);
+    coordinator.assertRefusal(RefusalReason.TOO_MANY_CANDIDATES, preparation);
+    preparation.getAdvanceBuilder().setMaxExcessCount(3);
+    assertTrue(coordinator.requestReply(preparation).getCounts().isEmpty());
+    long scanCount = coordinator.getScanCount();
+    SitePosition to = log.insertBatch(List.of(Set.of("a", "b")));
+    assertEquals(
+        coordinator.computeAdvance(Plan.EMPTY, ORIGIN, step.plan(), to),
+        ReferenceReport.decode(
+            coordinator.requestReply(
+                coordinator.createAdvance(Plan.EMPTY, ORIGIN, step.plan(), to))));
+    assertEquals(scanCount, coordinator.getScanCount());
+  }
+
+  @Test
   void cancelledRequestHasNoOutcome() {
     coordinator.ignoredFetchCount = 1;
     Request.Builder request = coordinator.createRefresh(step.plan(), ORIGIN, first);

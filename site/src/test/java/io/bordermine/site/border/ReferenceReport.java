@@ -61,6 +61,24 @@ record ReferenceReport(
     return report;
   }
 
+  /**
+   * Returns the reply to an advance from {@code base} on {@code before} to {@code plan} on {@code
+   * after}.
+   */
+  static ReferenceReport computeAdvance(
+      Plan base, List<Set<String>> before, Plan plan, List<Set<String>> after) {
+    ReferenceReport report = compute(Plan.EMPTY, plan, after);
+    if (base.getVersion() == 0) {
+      return report;
+    }
+    ReferenceReport kept = compute(Plan.EMPTY, base, after);
+    kept.excesses.keySet().removeAll(listCandidates(plan));
+    kept.itemExcesses.keySet().retainAll(plan.getItemNames());
+    report.excesses.putAll(kept.excesses);
+    report.itemExcesses.putAll(kept.itemExcesses);
+    return report.subtract(compute(Plan.EMPTY, base, before));
+  }
+
   /** Subtracts in place. */
   ReferenceReport subtract(ReferenceReport other) {
     other.counts.forEach((key, value) -> addValue(counts, key, -value));

@@ -3,6 +3,7 @@ package io.bordermine.site.border;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -11,6 +12,7 @@ import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.ActivePlans;
+import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.ExpandTask;
 import io.bordermine.protocol.wire.Heartbeat;
@@ -56,6 +58,7 @@ final class TestCoordinator implements Connection.Handler {
   int ignoredFetchCount;
 
   private final long budgetBytes;
+  private final BorderTuning tuning;
   private @Nullable Connection connection;
   private long lastRequestId;
 
@@ -63,6 +66,11 @@ final class TestCoordinator implements Connection.Handler {
   record Step(Plan base, PlanDelta delta, Plan plan) {}
 
   TestCoordinator(long seed, long budgetBytes) {
+    this(seed, budgetBytes, createTuning(BorderTuning.DEFAULT.maxExplicitCandidates()));
+  }
+
+  TestCoordinator(long seed, long budgetBytes, BorderTuning tuning) {
+    this.tuning = tuning;
     this.budgetBytes = budgetBytes;
     simulation = new Simulation(seed);
     NodeRuntime runtime = simulation.addNode("coordinator").start();
@@ -79,13 +87,30 @@ final class TestCoordinator implements Connection.Handler {
     restartSite();
   }
 
+  /** Returns the default thresholds, except that every window has checkpoints. */
+  static BorderTuning createTuning(long maxExplicitCandidates) {
+    BorderTuning defaults = BorderTuning.DEFAULT;
+    return new BorderTuning(
+        0,
+        defaults.minCheckpointInterval(),
+        defaults.shortMoveBaskets(),
+        defaults.preferredExplicitCandidates(),
+        maxExplicitCandidates,
+        defaults.gracePeriod(),
+        defaults.supersededGracePeriod(),
+        defaults.standbyInterval(),
+        defaults.timeSlice(),
+        defaults.smallBatchBaskets());
+  }
+
   void restartSite() {
     siteNode.crash();
     Connection previous = connection;
     meters = new SimpleMeterRegistry();
     var parents = new Uplink.Parents(List.of(new Address("coordinator", 1, Uplink.SERVICE)), true);
     var settings =
-        new BorderService.Settings(SITE, "node-1", parents, budgetBytes, new SharedResources(0));
+        new BorderService.Settings(
+            SITE, "node-1", parents, budgetBytes, new SharedResources(tuning));
     new BorderService(siteNode.start(), settings, log, meters).start();
     simulation.waitUntil(() -> !Objects.equals(connection, previous), TIMEOUT);
   }
@@ -130,6 +155,21 @@ final class TestCoordinator implements Connection.Handler {
                 .setPlanVersion(step.plan.getVersion())
                 .setDelta(PlanCodec.encode(step.delta))
                 .setMaxExcessCount(1_000_000));
+  }
+
+  Request.Builder createAdvance(Plan base, SitePosition from, Plan plan, SitePosition to) {
+    List<ByteString> deltas = findChain(plan.getVersion()).getDeltasList();
+    return createRequest(from, to)
+        .setAdvance(
+            AdvanceTask.newBuilder()
+                .setBaseVersion(base.getVersion())
+                .setPlanVersion(plan.getVersion())
+                .addAllDeltas(
+                    deltas.subList(findChain(base.getVersion()).getDeltasCount(), deltas.size())));
+  }
+
+  ReferenceReport computeAdvance(Plan base, SitePosition from, Plan plan, SitePosition to) {
+    return ReferenceReport.computeAdvance(base, log.listBaskets(from), plan, log.listBaskets(to));
   }
 
   void assertRefresh(Plan plan, SitePosition from, SitePosition to) {
