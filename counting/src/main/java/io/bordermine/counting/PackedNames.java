@@ -21,7 +21,7 @@ public final class PackedNames {
     this.offsets = offsets;
   }
 
-  static PackedNames of(String[] names) {
+  public static PackedNames of(String[] names) {
     var bytes = new ByteArrayOutputStream();
     int[] offsets = new int[names.length + 1];
     for (int index = 0; index < names.length; index++) {
@@ -66,7 +66,8 @@ public final class PackedNames {
     return new String(bytes, offsets[index], offsets[index + 1] - offsets[index], UTF_8);
   }
 
-  String[] getStrings() {
+  /** Returns all names. The first call decodes them. */
+  public String[] getStrings() {
     String[] decoded = strings;
     if (decoded == null) {
       decoded = new String[size()];

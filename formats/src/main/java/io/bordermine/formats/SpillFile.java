@@ -6,6 +6,8 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -39,6 +41,12 @@ public final class SpillFile implements Closeable {
     output.flush();
     return new DataInputStream(
         new BufferedInputStream(Channels.newInputStream(channel.position(0)), BUFFER_BYTES));
+  }
+
+  /** Ends the writing and maps the content into memory until {@code arena} is closed. */
+  public MemorySegment mapContent(Arena arena) throws IOException {
+    output.flush();
+    return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
   }
 
   @Override
