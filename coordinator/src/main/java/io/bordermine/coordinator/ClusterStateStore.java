@@ -2,8 +2,11 @@ package io.bordermine.coordinator;
 
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -12,6 +15,13 @@ import java.util.concurrent.Executor;
  * of recomputable state. Methods are thread-safe and do not block. Futures complete on any thread.
  */
 public interface ClusterStateStore {
+  /**
+   * The end of each message that names an {@linkplain LeaderState#uncertainSites uncertain site}.
+   */
+  String UNCERTAIN_SITE_REMEDY =
+      "The coordinators cannot prove that their disks hold the last published cut. Start the site,"
+          + " or run `bordermine cluster confirm-cut` if no coordinator's disk was lost or restored";
+
   /** Starts delivering events, in order, on {@code executor}. */
   void subscribe(Executor executor, Listener listener);
 
@@ -23,18 +33,54 @@ public interface ClusterStateStore {
    */
   CompletableFuture<Void> publish(long term, long membershipVersion, Cut cut);
 
-  /** Replaces the checkpoint on this coordinator and, with best effort, on the followers. */
+  /** Replaces the single checkpoint, which behaves like a keyed one that is never listed. */
   CompletableFuture<Void> saveCheckpoint(byte[] checkpoint);
 
-  /** Returns this coordinator's checkpoint, which may be old; empty if it is absent or corrupt. */
+  /** Returns the single checkpoint, which may be old; empty if it is absent or corrupt. */
   CompletableFuture<Optional<byte[]>> loadCheckpoint();
+
+  /**
+   * Atomically replaces the checkpoint of the non-empty {@code key}. Fails on a follower.
+   *
+   * <p>The future completes when this or a later value is on the local disk. Until then the store
+   * holds {@code value}, which must not change, so the caller limits its unfinished saves. Writes
+   * take effect in order, and a queued one is dropped for a later one of its key. Followers copy
+   * them in that order with best effort: after a failover each key may have any earlier value or
+   * none, and a deleted key may reappear, also when a follower returns. Power loss can drop a
+   * recently created key whose value is under 64 KiB.
+   */
+  CompletableFuture<Void> saveCheckpoint(String key, byte[] value);
+
+  /** Deletes the checkpoint of {@code key}, if any, in order with the saves. */
+  CompletableFuture<Void> deleteCheckpoint(String key);
+
+  /**
+   * Completes when each responsive follower has all earlier writes, or 1 s after the local disk.
+   */
+  CompletableFuture<Void> flushCheckpoints();
+
+  /** Returns the keys that this coordinator or a responsive peer has, in ascending order. */
+  CompletableFuture<List<String>> listCheckpoints();
+
+  /** Returns the local value, or else a responsive peer's; empty if all are absent or corrupt. */
+  CompletableFuture<Optional<byte[]>> loadCheckpoint(String key);
+
+  /**
+   * Reports the last heartbeat of each copy that this coordinator can reach. The leader and the
+   * followers call it about once a second. It lets a follower that reaches more sites take over,
+   * and lets a new cluster answer before every site has started.
+   */
+  void reportCopies(List<CopyStatus> copies);
 
   /** Returns which nodes hold the copies of {@code site}; empty if it is not a member. */
   Optional<SiteAssignment> findAssignment(String site);
 
   /** Receives changes of leadership and membership. */
   interface Listener {
-    /** Called when this coordinator leads and has caught up, and after each membership change. */
+    /**
+     * Called when this coordinator leads and has caught up, and after each change of the membership
+     * or the uncertain sites other than by a publication.
+     */
     void onLeading(LeaderState state);
 
     void onFollowing();
@@ -43,8 +89,12 @@ public interface ClusterStateStore {
   /**
    * The state at the start of a term or after a membership change.
    *
-   * @param possiblyStale whether {@code published} may come from an old disk, in which case no
-   *     answer may be given until every site has reported its position
+   * @param uncertainSites the members that a lost disk may have published above {@code published}.
+   *     Nothing may be published until each of them has reported its position.
    */
-  record LeaderState(long term, Membership membership, Cut published, boolean possiblyStale) {}
+  record LeaderState(long term, Membership membership, Cut published, Set<String> uncertainSites) {
+    public boolean possiblyStale() {
+      return !uncertainSites.isEmpty();
+    }
+  }
 }

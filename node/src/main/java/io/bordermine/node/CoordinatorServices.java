@@ -43,7 +43,8 @@ public record CoordinatorServices(
             .map(cluster::createEndpoint)
             .toList();
     return peers.isEmpty()
-        ? CoordinatorStore.openSingle(runtime, id, initialSites)
+        ? CoordinatorStore.openSingle(
+            runtime, id, initialSites, context.platform().openSharedMemory(id).orElse(null))
         : context.platform().openReplicatedStore(runtime, id, peers, initialSites);
   }
 }

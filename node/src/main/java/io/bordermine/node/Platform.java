@@ -4,9 +4,11 @@ import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.SiteNodes;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** What differs between a real and a simulated process. */
 public interface Platform {
@@ -14,6 +16,11 @@ public interface Platform {
   NodeRuntime createRuntime(String component) throws IOException;
 
   NodeRuntime createSiteRuntime(SiteConfiguration site) throws IOException;
+
+  /** Opens the files of {@code processId} that outlive its process but not a reboot, if any can. */
+  default Optional<Disk> openSharedMemory(String processId) {
+    return Optional.empty();
+  }
 
   /** Opens the store of one of three coordinators. Ratis cannot run in the simulation. */
   CoordinatorStore openReplicatedStore(

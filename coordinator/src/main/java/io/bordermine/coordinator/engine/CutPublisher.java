@@ -33,7 +33,7 @@ final class CutPublisher {
     this.store = store;
     this.term = state.term();
     this.published = sites.toPositions(state.published());
-    uncertainSites.set(0, sites.size(), state.possiblyStale());
+    state.uncertainSites().forEach(site -> uncertainSites.set(sites.findIndex(site)));
   }
 
   /** Returns a cut that includes every cut that a client has seen. Valid once it is certain. */

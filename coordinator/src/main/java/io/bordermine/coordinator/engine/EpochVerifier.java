@@ -39,7 +39,7 @@ final class EpochVerifier {
       String site = member.site();
       boolean unverified =
           knownSites.isEmpty()
-              ? state.possiblyStale()
+              ? state.uncertainSites().contains(site)
               : inquiries.containsKey(site) || !knownSites.contains(site);
       // Two nodes can form no other pair.
       if (unverified && member.nodes().size() > 2) {

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.server.ErrorResponses;
@@ -105,6 +106,9 @@ abstract class Execution {
           (unreachable.isEmpty() ? "; waiting for " : "; cannot reach ")
               + awaited.getFirst()
               + (awaited.size() > 1 ? " and " + (awaited.size() - 1) + " more" : "");
+    }
+    if (!session.getPublisher().isCertain()) {
+      message += ". " + ClusterStateStore.UNCERTAIN_SITE_REMEDY;
     }
     request.fail(
         new BordermineException(

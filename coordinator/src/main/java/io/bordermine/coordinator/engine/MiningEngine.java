@@ -4,6 +4,7 @@ import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
@@ -54,6 +55,7 @@ public final class MiningEngine implements QueryEngine {
   /** Starts accepting children and following the leadership. Any thread may call it. */
   public void start() {
     runtime.loop().execute(children::start);
+    runtime.loop().execute(this::reportCopies);
     store.subscribe(
         runtime.loop(),
         new ClusterStateStore.Listener() {
@@ -75,6 +77,17 @@ public final class MiningEngine implements QueryEngine {
             List.copyOf(watches).forEach(watch -> watch.fail(createNotLeadingError()));
           }
         });
+  }
+
+  private void reportCopies() {
+    long oldestNanos = runtime.loop().nanoTime() - SiteDirectory.UNREACHABLE_SILENCE.toNanos();
+    store.reportCopies(
+        children
+            .streamCopies()
+            .filter(copy -> copy.isConnected() && copy.heardNanos() >= oldestNanos)
+            .map(SiteCopy::status)
+            .toList());
+    runtime.loop().schedule(Duration.ofSeconds(1), this::reportCopies);
   }
 
   /** Returns why this coordinator leads but cannot answer yet. Any thread may call it. */

@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The immutable result of applying a prefix of the state log. */
@@ -24,10 +26,12 @@ final class ClusterState {
       new ClusterState(
           new Members(new Membership(0, List.of()), List.of(), Map.of(), List.of()),
           new SitePosition[0],
+          Set.of(),
           new byte[0]);
 
   private final Members members;
   private final SitePosition[] positions;
+  private final Set<String> uncertainSites;
   private final byte[] catalog;
 
   /** The part that a publish does not change. {@code indexes} refers to {@code sites}. */
@@ -37,9 +41,11 @@ final class ClusterState {
       Map<String, Integer> indexes,
       List<MembershipEvent> events) {}
 
-  private ClusterState(Members members, SitePosition[] positions, byte[] catalog) {
+  private ClusterState(
+      Members members, SitePosition[] positions, Set<String> uncertainSites, byte[] catalog) {
     this.members = members;
     this.positions = positions;
+    this.uncertainSites = uncertainSites;
     this.catalog = catalog;
   }
 
@@ -87,6 +93,21 @@ final class ClusterState {
     return catalog;
   }
 
+  /** Returns the sites, retired or not, that may have been published at a higher position. */
+  Set<String> getUncertainSites() {
+    return uncertainSites;
+  }
+
+  /** Returns the ids of the members and of the retired sites. */
+  Stream<String> streamKnownSites() {
+    return Stream.concat(
+            getMembership().getSites().stream(),
+            members.events.stream()
+                .filter(MembershipEvent::hasRetiredAssignment)
+                .map(MembershipEvent::getSite))
+        .distinct();
+  }
+
   Cut getPublishedCut() {
     Map<String, SitePosition> bySite = new HashMap<>();
     members.indexes.forEach((site, index) -> bySite.put(site, positions[index]));
@@ -119,6 +140,7 @@ final class ClusterState {
         StateChange.newBuilder()
             .addAllEvents(members.events)
             .addAllSites(members.sites)
+            .addAllUncertainSites(uncertainSites)
             .setCatalog(UnsafeByteOperations.unsafeWrap(catalog));
     for (int index = 0; index < positions.length; index++) {
       snapshot.addSiteIndexes(index).addPositions(Positions.encode(positions[index]));
@@ -136,9 +158,13 @@ final class ClusterState {
     for (int i = 0; i < change.getPositionsCount(); i++) {
       nextPositions[change.getSiteIndexes(i)] = Positions.decode(change.getPositions(i));
     }
+    Set<String> nextUncertainSites = new TreeSet<>(uncertainSites);
+    nextUncertainSites.addAll(change.getUncertainSitesList());
+    change.getConfirmedSitesList().forEach(nextUncertainSites::remove);
     return new ClusterState(
         nextMembers,
         nextPositions,
+        nextUncertainSites,
         change.hasCatalog() ? change.getCatalog().toByteArray() : catalog);
   }
 

@@ -10,7 +10,10 @@ import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
@@ -22,28 +25,43 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.ratis.server.leader.LeaderState;
 import org.jspecify.annotations.Nullable;
 
 /** The state store of one coordinator, alone or in a group of three. Thread-safe. */
 public final class CoordinatorStore implements ClusterStateStore, CatalogStore, AutoCloseable {
   public static final int MAX_CATALOG_BYTES = 4 << 20;
+  private static final String NOT_LEADER = "this coordinator is not the leader";
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final StateLog log;
-  private final CheckpointFile checkpointFile;
+  private final ValueReplicator checkpointReplicator;
+  private final CheckpointStore checkpoints;
   private final List<SiteNodes> initialSites;
   private final List<Subscription> subscriptions = new ArrayList<>();
-  private @Nullable LeaderTerm leaderTerm;
+  private volatile @Nullable LeaderTerm leaderTerm;
   private boolean membershipComplete;
 
   private record Subscription(Executor executor, Listener listener) {}
 
-  CoordinatorStore(NodeRuntime runtime, StateLog log, List<SiteNodes> initialSites) {
+  CoordinatorStore(
+      NodeRuntime runtime,
+      String id,
+      List<NodeEndpoint> peers,
+      StateLog log,
+      List<SiteNodes> initialSites)
+      throws IOException {
     this.loop = runtime.loop();
     this.log = log;
-    this.checkpointFile = new CheckpointFile(runtime);
     this.initialSites = List.copyOf(initialSites);
+    Predicate<String> shouldCopyFrom =
+        peerId -> log.getLeaderId().filter(List.of(id, peerId)::contains).isPresent();
+    var checkpointFiles =
+        new ValueFiles(runtime.disk(), "checkpoint", CheckpointStore.MAX_UNSYNCED_BYTES);
+    checkpointReplicator = new ValueReplicator(runtime, id, checkpointFiles, peers, shouldCopyFrom);
+    checkpoints = new CheckpointStore(runtime, checkpointFiles, checkpointReplicator);
     log.start(new RoleHandler());
   }
 
@@ -51,10 +69,13 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
    * Reads the state of a single coordinator from its disk, blocking the caller.
    *
    * @param initialSites the configured sites; those that are not members are added
+   * @param memory files that outlive the process but not a reboot, for the {@link DiskWitness}
    */
   public static CoordinatorStore openSingle(
-      NodeRuntime runtime, String id, List<SiteNodes> initialSites) throws IOException {
-    return new CoordinatorStore(runtime, new LocalStateLog(runtime, id), initialSites);
+      NodeRuntime runtime, String id, List<SiteNodes> initialSites, @Nullable Disk memory)
+      throws IOException {
+    return new CoordinatorStore(
+        runtime, id, List.of(), new LocalStateLog(runtime, id, memory), initialSites);
   }
 
   /**
@@ -64,8 +85,13 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
    * @param runtime needs an event loop without long tasks, because Raft heartbeats pass through it
    */
   public static CoordinatorStore openReplicated(
-      NodeRuntime runtime, RaftSettings settings, List<SiteNodes> initialSites) throws IOException {
-    return new CoordinatorStore(runtime, new RaftStateLog(runtime, settings), initialSites);
+      NodeRuntime runtime,
+      RaftSettings settings,
+      List<SiteNodes> initialSites,
+      @Nullable Disk memory)
+      throws IOException {
+    var log = new RaftStateLog(runtime, settings, memory);
+    return new CoordinatorStore(runtime, settings.id(), settings.peers(), log, initialSites);
   }
 
   @Override
@@ -91,12 +117,59 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
 
   @Override
   public CompletableFuture<Void> saveCheckpoint(byte[] checkpoint) {
-    return checkpointFile.save(checkpoint);
+    return saveCheckpoint(CheckpointStore.ROOT_KEY, checkpoint);
   }
 
   @Override
   public CompletableFuture<Optional<byte[]>> loadCheckpoint() {
-    return checkpointFile.load();
+    return loadCheckpoint(CheckpointStore.ROOT_KEY);
+  }
+
+  @Override
+  public CompletableFuture<Void> saveCheckpoint(String key, byte[] value) {
+    return writeCheckpoint(key, Optional.of(value));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteCheckpoint(String key) {
+    return writeCheckpoint(key, Optional.empty());
+  }
+
+  @Override
+  public CompletableFuture<Void> flushCheckpoints() {
+    return checkpoints.flushWrites();
+  }
+
+  private CompletableFuture<Void> writeCheckpoint(String key, Optional<byte[]> value) {
+    LeaderTerm current = leaderTerm;
+    return current == null
+        ? CompletableFuture.failedFuture(new BordermineException(ErrorCode.UNAVAILABLE, NOT_LEADER))
+        : checkpoints.writeValue(key, value, current.getTerm());
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listCheckpoints() {
+    return checkpoints
+        .listKeys()
+        .thenApply(
+            keys -> keys.stream().filter(key -> !key.equals(CheckpointStore.ROOT_KEY)).toList());
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> loadCheckpoint(String key) {
+    return checkpoints.loadValue(key);
+  }
+
+  @Override
+  public void reportCopies(List<CopyStatus> copies) {
+    ClusterState state = log.getState();
+    log.setReachableSiteCount(
+        (int)
+            copies.stream()
+                .map(CopyStatus::getSite)
+                .distinct()
+                .filter(site -> state.findSite(site).isPresent())
+                .count());
   }
 
   @Override
@@ -140,6 +213,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
 
   @Override
   public void close() {
+    checkpointReplicator.close();
     log.close();
   }
 
@@ -156,6 +230,11 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
     return runAsLeader((current, result) -> current.submitCommand(createChange, result));
   }
 
+  CompletableFuture<Void> confirmCut() {
+    return submitCommand(
+        state -> StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList()));
+  }
+
   CompletableFuture<Void> changeMembership(Function<MembershipEditor, StateChange.Builder> edit) {
     return submitCommand(
         state -> edit.apply(new MembershipEditor(state, loop.currentTimeMillis())));
@@ -166,7 +245,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
     CompletableFuture<Void> result = new CompletableFuture<>();
     loop.execute(() -> {
       if (leaderTerm == null) {
-        LeaderTerm.failRequest(result, "this coordinator is not the leader");
+        LeaderTerm.failRequest(result, NOT_LEADER);
       } else {
         request.accept(leaderTerm, result);
       }

@@ -16,7 +16,7 @@ final class Frames {
   /** The most that is written between two syncs, so that the state log's own syncs stay short. */
   static final int CHUNK_BYTES = 4 << 20;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int VERSION_OFFSET = 4;
   private static final int LENGTH_OFFSET = 8;
 
@@ -26,16 +26,16 @@ final class Frames {
   static final class UnsupportedFormatException extends IOException {
     UnsupportedFormatException(int version) {
       super(
-          "coordinator state has format version %d, but this release reads only version %d"
+          "coordinator state has format version %d, but this release reads only versions up to %d"
               .formatted(version, FORMAT_VERSION));
     }
   }
 
-  static byte[] encodeFrame(byte[] payload) {
-    return ByteBuffer.allocate(HEADER_BYTES + payload.length)
-        .put(createHeader(FORMAT_VERSION, payload))
-        .put(payload)
-        .array();
+  /** Writes a frame in one operation, and returns the offset of its end. */
+  static long writeFrame(Disk.File file, long offset, byte[] payload) throws IOException {
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
+    file.write(offset, frame.put(createHeader(FORMAT_VERSION, payload)).put(payload).flip());
+    return offset + frame.limit();
   }
 
   /** Returns the payload of the frame at {@code offset}; empty if it is incomplete or corrupt. */
@@ -56,7 +56,7 @@ final class Frames {
     if (!header.flip().equals(createHeader(version, payload))) {
       return Optional.empty();
     }
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new UnsupportedFormatException(version);
     }
     return Optional.of(payload);

@@ -11,6 +11,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -54,8 +56,12 @@ final class LeaderTerm {
 
   ClusterStateStore.LeaderState getLeaderState() {
     ClusterState state = log.getState();
+    Set<String> uncertainSites = new TreeSet<>(state.getMembership().getSites());
+    if (!possiblyStale) {
+      uncertainSites.retainAll(state.getUncertainSites());
+    }
     return new ClusterStateStore.LeaderState(
-        term, state.getMembership(), state.getPublishedCut(), possiblyStale);
+        term, state.getMembership(), state.getPublishedCut(), uncertainSites);
   }
 
   void publishCut(long membershipVersion, Cut cut, CompletableFuture<Void> result) {
@@ -86,10 +92,7 @@ final class LeaderTerm {
       Command command = commands.remove();
       try {
         StateChange.Builder change = command.createChange.apply(log.getState());
-        // The position of a site that returns from retirement may come from an old disk.
-        appendChange(
-            change.setVerified(!possiblyStale && change.getPositionsCount() == 0),
-            List.of(command.result));
+        appendChange(change, List.of(command.result), change.getConfirmedSitesCount() > 0);
       } catch (BordermineException e) {
         command.result.completeExceptionally(e);
       }
@@ -117,18 +120,37 @@ final class LeaderTerm {
     }
     publications.clear();
     if (!cuts.isEmpty()) {
-      // A possibly stale leader publishes only after every site has reported its position.
-      appendChange(state.createPublication(cuts).setVerified(true), results);
+      // The engine publishes only after every uncertain site has reported its position.
+      Set<String> confirmed =
+          possiblyStale || !state.getUncertainSites().isEmpty()
+              ? getLeaderState().uncertainSites()
+              : Set.of();
+      appendChange(state.createPublication(cuts).addAllConfirmedSites(confirmed), results, false);
     }
   }
 
-  private void appendChange(StateChange.Builder builder, List<CompletableFuture<Void>> results) {
+  /** Logs this leader's doubt with {@code change}, so that it binds every later leader. */
+  private void markSitesUncertain(StateChange.Builder change) {
+    ClusterState next = log.getState().applyChange(change.build());
+    Set<String> confirmed = Set.copyOf(change.getConfirmedSitesList());
+    next.streamKnownSites()
+        .filter(site -> !next.getUncertainSites().contains(site) && !confirmed.contains(site))
+        .forEach(change::addUncertainSites);
+  }
+
+  private void appendChange(
+      StateChange.Builder builder,
+      List<CompletableFuture<Void>> results,
+      boolean announceConfirmation) {
+    if (possiblyStale) {
+      markSitesUncertain(builder);
+    }
     inFlight = results;
-    StateChange change = builder.setTerm(term).build();
+    StateChange change = builder.setTerm(term).setVerified(true).build();
     Tasks.addCallbacks(
         log.appendChange(change),
         loop,
-        _ -> finishAppend(() -> confirmChange(change, results)),
+        _ -> finishAppend(() -> confirmChange(change, results, announceConfirmation)),
         error ->
             finishAppend(() -> {
               String message = "the coordinator state cannot be written: " + error.getMessage();
@@ -145,10 +167,13 @@ final class LeaderTerm {
     }
   }
 
-  private void confirmChange(StateChange change, List<CompletableFuture<Void>> results) {
-    possiblyStale = !change.getVerified();
+  private void confirmChange(
+      StateChange change, List<CompletableFuture<Void>> results, boolean announceConfirmation) {
+    possiblyStale &= change.getConfirmedSitesCount() == 0;
     for (MembershipEvent event : change.getEventsList()) {
       LOGGER.info("Membership version {}: {}", event.getVersion(), event.getDescription());
+    }
+    if (announceConfirmation || change.getEventsCount() > 0) {
       onMembershipChange.run();
     }
     results.forEach(result -> result.complete(null));

@@ -1,13 +1,15 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,20 +26,34 @@ final class LocalStateLog implements StateLog {
 
   private final NodeRuntime runtime;
   private final String id;
+  private final DiskWitness witness;
   private volatile ClusterState state = ClusterState.EMPTY;
+  private long revision;
   private long endOffset;
   // Zero while the file's tail is unknown: after a start or a failed write.
   private long compactionOffset;
 
-  LocalStateLog(NodeRuntime runtime, String id) throws IOException {
+  LocalStateLog(NodeRuntime runtime, String id, @Nullable Disk memory) throws IOException {
     this.runtime = runtime;
     this.id = id;
-    List<String> files = runtime.disk().listFiles();
-    for (String name : List.of(LOG_FILE, BACKUP_FILE)) {
-      if (files.contains(name) && !state.isInitialized()) {
+    List<String> files =
+        Stream.of(LOG_FILE, BACKUP_FILE).filter(runtime.disk().listFiles()::contains).toList();
+    for (String name : files) {
+      if (!state.isInitialized()) {
         replayFile(name);
       }
     }
+    if (!files.isEmpty() && !state.isInitialized()) {
+      throw new IOException(
+          "the coordinator's state files %s are corrupt. Restore them from a backup, or delete them to start without the membership log, the catalog and saved documents"
+              .formatted(files));
+    }
+    long runId = memory == null ? 0 : runtime.random().nextLong();
+    witness = new DiskWitness(runtime.disk(), memory, runId, getLogEnd());
+  }
+
+  private RaftPosition getLogEnd() {
+    return RecoveryGate.createPosition(1, 1, revision);
   }
 
   private void replayFile(String name) throws IOException {
@@ -46,7 +62,9 @@ final class LocalStateLog implements StateLog {
       for (var payload = Frames.readFrame(file, 0);
           payload.isPresent();
           payload = Frames.readFrame(file, offset)) {
-        state = state.applyChange(StateChange.parseFrom(payload.get()));
+        StateChange change = StateChange.parseFrom(payload.get());
+        state = state.applyChange(change);
+        revision = change.getRevision();
         offset += Frames.HEADER_BYTES + payload.get().length;
       }
       if (offset < file.size()) {
@@ -64,8 +82,7 @@ final class LocalStateLog implements StateLog {
 
   @Override
   public void start(RoleListener listener) {
-    // A single coordinator cannot tell a current disk from an old or a replaced one.
-    runtime.loop().execute(() -> listener.onLeading(1, true));
+    runtime.loop().execute(() -> listener.onLeading(1, !witness.isDiskCurrent()));
   }
 
   @Override
@@ -76,19 +93,25 @@ final class LocalStateLog implements StateLog {
   @Override
   public CompletableFuture<Void> appendChange(StateChange change) {
     boolean irreplaceable = change.getEventsCount() > 0 || change.hasCatalog();
-    if (!irreplaceable && change.getPositionsCount() == 0) {
+    if (!irreplaceable
+        && change.getPositionsCount()
+                + change.getUncertainSitesCount()
+                + change.getConfirmedSitesCount()
+            == 0) {
       return CompletableFuture.completedFuture(null);
     }
     return Tasks.runAsync(
         runtime.diskExecutor(),
         () -> {
           ClusterState next = state.applyChange(change);
+          revision++;
           try {
             if (irreplaceable || endOffset >= compactionOffset) {
-              writeSnapshot(next.toSnapshot().toByteArray());
+              writeSnapshot(encodeWithRevision(next.toSnapshot()));
             } else {
-              appendFrame(Frames.encodeFrame(change.toByteArray()));
+              appendFrame(encodeWithRevision(change));
             }
+            witness.recordProgress(getLogEnd());
           } catch (IOException e) {
             compactionOffset = 0;
             throw e;
@@ -104,12 +127,15 @@ final class LocalStateLog implements StateLog {
     compactionOffset = Math.max(MIN_COMPACTION_BYTES, 16 * endOffset);
   }
 
-  private void appendFrame(byte[] frame) throws IOException {
+  private byte[] encodeWithRevision(StateChange change) {
+    return change.toBuilder().setRevision(revision).build().toByteArray();
+  }
+
+  private void appendFrame(byte[] payload) throws IOException {
     try (Disk.File file = runtime.disk().open(LOG_FILE)) {
-      file.write(endOffset, ByteBuffer.wrap(frame));
+      endOffset = Frames.writeFrame(file, endOffset, payload);
       file.sync();
     }
-    endOffset += frame.length;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.Collections;
@@ -99,10 +100,12 @@ record MembershipEditor(ClusterState state, long timeMillis) {
             .toBuilder()
             .setAssignment(retired)
             .build();
+    StateChange.Builder change = updateSite("add", summary, record);
+    if (!retirement.hasRetiredPosition()) {
+      return change.addUncertainSites(nodes.site());
+    }
     int siteIndex = -1 - Collections.binarySearch(state.getMembership().getSites(), nodes.site());
-    return updateSite("add", summary, record)
-        .addSiteIndexes(siteIndex)
-        .addPositions(retirement.getRetiredPosition());
+    return change.addSiteIndexes(siteIndex).addPositions(retirement.getRetiredPosition());
   }
 
   StateChange.Builder retireSite(String site) {
@@ -117,7 +120,8 @@ record MembershipEditor(ClusterState state, long timeMillis) {
                     "retire",
                     site,
                     site + ": retired at published sequence " + getPublishedSequence(site))
-                .setRetiredAssignment(assignment))
+                .setRetiredAssignment(assignment)
+                .setRetiredPosition(Positions.encode(state.getPublishedCut().getPosition(site))))
         .addRetiredSites(site);
   }
 

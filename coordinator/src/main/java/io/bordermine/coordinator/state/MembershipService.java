@@ -57,6 +57,11 @@ public final class MembershipService {
     return changeMembership(editor -> editor.retireSite(site));
   }
 
+  /** Accepts the stored cut as the last published one, without waiting for uncertain sites. */
+  public CompletableFuture<Snapshot> confirmCut() {
+    return store.confirmCut().thenCompose(_ -> readMembership());
+  }
+
   /** Forgets the published position of {@code site}, which joins again as a new member. */
   public CompletableFuture<Snapshot> restoreSite(String site) {
     return observeSite(site)

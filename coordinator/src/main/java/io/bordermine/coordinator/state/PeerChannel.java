@@ -27,32 +27,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to one other coordinator, over a connection that reopens on demand. */
 final class PeerChannel implements AutoCloseable {
-  private static final String SERVICE = "coordinator-state";
+  static final String RAFT_SERVICE = "coordinator-state";
   private static final String ROLE = "coordinator";
+
+  /** Larger messages are flow-controlled, so that they build no queue in front of the polls. */
+  private static final int MAX_UNCONTROLLED_BYTES = 32 << 10;
+
+  /** A call's timeout grows by the time that its request takes at this rate, 0.5 Mbit/s. */
+  private static final int MIN_BYTES_PER_MILLISECOND = 64;
 
   private final NodeRuntime runtime;
   private final Address address;
   private final Duration timeout;
   private final AtomicLong nextCallId = new AtomicLong();
   private @Nullable Session session;
+  private boolean closed;
 
   /** Answers one request, on a thread of its own. */
   interface RequestHandler {
     PeerReply.Builder handleRequest(PeerRequest request) throws IOException;
   }
 
-  PeerChannel(NodeRuntime runtime, NodeEndpoint peer, Duration timeout) {
+  PeerChannel(NodeRuntime runtime, NodeEndpoint peer, String service, Duration timeout) {
     this.runtime = runtime;
-    this.address = new Address(peer.getHost(), peer.getNodePort(), SERVICE);
+    this.address = new Address(peer.getHost(), peer.getNodePort(), service);
     this.timeout = timeout;
   }
 
   /** Serves calls from peers whose certificate has the coordinator role. */
-  static Cancellable serveRequests(NodeRuntime runtime, Executor executor, RequestHandler handler) {
+  static Cancellable serveRequests(
+      NodeRuntime runtime, String service, Executor executor, RequestHandler handler) {
     return runtime
         .network()
         .listen(
-            SERVICE, runtime.loop(), connection -> new Responder(connection, executor, handler));
+            service, runtime.loop(), connection -> new Responder(connection, executor, handler));
   }
 
   /**
@@ -65,8 +73,10 @@ final class PeerChannel implements AutoCloseable {
     CompletableFuture<PeerReply> result = new CompletableFuture<>();
     Session current = registerCall(callId, result);
     try {
-      current.connection.send(request.setCallId(callId).build().toByteArray());
-      PeerReply reply = result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      byte[] message = request.setCallId(callId).build().toByteArray();
+      sendMessage(current.connection, message);
+      long timeoutMillis = timeout.toMillis() + message.length / MIN_BYTES_PER_MILLISECOND;
+      PeerReply reply = result.get(timeoutMillis, TimeUnit.MILLISECONDS);
       if (reply.hasError()) {
         throw new IOException(reply.getError());
       }
@@ -89,7 +99,11 @@ final class PeerChannel implements AutoCloseable {
     return session != null && !session.calls.isEmpty();
   }
 
-  private synchronized Session registerCall(long callId, CompletableFuture<PeerReply> result) {
+  private synchronized Session registerCall(long callId, CompletableFuture<PeerReply> result)
+      throws IOException {
+    if (closed) {
+      throw new InterruptedIOException("the channel to " + address + " is closed");
+    }
     if (session == null) {
       session = new Session();
     }
@@ -99,8 +113,17 @@ final class PeerChannel implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    closed = true;
     if (session != null) {
       session.connection.close();
+    }
+  }
+
+  private static void sendMessage(Connection connection, byte[] message) {
+    if (message.length > MAX_UNCONTROLLED_BYTES) {
+      connection.sendBulk(message);
+    } else {
+      connection.send(message);
     }
   }
 
@@ -156,7 +179,7 @@ final class PeerChannel implements AutoCloseable {
       } catch (IOException | RuntimeException e) {
         reply = PeerReply.newBuilder().setError(e.toString());
       }
-      connection.send(reply.setCallId(request.getCallId()).build().toByteArray());
+      sendMessage(connection, reply.setCallId(request.getCallId()).build().toByteArray());
     }
 
     @Override

@@ -5,11 +5,13 @@ import io.bordermine.coordinator.state.wire.PeerRequest;
 import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -17,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -33,6 +34,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server behind its recovery gate. After a failure a new instance recovers. */
 final class RaftNode implements Closeable {
@@ -43,6 +45,7 @@ final class RaftNode implements Closeable {
   private final RaftThreadGroup threads;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final DiskWitness witness;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
   private final AtomicBoolean catchUpEntryInFlight = new AtomicBoolean();
@@ -50,7 +53,8 @@ final class RaftNode implements Closeable {
   /** A term in which {@code node} leads and has applied all earlier entries. */
   record Leadership(RaftNode node, long term) {}
 
-  RaftNode(NodeRuntime runtime, RaftSettings settings, Runnable onRoleChange) throws IOException {
+  RaftNode(NodeRuntime runtime, RaftSettings settings, @Nullable Disk memory, Runnable onRoleChange)
+      throws IOException {
     this.settings = settings;
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
     transport = new RaftTransport(runtime, settings.peers(), gate);
@@ -61,7 +65,7 @@ final class RaftNode implements Closeable {
     Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
     // Ratis empties this file when a write of it fails. The gate makes a lost term harmless.
     Path termFile = logDirectory.resolve("raft-meta");
-    if (Files.exists(termFile) && Files.size(termFile) == 0) {
+    if (Files.exists(termFile) && !isTermFileValid(termFile)) {
       writeTerm(termFile, 0);
     }
     server =
@@ -82,6 +86,8 @@ final class RaftNode implements Closeable {
         throw new IOException(
             "the log starts at index " + startIndex + " after snapshot " + getSnapshotEntry());
       }
+      witness =
+          new DiskWitness(runtime.disk(), memory, new SecureRandom().nextLong(), readPosition());
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -96,6 +102,12 @@ final class RaftNode implements Closeable {
       server.close();
       writeTerm(termFile, term);
     }
+  }
+
+  /** An unreadable term must not cost the log, which has checksums of its own. */
+  private static boolean isTermFileValid(Path termFile) throws IOException {
+    return Files.readString(termFile, StandardCharsets.ISO_8859_1)
+        .matches("(#[ -~]*\n)*term=[0-9]{1,9}\nvotedFor=[\\w-]*\n");
   }
 
   private static void writeTerm(Path termFile, long term) throws IOException {
@@ -133,7 +145,7 @@ final class RaftNode implements Closeable {
   }
 
   /**
-   * An entry is lost only if both of its holders restart before either has caught up. Every
+   * An entry is lost only if both of its holders lose it before either has caught up. Every
    * majority then includes a coordinator that is not verified.
    */
   boolean isPossiblyStale(long term) {
@@ -173,15 +185,27 @@ final class RaftNode implements Closeable {
             .build();
     return server
         .submitClientRequestAsync(request)
-        .thenAccept(reply -> {
-          if (!reply.isSuccess()
-              || !reply.getMessage().getContent().equals(RaftStateMachine.APPLIED.getContent())) {
-            throw new CompletionException(
-                new IOException(
-                    "the entry was not committed in term " + change.getTerm(),
-                    reply.getException()));
-          }
-        });
+        .thenCompose(reply ->
+            Tasks.runAsync(
+                Runnable::run,
+                () -> {
+                  if (!reply.isSuccess()
+                      || !reply
+                          .getMessage()
+                          .getContent()
+                          .equals(RaftStateMachine.APPLIED.getContent())) {
+                    throw new IOException(
+                        "the entry was not committed in term " + change.getTerm(),
+                        reply.getException());
+                  }
+                  updateWitness();
+                }));
+  }
+
+  private void updateWitness() throws IOException {
+    if (isVerified()) {
+      witness.recordProgress(readPosition());
+    }
   }
 
   PeerReply.Builder handleRequest(PeerRequest request) throws IOException {
@@ -192,9 +216,12 @@ final class RaftNode implements Closeable {
                   .setLeader(getLeaderId().orElse(""))
                   .setCaughtUp(isCaughtUp()));
     }
-    return PeerReply.newBuilder()
-        .setVerified(isVerified())
-        .setPayload(transport.handleRequest(server, request));
+    PeerReply.Builder reply =
+        PeerReply.newBuilder()
+            .setVerified(isVerified())
+            .setPayload(transport.handleRequest(server, request));
+    updateWitness();
+    return reply;
   }
 
   /** Asks {@code peerId} for its status and acts on the result. */
@@ -267,7 +294,8 @@ final class RaftNode implements Closeable {
   }
 
   private boolean isVerified() {
-    return gate.isAboveFence(toPosition(0, stateMachine.getLastVerifiedEntry()));
+    return witness.isDiskCurrent()
+        || gate.isAboveFence(toPosition(0, stateMachine.getLastVerifiedEntry()));
   }
 
   private RaftPosition readPosition() {

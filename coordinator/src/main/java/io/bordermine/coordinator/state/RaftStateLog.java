@@ -1,10 +1,9 @@
 package io.bordermine.coordinator.state;
 
-import io.bordermine.coordinator.state.wire.PeerReply;
-import io.bordermine.coordinator.state.wire.PeerRequest;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,8 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -42,18 +39,19 @@ final class RaftStateLog implements StateLog {
 
   private final NodeRuntime runtime;
   private final RaftSettings settings;
-  private final CheckpointTransfer checkpoints;
-  private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(4, THREADS);
+  private final @Nullable Disk memory;
+  private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(3, THREADS);
   private final List<Cancellable> resources = new ArrayList<>();
   private volatile Optional<RaftNode> node = Optional.empty();
   private volatile String failure = "the Raft server is starting";
   private volatile @Nullable RoleListener listener;
   private Optional<RaftNode.Leadership> reportedLeadership = Optional.empty();
 
-  RaftStateLog(NodeRuntime runtime, RaftSettings settings) throws IOException {
+  RaftStateLog(NodeRuntime runtime, RaftSettings settings, @Nullable Disk memory)
+      throws IOException {
     this.runtime = runtime;
     this.settings = settings;
-    checkpoints = new CheckpointTransfer(runtime, settings);
+    this.memory = memory;
     ensureNodeRunning();
   }
 
@@ -62,36 +60,21 @@ final class RaftStateLog implements StateLog {
     this.listener = listener;
     resources.add(
         PeerChannel.serveRequests(
-            runtime, Executors.newCachedThreadPool(THREADS), this::handleRequest));
+            runtime,
+            PeerChannel.RAFT_SERVICE,
+            Executors.newCachedThreadPool(THREADS),
+            request -> getNode().handleRequest(request)));
     for (NodeEndpoint peer : settings.peers()) {
-      PeerChannel channel = new PeerChannel(runtime, peer, POLL_TIMEOUT);
+      PeerChannel channel = new PeerChannel(runtime, peer, PeerChannel.RAFT_SERVICE, POLL_TIMEOUT);
       resources.add(channel::close);
-      repeatTask(
-          "poll " + peer.getId(), POLL_INTERVAL, () -> getNode().pollPeer(peer.getId(), channel));
+      Tasks.repeatTask(
+          scheduler,
+          "poll " + peer.getId(),
+          POLL_INTERVAL,
+          () -> getNode().pollPeer(peer.getId(), channel));
     }
-    repeatTask("run the Raft server", MAINTENANCE_INTERVAL, this::ensureNodeRunning);
-    repeatTask(
-        "copy the leader's checkpoint",
-        MAINTENANCE_INTERVAL,
-        () -> checkpoints.copyFrom(getLeaderId().orElse("")));
-  }
-
-  /** Runs {@code task} periodically, and logs the first of consecutive failures. */
-  private void repeatTask(String description, Duration interval, Tasks.IoAction task) {
-    AtomicBoolean failing = new AtomicBoolean();
-    Runnable attempt =
-        () -> {
-          try {
-            task.run();
-            failing.set(false);
-          } catch (IOException | RuntimeException e) {
-            if (!failing.getAndSet(true) && !scheduler.isShutdown()) {
-              LOGGER.warn("Cannot {}: {}", description, e.toString());
-            }
-          }
-        };
-    var _ =
-        scheduler.scheduleWithFixedDelay(attempt, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+    Tasks.repeatTask(
+        scheduler, "run the Raft server", MAINTENANCE_INTERVAL, this::ensureNodeRunning);
   }
 
   private void ensureNodeRunning() throws IOException {
@@ -111,7 +94,7 @@ final class RaftStateLog implements StateLog {
       return;
     }
     try {
-      node = Optional.of(new RaftNode(runtime, settings, this::reportRole));
+      node = Optional.of(new RaftNode(runtime, settings, memory, this::reportRole));
     } catch (IOException | RuntimeException e) {
       if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
           .anyMatch(cause ->
@@ -182,12 +165,6 @@ final class RaftStateLog implements StateLog {
         });
   }
 
-  private PeerReply.Builder handleRequest(PeerRequest request) throws IOException {
-    return request.hasCheckpoint()
-        ? PeerReply.newBuilder().setPayload(checkpoints.readChunk(request.getCheckpoint()))
-        : getNode().handleRequest(request);
-  }
-
   private RaftNode getNode() throws IOException {
     return node.filter(current -> !current.hasFailed()).orElseThrow(() -> new IOException(failure));
   }
@@ -222,7 +199,6 @@ final class RaftStateLog implements StateLog {
     scheduler.shutdown();
     resources.forEach(Cancellable::cancel);
     try {
-      checkpoints.close();
       scheduler.close();
       stopNode("the coordinator has stopped");
     } catch (IOException e) {

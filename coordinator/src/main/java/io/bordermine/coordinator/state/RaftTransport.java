@@ -55,7 +55,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
   RaftTransport(NodeRuntime runtime, List<NodeEndpoint> peers, RecoveryGate gate) {
     this.gate = gate;
-    peers.forEach(peer -> channels.put(peer.getId(), new PeerChannel(runtime, peer, CALL_TIMEOUT)));
+    peers.forEach(peer ->
+        channels.put(
+            peer.getId(), new PeerChannel(runtime, peer, PeerChannel.RAFT_SERVICE, CALL_TIMEOUT)));
   }
 
   /** Returns whether a peer that knew its log to be complete voted for this one in {@code term}. */

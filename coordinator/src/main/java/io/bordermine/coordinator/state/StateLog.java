@@ -18,6 +18,9 @@ interface StateLog {
    */
   CompletableFuture<Void> appendChange(StateChange change);
 
+  /** Records how many sites this coordinator reaches. A leader yields to one that reaches more. */
+  default void setReachableSiteCount(int siteCount) {}
+
   Optional<String> getLeaderId();
 
   /** Returns why this coordinator has not caught up; empty once it has. */

@@ -1,13 +1,23 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.runtime.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs blocking operations that throw checked exceptions. */
 final class Tasks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Tasks.class);
+
   private Tasks() {}
 
   interface IoTask<T> {
@@ -61,5 +71,51 @@ final class Tasks {
                         : error);
               }
             }));
+  }
+
+  /** Completes {@code target} like {@code source}. */
+  static <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> target) {
+    addCallbacks(source, Runnable::run, target::complete, target::completeExceptionally);
+  }
+
+  /** Runs {@code task} periodically, and logs the first of consecutive failures. */
+  static void repeatTask(
+      ScheduledExecutorService scheduler, String description, Duration interval, IoAction task) {
+    AtomicBoolean failing = new AtomicBoolean();
+    Runnable attempt =
+        () -> {
+          try {
+            task.run();
+            failing.set(false);
+          } catch (IOException | RuntimeException e) {
+            if (!failing.getAndSet(true) && !scheduler.isShutdown()) {
+              LOGGER.warn("Cannot {}: {}", description, e.toString());
+            }
+          }
+        };
+    var _ =
+        scheduler.scheduleWithFixedDelay(attempt, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Checks {@code condition} every 10 ms. Returns false if it still fails after {@code timeout}.
+   */
+  static CompletableFuture<Boolean> waitUntil(
+      EventLoop loop, BooleanSupplier condition, Duration timeout) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    long deadlineNanos = loop.nanoTime() + timeout.toNanos();
+    loop.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            boolean satisfied = condition.getAsBoolean();
+            if (satisfied || loop.nanoTime() - deadlineNanos >= 0) {
+              result.complete(satisfied);
+            } else {
+              loop.schedule(Duration.ofMillis(10), this);
+            }
+          }
+        });
+    return result;
   }
 }

@@ -30,7 +30,8 @@ class PublishBenchmark {
             executors.createRuntime(
                 network, new FileDisk(directory.resolve("single-" + siteCount)));
         CoordinatorStore store =
-            CoordinatorStore.openSingle(runtime, "single", StoreFixtures.createSites(siteCount));
+            CoordinatorStore.openSingle(
+                runtime, "single", StoreFixtures.createSites(siteCount), null);
         RaftGroupFixture.waitUntil(() -> store.findProblem().isEmpty());
         printLatencies("1 coordinator", siteCount, cut -> store.publish(1, 1, cut).join());
       }

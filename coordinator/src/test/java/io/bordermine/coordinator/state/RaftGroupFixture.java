@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.ClusterStateStore.LeaderState;
@@ -128,7 +129,8 @@ final class RaftGroupFixture implements AutoCloseable {
           CoordinatorStore.openReplicated(
               executors.createRuntime(this, new FileDisk(dataDirectory)),
               createSettings(),
-              StoreFixtures.createSites(siteCount));
+              StoreFixtures.createSites(siteCount),
+              new FileDisk(directory.resolve(id + "-memory")));
       run = Optional.of(new Run(executors, store, new StoreFixtures.RoleRecorder(store)));
     }
 
@@ -178,6 +180,12 @@ final class RaftGroupFixture implements AutoCloseable {
 
     void wipeDisk() throws IOException {
       FileUtils.deleteFully(dataDirectory);
+    }
+
+    long countFiles(String prefix) {
+      return Stream.of(requireNonNull(dataDirectory.toFile().list()))
+          .filter(name -> name.startsWith(prefix) && !name.endsWith(".tmp"))
+          .count();
     }
 
     List<Path> listFiles() throws IOException {

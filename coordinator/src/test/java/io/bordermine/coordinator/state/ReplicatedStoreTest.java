@@ -22,6 +22,8 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReplicatedStoreTest {
@@ -107,9 +109,10 @@ class ReplicatedStoreTest {
     }
   }
 
-  /** Ratis leaves such files when the disks are full during an election. */
-  @Test
-  void emptyTermFilesLoseNoState() throws Exception {
+  /** Ratis leaves empty files when the disks are full during an election. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "term=q\nvotedFor=a\n"})
+  void unreadableTermFilesLoseNoState(String content) throws Exception {
     try (var group = new RaftGroupFixture(directory, 3)) {
       group.waitUntilReady();
       byte[] catalog = {1, 2, 3};
@@ -117,7 +120,7 @@ class ReplicatedStoreTest {
       Cut cut = group.publishNextCut();
       group.members.forEach(Member::stop);
       for (Member member : group.members) {
-        Files.write(getLogDirectory(member).resolve("raft-meta"), new byte[0]);
+        Files.writeString(getLogDirectory(member).resolve("raft-meta"), content);
         member.start();
       }
       assertEquals(cut, waitForState(group).published());

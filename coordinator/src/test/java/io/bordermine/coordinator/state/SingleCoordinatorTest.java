@@ -6,11 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.coordinator.ClusterStateStore.LeaderState;
 import io.bordermine.core.Cut;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
-import io.bordermine.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,41 +23,10 @@ import org.junit.jupiter.api.Test;
 class SingleCoordinatorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private static final class Fixture {
-    final Simulation simulation;
-    final SimulatedNode node;
-    final List<SiteNodes> sites;
-    CoordinatorStore store;
-    LeaderState state;
-
-    Fixture(long seed, int siteCount) throws IOException {
-      simulation = new Simulation(seed);
-      node = simulation.addNode("coordinator");
-      sites = StoreFixtures.createSites(siteCount);
-      restartStore();
-    }
-
-    private void restartStore() throws IOException {
-      node.crash();
-      store = CoordinatorStore.openSingle(node.start(), "coordinator", sites);
-      StoreFixtures.RoleRecorder recorder = new StoreFixtures.RoleRecorder(store);
-      simulation.waitUntil(() -> recorder.findState().isPresent(), TIMEOUT);
-      state = recorder.findState().orElseThrow();
-    }
-
-    CompletableFuture<Void> startPublish(Cut cut) {
-      return store.publish(state.term(), state.membership().version(), cut);
-    }
-
-    void publishCut(Cut cut) {
-      simulation.waitFor(startPublish(cut), TIMEOUT);
-    }
-  }
-
   @Test
   void confirmedCutSurvivesCrashOrPowerLossAtEveryDiskOperation() throws IOException {
     for (long seed = 0; seed < 300; seed++) {
-      Fixture fixture = new Fixture(seed, 3);
+      SingleStoreFixture fixture = new SingleStoreFixture(seed, 3);
       RandomGenerator random = fixture.simulation.getRandom();
       SimulatedNode node = fixture.node;
       long confirmed = 0;
@@ -76,16 +43,18 @@ class SingleCoordinatorTest {
           }
         }
         fixture.restartStore();
-        assertTrue(fixture.state.published().includes(createCut(3, confirmed)), "seed " + seed);
-        assertTrue(createCut(3, confirmed + 1).includes(fixture.state.published()), "seed " + seed);
-        assertTrue(fixture.state.possiblyStale());
+        assertTrue(
+            fixture.getState().published().includes(createCut(3, confirmed)), "seed " + seed);
+        assertTrue(
+            createCut(3, confirmed + 1).includes(fixture.getState().published()), "seed " + seed);
+        assertTrue(fixture.getState().possiblyStale());
       }
     }
   }
 
   @Test
   void publishWritesOnlyChangedSitesAndSharesSyncs() throws IOException {
-    Fixture fixture = new Fixture(1, 6000);
+    SingleStoreFixture fixture = new SingleStoreFixture(1, 6000);
     SimulatedDisk disk = fixture.node.getDisk();
     Cut base = createCut(6000, 1);
     fixture.publishCut(base);
@@ -102,12 +71,12 @@ class SingleCoordinatorTest {
     assertEquals(syncCount + 2, disk.getSyncCount());
     assertTrue(disk.getWrittenBytes() - writtenBytes < 100);
     fixture.restartStore();
-    assertEquals(base.merge(createCut(1, 41)), fixture.state.published());
+    assertEquals(base.merge(createCut(1, 41)), fixture.getState().published());
   }
 
   @Test
   void compactionBoundsTheLog() throws IOException {
-    Fixture fixture = new Fixture(1, 600);
+    SingleStoreFixture fixture = new SingleStoreFixture(1, 600);
     for (int sequence = 1; sequence <= 700; sequence++) {
       fixture.publishCut(createCut(600, sequence));
     }
@@ -117,12 +86,12 @@ class SingleCoordinatorTest {
         disk.takeSnapshot().files().values().stream().mapToInt(file -> file.length).sum()
             < 5 << 20);
     fixture.restartStore();
-    assertEquals(createCut(600, 700), fixture.state.published());
+    assertEquals(createCut(600, 700), fixture.getState().published());
   }
 
   @Test
   void publishFailsForAnotherTermOrMembershipVersion() throws IOException {
-    Fixture fixture = new Fixture(1, 1);
+    SingleStoreFixture fixture = new SingleStoreFixture(1, 1);
     for (CompletableFuture<Void> result :
         List.of(
             fixture.store.publish(2, 1, createCut(1, 1)),
@@ -136,14 +105,14 @@ class SingleCoordinatorTest {
   void corruptBitNeverLosesTheCatalogOrAltersData() throws IOException {
     byte[] content = {1, 2, 3};
     for (long seed = 0; seed < 300; seed++) {
-      Fixture fixture = new Fixture(seed, 1);
+      SingleStoreFixture fixture = new SingleStoreFixture(seed, 1);
       fixture.simulation.waitFor(fixture.store.saveCatalog(content), TIMEOUT);
       fixture.simulation.waitFor(fixture.store.saveCheckpoint(content), TIMEOUT);
       fixture.publishCut(createCut(1, 1));
       fixture.node.getDisk().corruptRandomFile();
       fixture.restartStore();
       assertArrayEquals(content, fixture.store.getCatalog());
-      assertTrue(Set.of(createCut(1, 0), createCut(1, 1)).contains(fixture.state.published()));
+      assertTrue(Set.of(createCut(1, 0), createCut(1, 1)).contains(fixture.getState().published()));
       assertArrayEquals(
           content,
           fixture.simulation.waitFor(fixture.store.loadCheckpoint(), TIMEOUT).orElse(content));
@@ -152,7 +121,7 @@ class SingleCoordinatorTest {
 
   @Test
   void lastSavedCheckpointSurvivesPowerLoss() throws IOException {
-    Fixture fixture = new Fixture(1, 1);
+    SingleStoreFixture fixture = new SingleStoreFixture(1, 1);
     assertEquals(
         Optional.empty(), fixture.simulation.waitFor(fixture.store.loadCheckpoint(), TIMEOUT));
     byte[] checkpoint = new byte[2 * Frames.CHUNK_BYTES];

@@ -7,6 +7,7 @@ import io.bordermine.node.Platform;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.system.FileDisk;
@@ -15,6 +16,7 @@ import io.bordermine.runtime.transport.TcpNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** The threads, sockets and files of this process. */
 record SystemPlatform(
@@ -42,6 +44,14 @@ record SystemPlatform(
       NodeRuntime runtime, String id, List<NodeEndpoint> peers, List<SiteNodes> initialSites)
       throws IOException {
     return CoordinatorStore.openReplicated(
-        runtime, new RaftSettings(id, peers, dataDirectory.resolve("raft")), initialSites);
+        runtime,
+        new RaftSettings(id, peers, dataDirectory.resolve("raft")),
+        initialSites,
+        openSharedMemory(id).orElse(null));
+  }
+
+  @Override
+  public Optional<Disk> openSharedMemory(String processId) {
+    return SharedMemory.openDirectory(clusterId + "/" + processId);
   }
 }

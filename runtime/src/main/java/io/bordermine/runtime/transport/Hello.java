@@ -13,7 +13,7 @@ import java.net.ProtocolException;
  * @param revocationCount the size of the sender's revocation list, which only grows
  */
 record Hello(String clusterId, String service, int revocationCount) {
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
 
   ByteBuf encode() throws IOException {
     var output = new ByteBufOutputStream(Unpooled.buffer());
@@ -29,7 +29,8 @@ record Hello(String clusterId, String service, int revocationCount) {
     int version = input.readUnsignedShort();
     if (version != PROTOCOL_VERSION) {
       throw new ProtocolException(
-          "protocol version is %d, expected %d".formatted(version, PROTOCOL_VERSION));
+          "protocol version is %d%s, expected %d; upgrade all nodes to the same release"
+              .formatted(version, version == 1 ? " (release 0.1.0)" : "", PROTOCOL_VERSION));
     }
     var hello = new Hello(input.readUTF(), input.readUTF(), input.readInt());
     if (!hello.clusterId.equals(expectedClusterId)) {

@@ -92,9 +92,9 @@ final class TcpNetworkTest {
   @Test
   void refusesOtherProtocolVersion() throws Exception {
     try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
-      socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 99}));
+      socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 1}));
       assertContains(
-          "protocol version is 99",
+          "protocol version is 1 (release 0.1.0), expected 2; upgrade all nodes",
           new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
     }
   }

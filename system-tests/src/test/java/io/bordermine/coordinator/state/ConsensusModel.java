@@ -7,6 +7,8 @@ import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -82,20 +84,24 @@ public final class ConsensusModel {
     Log(SimulatedNode machine, NodeRuntime runtime, List<SiteNodes> initialSites) {
       this.machine = machine;
       loop = runtime.loop();
-      store = new CoordinatorStore(runtime, this, initialSites);
+      try {
+        store = new CoordinatorStore(runtime, machine.getHost(), List.of(), this, initialSites);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     void startTerm(long term) {
-      checkpoints.stream()
-          .skip(simulation.getRandom().nextInt(checkpoints.size() + 1))
-          .findFirst()
-          .ifPresent(checkpoint -> {
-            var _ = store.saveCheckpoint(checkpoint);
-          });
       loop.execute(() -> {
         endTerm(term);
         leadingTerm = term;
         requireNonNull(listener).onLeading(term, false);
+        checkpoints.stream()
+            .skip(simulation.getRandom().nextInt(checkpoints.size() + 1))
+            .findFirst()
+            .ifPresent(checkpoint -> {
+              var _ = store.saveCheckpoint(checkpoint);
+            });
       });
     }
 

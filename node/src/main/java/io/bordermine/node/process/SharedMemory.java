@@ -1,0 +1,45 @@
+package io.bordermine.node.process;
+
+import io.bordermine.runtime.Disk;
+import io.bordermine.runtime.system.FileDisk;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.UUID;
+import org.slf4j.LoggerFactory;
+
+/** Files in the machine's memory, which outlive a process but not a reboot. */
+final class SharedMemory {
+  private static final Path ROOT = Path.of("/dev/shm");
+
+  private SharedMemory() {}
+
+  /** Opens the private directory that belongs to {@code identity}; empty if there can be none. */
+  static Optional<Disk> openDirectory(String identity) {
+    Path directory =
+        ROOT.resolve(
+            "bordermine-" + UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)));
+    var permissions = PosixFilePermissions.fromString("rwx------");
+    try {
+      if (!Files.getFileStore(ROOT).type().equals("tmpfs")) {
+        throw new IOException(ROOT + " is not a tmpfs");
+      }
+      Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(permissions));
+      var attributes =
+          Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      if (!attributes.permissions().equals(permissions)
+          || !attributes.owner().equals(Files.getOwner(Path.of("/proc/self")))) {
+        throw new IOException(directory + " is accessible to another user");
+      }
+      return Optional.of(new FileDisk(directory));
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SharedMemory.class).warn("No shared memory: {}", e.toString());
+      return Optional.empty();
+    }
+  }
+}
