@@ -37,6 +37,14 @@ MESSAGE
   exit 1
 }
 
+# Exports a UTF-8 locale in place of C, POSIX or one that is not installed. In those, the JVM decodes
+# arguments and file names as ASCII.
+select_locale() {
+  case $(locale charmap 2>&1) in
+    *ANSI_X3.4* | *ASCII* | *locale:*) export LC_ALL=C.UTF-8 ;;
+  esac
+}
+
 # Runs Maven in the checkout.
 run_maven() {
   if ! command -v mvn >/dev/null; then

@@ -413,10 +413,13 @@ components:
       properties:
         itemsets: {type: array, minItems: 1, maxItems: 1000, items: {type: array, items: {type: string}}}
         timeoutMs: {type: integer, minimum: 1, default: 300000}
+        allowLag: {enum: [none, slow, unreachable], default: none}
     Counts:
       allOf: [{$ref: "#/components/schemas/CutFields"}]
       required: [siteBasketCounts, itemsets]
       properties:
+        laggingSites: {type: array, items: {type: string}}
+        unreachableSites: {type: array, items: {type: string}}
         siteBasketCounts: {$ref: "#/components/schemas/CountsBySite"}
         itemsets:
           type: array
@@ -424,8 +427,17 @@ components:
             type: object
             properties:
               items: {type: array, items: {type: string}}
-              count: {type: integer, format: int64}
-              siteCounts: {$ref: "#/components/schemas/CountsBySite"}
+              count: {type: integer, format: int64, description: Absent if the total is an interval}
+              lowerBound: {type: integer, format: int64}
+              upperBound: {type: integer, format: int64}
+              siteCounts:
+                type: object
+                additionalProperties:
+                  oneOf: [{type: integer, format: int64}, {$ref: "#/components/schemas/Interval"}]
+    Interval:
+      type: object
+      required: [lowerBound, upperBound]
+      properties: {lowerBound: {type: integer, format: int64}, upperBound: {type: integer, format: int64}}
     Catalog:
       type: object
       required: [items]
@@ -446,6 +458,7 @@ components:
       properties:
         coordinator: {type: string}
         coordinatorUrls: {type: object, additionalProperties: {type: string}}
+        publishedBasketCount: {type: integer, format: int64}
         activeQueryCount: {type: integer}
         tiers:
           type: array

@@ -2,6 +2,7 @@ package io.bordermine.cli;
 
 import io.bordermine.cli.mine.MineCommand;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Validation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,15 @@ public final class Main {
 
   /** Runs one command line and returns its exit status. */
   public static int runCommand(String... arguments) {
+    for (String argument : arguments) {
+      // The JVM has replaced the bytes that it could not decode, so the value would match no item.
+      if (argument.contains("\uFFFD")) {
+        return reportFailure(
+            Validation.createError(
+                "the argument '%s' is not valid in the locale's encoding %s; set LC_ALL to the locale in which it was typed"
+                    .formatted(argument, System.getProperty("native.encoding"))));
+      }
+    }
     MineCommand command = MineCommand.parseCommonArguments(arguments);
     if (command == null) {
       return RootCommand.runCommand(arguments);

@@ -3,14 +3,18 @@ package io.bordermine.coordinator;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Membership;
+import io.bordermine.core.result.ItemsetListing;
 import java.util.List;
 
 /**
- * One answer to a query. Its cut is already durable. Answers with equal content often share one
- * {@code itemsets} instance.
+ * One answer to a query. Its cut is already durable.
  *
- * @param cutTimeMillis when the cut was last known to be current; 0 if unknown
- * @param unlistedUpperBound no itemset outside {@code itemsets} has a higher count
+ * @param cutTimeMillis when every site's position was last known to be current; 0 if unknown
+ * @param unlistedUpperBound no itemset outside {@code listing} has a higher count
+ * @param basketCount the baskets in scope; with a date range and absent sites, only the known part
+ * @param converged whether only the return of an unreachable site can improve this approximation
+ * @param restriction that of the plan in {@code listing}, which may be weaker than the query's.
+ *     With {@code include}, each listed itemset stands for its union with those items.
  */
 public record Answer(
     Cut cut,
@@ -20,8 +24,17 @@ public record Answer(
     long unlistedUpperBound,
     List<String> laggingSites,
     List<String> unreachableSites,
-    ItemsetTable itemsets) {
+    ItemsetListing listing,
+    long basketCount,
+    boolean converged,
+    QueryEngine.Restriction restriction) {
+
   public boolean isExact() {
-    return itemsets.bounds() == null;
+    return listing.exact();
+  }
+
+  /** Builds all rows of {@code listing} on the heap, anew in each call. */
+  public ItemsetTable itemsets() {
+    return listing.toTable();
   }
 }

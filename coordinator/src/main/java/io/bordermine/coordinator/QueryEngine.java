@@ -4,28 +4,48 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the HTTP API needs from the mining protocol. Methods are thread-safe and do not block.
  * Requests fail with {@code UNAVAILABLE} while this coordinator does not lead.
  */
 public interface QueryEngine {
-  /** Delivers any number of approximate answers, and then one exact answer or one error. */
+  /**
+   * Delivers approximate answers, and then one error or one that {@link Query#endsWith ends} the
+   * query.
+   */
   Cancellable submitQuery(Query query, Listener listener);
 
   /**
-   * Delivers an exact answer now, and another one whenever the set of frequent itemsets may have
-   * changed, until it is cancelled or fails. It waits for unreachable sites.
+   * Delivers an answer now, and another one whenever the set of frequent itemsets may have changed,
+   * until it is cancelled or fails. Each is exact or, while a site is unreachable, converged.
    */
-  Cancellable watchThreshold(Threshold threshold, Listener listener);
+  default Cancellable watchThreshold(
+      Threshold threshold, AllowLag allowLag, Scope scope, Listener listener) {
+    return watchThreshold(threshold, listener);
+  }
 
-  /** Counts arbitrary itemsets exactly at a fresh cut without lagging sites. */
-  CompletableFuture<ItemsetCounts> countItemsets(List<List<String>> itemsets, Duration timeout);
+  default Cancellable watchThreshold(Threshold threshold, Listener listener) {
+    return watchThreshold(threshold, AllowLag.SLOW, Scope.ALL, listener);
+  }
+
+  /** Counts arbitrary itemsets at each site. */
+  default CompletableFuture<ItemsetCounts> countItemsets(CountRequest request) {
+    return countItemsets(request.itemsets(), request.timeout());
+  }
+
+  default CompletableFuture<ItemsetCounts> countItemsets(
+      List<List<String>> itemsets, Duration timeout) {
+    return countItemsets(new CountRequest(itemsets, AllowLag.NONE, timeout, Scope.ALL, null));
+  }
 
   CompletableFuture<EngineStatus> getStatus();
 
@@ -44,12 +64,65 @@ public interface QueryEngine {
   }
 
   /**
+   * The baskets that a request refers to.
+   *
+   * @param sites empty for all sites
+   * @param baskets has no required items
+   */
+  record Scope(Set<String> sites, PlanScope baskets) {
+    public static final Scope ALL = new Scope(Set.of(), PlanScope.ALL);
+  }
+
+  /**
+   * Limits the search to the itemsets that have all of {@code include} and at most {@code
+   * maxLength} items.
+   */
+  record Restriction(List<String> include, int maxLength) {
+    public static final Restriction NONE = new Restriction(List.of(), Integer.MAX_VALUE);
+  }
+
+  /**
    * A request for all frequent itemsets.
    *
-   * @param exactOnly whether to omit approximate answers
+   * @param exactOnly whether to omit the approximate answers that do not end the query
    */
-  record Query(Threshold threshold, AllowLag allowLag, Duration timeout, boolean exactOnly) {}
+  record Query(
+      Threshold threshold,
+      AllowLag allowLag,
+      Duration timeout,
+      boolean exactOnly,
+      boolean stopWhenConverged,
+      Scope scope,
+      Restriction restriction) {
+    public Query(Threshold threshold, AllowLag allowLag, Duration timeout, boolean exactOnly) {
+      this(threshold, allowLag, timeout, exactOnly, false, Scope.ALL, Restriction.NONE);
+    }
 
-  /** The count of each requested itemset, in request order, at each site. */
-  record ItemsetCounts(Cut cut, Membership membership, Map<String, long[]> countsBySite) {}
+    public boolean endsWith(Answer answer) {
+      return answer.isExact() || (stopWhenConverged && answer.converged());
+    }
+  }
+
+  /**
+   * A request for the counts of {@code itemsets}.
+   *
+   * @param cut the cut of an earlier answer; null for a fresh one
+   */
+  record CountRequest(
+      List<List<String>> itemsets,
+      AllowLag allowLag,
+      Duration timeout,
+      Scope scope,
+      @Nullable Cut cut) {}
+
+  /** Inclusive bounds on one site's count of each requested itemset, in request order. */
+  record SiteCounts(long[] lower, long[] upper, long basketCount) {}
+
+  /** The counts at each site of {@code cut}. */
+  record ItemsetCounts(
+      Cut cut,
+      Membership membership,
+      Map<String, SiteCounts> countsBySite,
+      List<String> laggingSites,
+      List<String> unreachableSites) {}
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.LocalConnector;
@@ -167,7 +168,12 @@ public final class HttpServer implements AutoCloseable {
           route.path(),
           context -> {
             context.attribute(ROUTE_ATTRIBUTE, route.method() + " " + route.path());
-            guard.handleRequest(context, route);
+            try {
+              guard.handleRequest(context, route);
+            } catch (Error e) {
+              // Javalin would end a committed response normally, and send an empty 500 otherwise.
+              throw new IllegalStateException(e);
+            }
           });
     }
   }
@@ -182,6 +188,12 @@ public final class HttpServer implements AutoCloseable {
     }
     // Jetty's header cache would otherwise confuse tokens that differ only in letter case.
     http.setHeaderCacheCaseSensitive(true);
+    http.addCustomizer((request, _) -> {
+      if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
+        request.addHttpStreamWrapper(ChunkingStream::new);
+      }
+      return request;
+    });
     var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
     connector.setHost(options.host());
     connector.setPort(options.port());

@@ -42,6 +42,7 @@ final class RequestGuard {
       Token token = verifyToken(context, credentials);
       checkPermission(context, route.access(), token);
       activeTokens.put(socket, token);
+      context.attribute(Requests.TOKEN_ATTRIBUTE, token);
     }
     try {
       addResponseHeaders(context);

@@ -8,13 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.javalin.http.Handler;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class HttpServerTest {
@@ -87,6 +91,50 @@ final class HttpServerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/stream", "/stream-error"})
+  void truncatedResponseLacksItsLastChunkAfterConnectionClose(String path) throws IOException {
+    firstByteRead.countDown();
+    String response = sendGet(path);
+    assertResponse(response, "Transfer-Encoding: chunked", "\r\n\r\n1\r\na");
+    assertFalse(response.contains("\r\n0\r\n"), response);
+    assertResponse(sendGet("/download"), "\r\n\r\n1\r\na\r\n0\r\n\r\n");
+  }
+
+  @Test
+  void refusesDownloadsOverHttp10() throws IOException {
+    assertResponse(sendBytes("GET /download HTTP/1.0\r\n\r\n"), " 400 ", "requires HTTP/1.1");
+    assertResponse(sendBytes("GET /metrics HTTP/1.0\r\n\r\n"), " 200 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a?include=2%+milk",
+        "a?include=2%",
+        "a?include=%4",
+        "a?%zz=1",
+        "a?include=M%FCsli",
+        "a?include=M%C3",
+        "a?include=M%C3&b=1",
+        "a?include=M\u00fcsli",
+        "M%FCsli",
+        "M\u00fcsli",
+        "2%+milk"
+      })
+  void rejectsUrlThatIsNotUtf8(String target) throws IOException {
+    assertResponse(sendGet("/echo/" + target), "HTTP/1.1 400");
+  }
+
+  @Test
+  void decodesParametersWhateverTheCharsetOfTheBody() throws IOException {
+    assertResponse(
+        sendRequest(
+            "GET /echo/a?date=2020-01-01&&item=M%C3%BCsli&item=2%25+milk&",
+            "localhost", "Content-Type: text/plain; charset=utf8mb4"),
+        "a {date=[2020-01-01], item=[Müsli, 2% milk]}");
+  }
+
   @Test
   void servesConcurrentFirstRequests() throws Exception {
     try (var executor = Executors.newCachedThreadPool()) {
@@ -109,6 +157,26 @@ final class HttpServerTest {
   }
 
   private void addRoutes(Routes routes) {
+    routes.get(
+        "/echo/{name}",
+        Access.ANALYST,
+        context ->
+            context.json(
+                List.of(context.pathParam("name") + " " + Requests.getQueryParameters(context))));
+    Handler download =
+        context -> {
+          OutputStream output = Requests.openDownload(context, "text/plain");
+          output.write('a');
+          output.flush();
+        };
+    routes.get("/download", Access.ANALYST, download);
+    routes.get(
+        "/stream-error",
+        Access.ANALYST,
+        context -> {
+          download.handle(context);
+          throw new StackOverflowError();
+        });
     var error = new BordermineException(ErrorCode.SITE_UNREACHABLE, "down", List.of("a"));
     routes.get("/unavailable", Access.ANALYST, _ -> CompletableFuture.failedFuture(error).get());
     routes.get(
@@ -128,17 +196,22 @@ final class HttpServerTest {
 
   /** Uses a socket because HTTP clients do not let the caller set Host. */
   private String sendRequest(String requestLine, String host, String header) throws IOException {
+    return sendBytes(
+        String.join(
+            "\r\n",
+            requestLine + " HTTP/1.1",
+            "Host: " + host,
+            header,
+            "Connection: close",
+            "\r\n"));
+  }
+
+  /** Sends each character of {@code request} as one byte. */
+  private String sendBytes(String request) throws IOException {
     URI url = server.getUrl();
     try (var socket = new Socket(InetAddress.ofLiteral(url.getHost()), url.getPort())) {
-      String request =
-          String.join(
-              "\r\n",
-              requestLine + " HTTP/1.1",
-              "Host: " + host,
-              header,
-              "Connection: close",
-              "\r\n");
-      socket.getOutputStream().write(request.getBytes(UTF_8));
+
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.ISO_8859_1));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }

@@ -119,7 +119,7 @@ final class SecurityTest {
           HttpRequest.newBuilder(cluster.getUrl(findLeader(client)).resolve("/v1/watch"))
               .header("Authorization", "Bearer " + oldToken)
               .header("Content-Type", "application/json")
-              .POST(HttpRequest.BodyPublishers.ofString("{\"minSupport\": 0.75}"));
+              .POST(HttpRequest.BodyPublishers.ofString("{\"minCount\": 5}"));
       var watch = http.send(watchRequest.build(), HttpResponse.BodyHandlers.ofInputStream());
       assertEquals(200, watch.statusCode());
       runCredentialCommand(

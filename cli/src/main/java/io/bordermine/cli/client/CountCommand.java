@@ -6,6 +6,7 @@ import io.bordermine.client.RequestBody;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,7 +19,7 @@ import tools.jackson.databind.JsonNode;
     sortOptions = false,
     description = "Prints the exact count of one itemset, frequent or not, per site and in total.")
 public final class CountCommand implements Runnable {
-  private static final String ROW_FORMAT = "%-16s %12s %12s %10s%n";
+  private static final String ROW_FORMAT = "%-16s %12s %12s   %s%n";
 
   @Parameters(paramLabel = "ITEM", arity = "1..*", description = "The items of the itemset.")
   private List<String> items;
@@ -46,12 +47,26 @@ public final class CountCommand implements Runnable {
         .path("siteBasketCounts")
         .forEachEntry((site, basketCount) ->
             table.append(formatRow(site, itemset.path("siteCounts").path(site), basketCount)));
-    return table + formatRow("total", itemset.path("count"), reply.path("basketCount"));
+    return table
+        + formatRow(
+            "total",
+            itemset.has("count") ? itemset.path("count") : itemset,
+            reply.path("basketCount"));
   }
 
+  /** Takes a {@code count} that is a number, or an object with the bounds of an interval. */
   private static String formatRow(String label, JsonNode count, JsonNode basketCount) {
-    double support = count.asDouble() / Math.max(1, basketCount.asLong());
-    return ROW_FORMAT.formatted(
-        label, count, basketCount, String.format(Locale.ROOT, "%.6f", support));
+    List<JsonNode> bounds =
+        count.isNumber()
+            ? List.of(count)
+            : List.of(count.path("lowerBound"), count.path("upperBound"));
+    StringJoiner counts = new StringJoiner("..");
+    StringJoiner supports = new StringJoiner("..");
+    for (JsonNode bound : bounds) {
+      counts.add(bound.toString());
+      supports.add(
+          String.format(Locale.ROOT, "%.6f", bound.asDouble() / Math.max(1, basketCount.asLong())));
+    }
+    return ROW_FORMAT.formatted(label, counts, basketCount, supports);
   }
 }

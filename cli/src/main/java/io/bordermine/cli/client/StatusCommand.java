@@ -45,11 +45,10 @@ public final class StatusCommand implements Runnable {
                 sites.valueStream().filter(StatusCommand::hasProblem).count(),
                 status.path("membership").path("version")));
     JsonNode age = status.path("cutAgeMs");
+    lines.add("baskets      " + status.path("basketCount"));
     lines.add(
-        "published    %s baskets, cut age %s"
-            .formatted(
-                status.path("basketCount"),
-                age.isNumber() ? "%.1f s".formatted(age.asDouble() / 1000) : "unknown"));
+        "cut age      %s"
+            .formatted(age.isNumber() ? "%.1f s".formatted(age.asDouble() / 1000) : "unknown"));
     status.path("tiers").forEach(tier -> lines.add(formatTier(tier)));
     status.path("frequentSets").forEach(set -> lines.add(formatFrequentSet(set)));
     boolean listsAll = all || sites.size() <= MAX_LISTED_HEALTHY_SITES;

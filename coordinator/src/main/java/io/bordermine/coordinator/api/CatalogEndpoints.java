@@ -3,6 +3,7 @@ package io.bordermine.coordinator.api;
 import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -45,6 +46,7 @@ final class CatalogEndpoints {
   }
 
   void handleGet(Context context) {
+    Requests.rejectQueryParameters(context);
     context.json(Map.of("items", getCatalog().getItems()));
   }
 

@@ -7,6 +7,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,32 +16,51 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Serves {@code POST /v1/counts}. */
-record CountEndpoint(QueryEngine engine) {
+record CountEndpoint(QueryEngine engine, DisclosurePolicy disclosurePolicy) {
   private static final int MAX_ITEMSET_COUNT = 1000;
   private static final int MAX_ITEMSET_LENGTH = 1000;
-
-  private record CountJson(List<String> items, long count, Map<String, Long> siteCounts) {}
 
   void handleCounts(Context context) throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = RequestParameters.readBody(context);
     List<List<String>> itemsets = readItemsets(parameters.getRequiredArray("itemsets"));
     Duration timeout = QueryParameters.readTimeout(parameters);
+    var allowLag = parameters.getEnum("allowLag", QueryEngine.AllowLag.NONE);
     parameters.rejectUnknownNames();
     long startMillis = System.currentTimeMillis();
     QueryEngine.ItemsetCounts counts =
-        new ClientConnection(context).awaitResult(engine.countItemsets(itemsets, timeout));
+        new ClientConnection(context)
+            .awaitResult(
+                engine.countItemsets(
+                    new QueryEngine.CountRequest(
+                        itemsets, allowLag, timeout, QueryEngine.Scope.ALL, null)));
 
     Map<String, Long> siteBasketCounts = new TreeMap<>();
-    for (String site : counts.membership().getSites()) {
-      siteBasketCounts.put(site, counts.cut().getPosition(site).getBasketCount());
-    }
+    counts
+        .countsBySite()
+        .forEach((site, values) -> siteBasketCounts.put(site, values.basketCount()));
+    List<String> sites = List.copyOf(siteBasketCounts.keySet());
+    var mask =
+        new SiteCountMask(
+            disclosurePolicy.getDisclosure(context),
+            siteBasketCounts.values().stream().mapToLong(Long::longValue).toArray());
     Map<String, Object> reply =
-        ReplyFields.describeCut(counts.cut(), startMillis, counts.membership());
+        ReplyFields.describeCut(
+            counts.cut(),
+            counts.laggingSites().isEmpty() && counts.unreachableSites().isEmpty()
+                ? startMillis
+                : 0,
+            counts.membership());
+    reply.put("laggingSites", counts.laggingSites());
+    reply.put("unreachableSites", counts.unreachableSites());
     reply.put("siteBasketCounts", siteBasketCounts);
     reply.put(
         "itemsets",
         IntStream.range(0, itemsets.size())
-            .mapToObj(index -> describeCount(itemsets.get(index), index, counts))
+            .mapToObj(index ->
+                describeCounts(
+                    itemsets.get(index),
+                    sites,
+                    mask.maskCounts(getSiteCounts(counts, sites, index))))
             .toList());
     context.json(reply);
   }
@@ -57,11 +77,29 @@ record CountEndpoint(QueryEngine engine) {
     return itemsets;
   }
 
-  private static CountJson describeCount(
-      List<String> items, int index, QueryEngine.ItemsetCounts counts) {
-    Map<String, Long> siteCounts = new TreeMap<>();
-    counts.countsBySite().forEach((site, values) -> siteCounts.put(site, values[index]));
-    long total = siteCounts.values().stream().mapToLong(Long::longValue).sum();
-    return new CountJson(items, total, siteCounts);
+  private static List<CountInterval> getSiteCounts(
+      QueryEngine.ItemsetCounts counts, List<String> sites, int itemsetIndex) {
+    return sites.stream()
+        .map(counts.countsBySite()::get)
+        .map(site -> new CountInterval(site.lower()[itemsetIndex], site.upper()[itemsetIndex]))
+        .toList();
+  }
+
+  private static Map<String, Object> describeCounts(
+      List<String> items, List<String> sites, SiteCountMask.Counts counts) {
+    Map<String, Object> fields = new LinkedHashMap<>(Map.of("items", items));
+    if (counts.total().getWidth() == 0) {
+      fields.put("count", counts.total().lowerBound());
+    } else {
+      fields.put("lowerBound", counts.total().lowerBound());
+      fields.put("upperBound", counts.total().upperBound());
+    }
+    Map<String, Object> siteCounts = new LinkedHashMap<>();
+    for (int site = 0; site < sites.size(); site++) {
+      CountInterval count = counts.bySite().get(site);
+      siteCounts.put(sites.get(site), count.getWidth() == 0 ? count.lowerBound() : count);
+    }
+    fields.put("siteCounts", siteCounts);
+    return fields;
   }
 }

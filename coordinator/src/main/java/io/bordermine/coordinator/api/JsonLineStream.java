@@ -19,7 +19,11 @@ import tools.jackson.databind.json.JsonMapper;
 final class JsonLineStream {
   /** Errors that keep their HTTP status if they occur before the first line. */
   private static final Set<ErrorCode> REFUSALS =
-      Set.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
+      Set.of(
+          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.PERMISSION_DENIED,
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.OVERLOADED);
 
   private final Context context;
 

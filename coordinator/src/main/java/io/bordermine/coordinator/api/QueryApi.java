@@ -28,21 +28,31 @@ public final class QueryApi implements AutoCloseable {
           Thread.ofPlatform().name("result-reclaimer").daemon().factory());
 
   /**
-   * Limits beyond which requests get {@code OVERLOADED}.
+   * Limits beyond which requests are refused.
    *
    * @param maxConcurrentRequests applies to each endpoint separately
    * @param resultMemoryBytes for retained results
    * @param workingMemoryBytes for replies that are being computed or sent
+   * @param minDisclosedCount the lowest count that an analyst token is shown
    */
   public record Limits(
       int maxConcurrentRequests,
       long resultMemoryBytes,
       long workingMemoryBytes,
-      Duration resultRetention) {
+      Duration resultRetention,
+      int minDisclosedCount) {
+    public static final int DEFAULT_MIN_DISCLOSED_COUNT = 5;
+
     /** Returns limits that leave half of the heap to the engine. */
     public static Limits createDefault() {
       long heapBytes = Runtime.getRuntime().maxMemory();
-      return new Limits(256, heapBytes / 4, heapBytes / 4, Duration.ofSeconds(60));
+      return new Limits(
+          256, heapBytes / 4, heapBytes / 4, Duration.ofSeconds(60), DEFAULT_MIN_DISCLOSED_COUNT);
+    }
+
+    public Limits withMinDisclosedCount(int count) {
+      return new Limits(
+          maxConcurrentRequests, resultMemoryBytes, workingMemoryBytes, resultRetention, count);
     }
   }
 
@@ -68,13 +78,17 @@ public final class QueryApi implements AutoCloseable {
   }
 
   public void registerRoutes(Routes routes) {
-    var query = new QueryEndpoint(engine, results, catalog::getCatalog, router.localId(), metrics);
-    var watch = new WatchEndpoint(engine, results, catalog::getCatalog);
-    var counts = new CountEndpoint(engine);
+    var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount());
+    var query =
+        new QueryEndpoint(
+            engine, results, disclosure, catalog::getCatalog, router.localId(), metrics);
+    var watch = new WatchEndpoint(engine, results, disclosure, catalog::getCatalog);
+    var counts = new CountEndpoint(engine, disclosure);
     var status = new StatusEndpoint(engine, router);
     var console = new ConsoleEndpoints(router);
     var stored =
-        new ResultEndpoints(results, catalog::getCatalog, router, limits.workingMemoryBytes());
+        new ResultEndpoints(
+            results, catalog::getCatalog, router, disclosure, limits.workingMemoryBytes());
     routes.post(
         "/v1/queries",
         Access.ANALYST,

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 
 /** Serves {@code POST /v1/queries}. */
@@ -33,6 +34,7 @@ final class QueryEndpoint {
 
   private final QueryEngine engine;
   private final ResultStore results;
+  private final DisclosurePolicy disclosurePolicy;
   private final Supplier<ItemCatalog> catalog;
   private final String coordinatorId;
   private final MeterRegistry metrics;
@@ -42,11 +44,13 @@ final class QueryEndpoint {
   QueryEndpoint(
       QueryEngine engine,
       ResultStore results,
+      DisclosurePolicy disclosurePolicy,
       Supplier<ItemCatalog> catalog,
       String coordinatorId,
       MeterRegistry metrics) {
     this.engine = engine;
     this.results = results;
+    this.disclosurePolicy = disclosurePolicy;
     this.catalog = catalog;
     this.coordinatorId = coordinatorId;
     this.metrics = metrics;
@@ -60,7 +64,7 @@ final class QueryEndpoint {
         .register(metrics);
   }
 
-  void handleQuery(Context context) throws IOException {
+  void handleQuery(Context context) throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = RequestParameters.readBody(context);
     Optional<Threshold> threshold = QueryParameters.readThreshold(parameters);
     Execution execution = new Execution(context, parameters);
@@ -68,6 +72,7 @@ final class QueryEndpoint {
     try {
       results.checkCapacity();
       if (threshold.isPresent()) {
+        disclosurePolicy.checkRequest(context, threshold.get(), execution.timeout);
         execution.writeAnswer(execution.awaitExactAnswer(threshold.get(), execution.timeout));
       } else {
         execution.searchTopK();
@@ -103,7 +108,13 @@ final class QueryEndpoint {
       allowLag = parameters.getEnum("allowLag", AllowLag.SLOW);
       exactOnly = parameters.getBoolean("exactOnly");
       includeNames = parameters.getBoolean("names");
-      view = new ResultView(QueryParameters.readFilter(parameters), catalog.get(), topK);
+      ItemCatalog currentCatalog = catalog.get();
+      view =
+          new ResultView(
+              QueryParameters.readFilter(parameters, currentCatalog),
+              currentCatalog,
+              topK,
+              disclosurePolicy.getDisclosure(context));
     }
 
     void searchTopK() {
@@ -113,14 +124,21 @@ final class QueryEndpoint {
       if (view.filter().kind() == ItemsetKind.MAXIMAL) {
         throw Validation.createError("kind 'maximal' requires minSupport or minCount");
       }
+      long lowestMinCount = view.disclosure().minDisclosedCount();
       TopKSearch.findCandidates(
           view.topK(),
           INITIAL_TOP_K_SUPPORT,
+          lowestMinCount,
           threshold -> {
             long remainingMillis = Math.max(1, timeout.minus(getElapsedTime()).toMillis());
             Answer answer = awaitExactAnswer(threshold, Duration.ofMillis(remainingMillis));
+            if (answer.minCount() < lowestMinCount) {
+              answer =
+                  awaitExactAnswer(
+                      new Threshold.MinCount(lowestMinCount), Duration.ofMillis(remainingMillis));
+            }
             ItemsetSelection matches = view.selectMatches(ResultStore.toItemsets(answer));
-            if (TopKSearch.isComplete(view.topK(), matches)) {
+            if (TopKSearch.isComplete(view.topK(), lowestMinCount, matches)) {
               writeAnswer(answer);
             }
             return matches;
@@ -139,7 +157,11 @@ final class QueryEndpoint {
           if (answer != null && answer.isExact()) {
             return answer;
           }
-          if (answer != null && (!answered || results.ensureCapacity())) {
+          // An older cut may have too few baskets for a support that the exact cut permits.
+          if (answer != null
+              && view.disclosure()
+                  .permitsThreshold(answer.minCount(), answer.cut().getBasketCount())
+              && (!answered || results.ensureCapacity())) {
             writeAnswer(answer);
           }
         }
@@ -149,8 +171,14 @@ final class QueryEndpoint {
     }
 
     void writeAnswer(Answer answer) {
+      view.disclosure().checkThreshold(answer.minCount(), answer.cut().getBasketCount());
+      var masked =
+          new FrequentItemsets(
+              view.disclosure().maskTable(answer.itemsets()),
+              answer.cut().getBasketCount(),
+              answer.minCount());
       String resultId = ResultEndpoints.createResultId(coordinatorId);
-      try (var lease = results.addResult(resultId, ResultStore.toItemsets(answer), view)) {
+      try (var lease = results.addResult(resultId, masked, view)) {
         FrequentItemsets itemsets = lease.loadItemsets();
         ItemsetSelection matches = view.selectMatches(itemsets);
         ItemsetSelection listed = view.keepTop(matches);
@@ -162,7 +190,9 @@ final class QueryEndpoint {
         if (!answer.isExact()) {
           line.put(
               "unlistedUpperBound",
-              Math.max(answer.unlistedUpperBound(), matches.getUpperBoundOutside(listed)));
+              Math.max(
+                  view.disclosure().maskUpperBound(answer.unlistedUpperBound()),
+                  matches.getUpperBoundOutside(listed)));
         }
         ResultColumns page =
             ResultColumns.ofItemsets(

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.RuleMeasure;
@@ -9,13 +10,14 @@ import io.bordermine.core.analysis.RuleQuery;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Reads the groups of parameters that several endpoints take. */
 final class QueryParameters {
-  private static final int DEFAULT_TIMEOUT_MILLIS = 300_000;
+  static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
 
   private QueryParameters() {}
 
@@ -32,19 +34,26 @@ final class QueryParameters {
   }
 
   static Duration readTimeout(RequestParameters parameters) {
-    return Duration.ofMillis(parameters.getInt("timeoutMs", 1, DEFAULT_TIMEOUT_MILLIS));
+    return Duration.ofMillis(parameters.getInt("timeoutMs", 1, (int) DEFAULT_TIMEOUT.toMillis()));
   }
 
-  static ItemsetFilter readFilter(RequestParameters parameters) {
+  static ItemsetFilter readFilter(RequestParameters parameters, ItemCatalog catalog) {
     return new ItemsetFilter(
         parameters.getEnum("kind", ItemsetKind.ALL),
         parameters.getInt("minLength", 1, 1),
         parameters.getInt("maxLength", 1, Integer.MAX_VALUE),
         parameters.getStrings("include"),
         parameters.getStrings("exclude"),
-        parameters.getStrings("includeCategory"),
-        parameters.getStrings("excludeCategory"),
+        readCategories(parameters, "includeCategory", catalog),
+        readCategories(parameters, "excludeCategory", catalog),
         parameters.findText("search").orElse(""));
+  }
+
+  private static List<String> readCategories(
+      RequestParameters parameters, String name, ItemCatalog catalog) {
+    List<String> categories = parameters.getStrings(name);
+    categories.forEach(category -> catalog.checkCategory(name, category));
+    return categories;
   }
 
   static RuleQuery readRuleQuery(RequestParameters parameters, int offset, int limit) {

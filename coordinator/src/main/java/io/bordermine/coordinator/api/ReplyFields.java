@@ -20,6 +20,7 @@ final class ReplyFields {
   static Map<String, Object> describeAnswer(Answer answer) {
     Map<String, Object> fields =
         describeCut(answer.cut(), answer.cutTimeMillis(), answer.membership());
+    fields.put("basketCount", answer.basketCount());
     fields.put("minCount", answer.minCount());
     fields.put("laggingSites", answer.laggingSites());
     fields.put("unreachableSites", answer.unreachableSites());

@@ -6,6 +6,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.RuleQuery;
+import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -51,7 +52,7 @@ final class RequestParameters {
   }
 
   static RequestParameters readBody(Context context, int maxBytes) throws IOException {
-    if (!context.queryParamMap().isEmpty()) {
+    if (!Requests.getQueryParameters(context).isEmpty()) {
       throw createError(context.path() + " takes its parameters in the JSON body, not in the URL");
     }
     byte[] body = context.bodyInputStream().readNBytes(maxBytes + 1);
@@ -70,8 +71,7 @@ final class RequestParameters {
 
   static RequestParameters readUrl(Context context) {
     ObjectNode fields = JSON.createObjectNode();
-    context
-        .queryParamMap()
+    Requests.getQueryParameters(context)
         .forEach((name, values) ->
             fields.set(name, JSON.valueToTree(values.size() == 1 ? values.getFirst() : values)));
     return new RequestParameters("the URL", fields);

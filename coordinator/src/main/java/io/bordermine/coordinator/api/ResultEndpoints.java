@@ -10,6 +10,7 @@ import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.RuleTable;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
+import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.Header;
@@ -35,6 +36,7 @@ final class ResultEndpoints {
   private final ResultStore results;
   private final Supplier<ItemCatalog> catalog;
   private final LeaderRouter router;
+  private final DisclosurePolicy disclosurePolicy;
   private final SharedNdjsonWriter sharedWriter;
   private final ResourceLimit itemsetMemory;
   private final ResourceLimit ruleMemory;
@@ -47,10 +49,12 @@ final class ResultEndpoints {
       ResultStore results,
       Supplier<ItemCatalog> catalog,
       LeaderRouter router,
+      DisclosurePolicy disclosurePolicy,
       long workingMemoryBytes) {
     this.results = results;
     this.catalog = catalog;
     this.router = router;
+    this.disclosurePolicy = disclosurePolicy;
     // Separate budgets, so that one kind of request cannot exhaust the memory of another.
     sharedWriter = new SharedNdjsonWriter(workingMemoryBytes / 4);
     itemsetMemory = new ResourceLimit(workingMemoryBytes / 4, "bytes for filtered itemsets");
@@ -91,7 +95,7 @@ final class ResultEndpoints {
     parameters.rejectUnknownNames();
     try (ResultStore.Lease lease = findResult(context);
         ResourceLimit.Reservation memory = itemsetMemory.createReservation()) {
-      ItemsetSelection matches = lease.loadSelection().filter(page.filter(), catalog.get());
+      ItemsetSelection matches = loadSelection(context, lease).filter(page.filter(), catalog.get());
       ItemsetSelection rows = matches.getPage(page.offset(), page.limit());
       memory.resize(rows.isWholeTable() ? 0 : BYTES_PER_ITEMSET * rows.getRowCount());
       long basketCount = rows.getSource().getBasketCount();
@@ -122,7 +126,7 @@ final class ResultEndpoints {
     parameters.rejectUnknownNames();
     try (ResultStore.Lease lease = findResult(context);
         ResourceLimit.Reservation memory = ruleMemory.createReservation()) {
-      ItemsetSelection matches = lease.loadSelection().filter(page.filter(), catalog.get());
+      ItemsetSelection matches = loadSelection(context, lease).filter(page.filter(), catalog.get());
       RuleTable rules = generateRules(matches, query, new ClientConnection(context), memory);
       ResultColumns columns = ResultColumns.ofRules(rules, page.nameCatalog());
       page.format().write(columns, openResponse(context, page.format()));
@@ -150,13 +154,24 @@ final class ResultEndpoints {
     }
   }
 
+  private ItemsetSelection loadSelection(Context context, ResultStore.Lease lease) {
+    ItemsetSelection selection = lease.loadSelection();
+    disclosurePolicy
+        .getDisclosure(context)
+        .checkResult(
+            selection.getSource().getMinCount(),
+            selection.getSource().getTable().bounds() == null,
+            lease.getView().disclosure());
+    return selection;
+  }
+
   private Page readPage(RequestParameters parameters) {
     return new Page(
         parameters.getEnum("format", OutputFormat.NDJSON),
         parameters.getInt("offset", 0, 0),
         parameters.getInt("limit", 0, Integer.MAX_VALUE),
         parameters.getBoolean("names") ? catalog.get() : null,
-        QueryParameters.readFilter(parameters));
+        QueryParameters.readFilter(parameters, catalog.get()));
   }
 
   private ResultStore.Lease findResult(Context context) {
@@ -174,6 +189,6 @@ final class ResultEndpoints {
 
   private static OutputStream openResponse(Context context, OutputFormat format)
       throws IOException {
-    return context.contentType(format.getContentType()).res().getOutputStream();
+    return Requests.openDownload(context, format.getContentType());
   }
 }

@@ -96,6 +96,10 @@ final class ResultStore {
       updateLeaseCount(result, 1);
     }
 
+    ResultView getView() {
+      return result.view;
+    }
+
     /** Returns all frequent itemsets of the answer. */
     FrequentItemsets loadItemsets() {
       try {

@@ -10,7 +10,7 @@ import io.bordermine.core.analysis.ItemsetSelection;
  *
  * @param catalog the catalog at the time of the request, so that its result never changes
  */
-record ResultView(ItemsetFilter filter, ItemCatalog catalog, int topK) {
+record ResultView(ItemsetFilter filter, ItemCatalog catalog, int topK, Disclosure disclosure) {
   static final int NO_TOP_K = 0;
 
   ItemsetSelection selectMatches(FrequentItemsets itemsets) {

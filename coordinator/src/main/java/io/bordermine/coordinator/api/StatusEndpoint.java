@@ -3,7 +3,9 @@ package io.bordermine.coordinator.api;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Cut;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
+import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,11 +29,14 @@ record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
       String node, long epoch, boolean serving, long sequence, long silenceMs, String problem) {}
 
   void handleStatus(Context context) throws InterruptedException, ExecutionException {
+    Requests.rejectQueryParameters(context);
     EngineStatus status = new ClientConnection(context).awaitResult(engine.getStatus());
     Map<String, Object> reply = new LinkedHashMap<>(Map.of("coordinator", router.localId()));
     reply.put("coordinatorUrls", new TreeMap<>(router.urlsById()));
     reply.putAll(
         ReplyFields.describeCut(status.published(), status.cutTimeMillis(), status.membership()));
+    reply.put("basketCount", countLatestBaskets(status));
+    reply.put("publishedBasketCount", status.published().getBasketCount());
     reply.put("activeQueryCount", status.activeQueryCount());
     reply.put("tiers", status.tiers());
     reply.put(
@@ -40,6 +45,17 @@ record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
         "sites",
         status.sites().stream().map(site -> describeSite(site, status.published())).toList());
     context.json(reply);
+  }
+
+  /** Includes the writes that the sites have reported and no answer has published yet. */
+  static long countLatestBaskets(EngineStatus status) {
+    return status.sites().stream()
+        .mapToLong(site -> countLatestBaskets(site, status.published()))
+        .sum();
+  }
+
+  private static long countLatestBaskets(EngineStatus.SiteStatus site, Cut published) {
+    return SitePosition.max(site.latest(), published.getPosition(site.site())).getBasketCount();
   }
 
   private static Map<String, Object> describeSet(EngineStatus.FrequentSetStatus set) {
@@ -59,7 +75,7 @@ record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
         site.health().name().toLowerCase(Locale.ROOT),
         published.getPosition(site.site()).sequence(),
         site.latest().sequence(),
-        site.latest().getBasketCount(),
+        countLatestBaskets(site, published),
         site.blockingReason(),
         site.copies().stream().map(StatusEndpoint::describeCopy).toList());
   }

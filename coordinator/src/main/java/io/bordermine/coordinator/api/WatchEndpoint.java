@@ -16,6 +16,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +24,23 @@ import org.jspecify.annotations.Nullable;
  * Serves {@code POST /v1/watch}. A resume token is the fingerprint of the client's set, so any
  * coordinator can tell that the set is unchanged. It is also the id under which that set is stored.
  */
-record WatchEndpoint(QueryEngine engine, ResultStore results, Supplier<ItemCatalog> catalog) {
+record WatchEndpoint(
+    QueryEngine engine,
+    ResultStore results,
+    DisclosurePolicy disclosurePolicy,
+    Supplier<ItemCatalog> catalog) {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
 
-  void handleWatch(Context context) throws IOException {
+  void handleWatch(Context context) throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = RequestParameters.readBody(context);
     var threshold = QueryParameters.readThreshold(parameters);
+    ItemCatalog currentCatalog = catalog.get();
     ResultView view =
-        new ResultView(QueryParameters.readFilter(parameters), catalog.get(), ResultView.NO_TOP_K);
+        new ResultView(
+            QueryParameters.readFilter(parameters, currentCatalog),
+            currentCatalog,
+            ResultView.NO_TOP_K,
+            disclosurePolicy.getDisclosure(context));
     boolean includeNames = parameters.getBoolean("names");
     String resumeToken = parameters.findText("resumeToken").orElse("");
     parameters.rejectUnknownNames();
@@ -44,6 +54,7 @@ record WatchEndpoint(QueryEngine engine, ResultStore results, Supplier<ItemCatal
     results.checkCapacity();
     JsonLineStream stream = new JsonLineStream(context);
     try (var subscription = new Subscription(stream, view, includeNames, resumeToken)) {
+      disclosurePolicy.checkRequest(context, threshold.get(), QueryParameters.DEFAULT_TIMEOUT);
       subscription.streamChanges(threshold.get(), new ClientConnection(context));
     } catch (RuntimeException e) {
       stream.writeError(ErrorResponses.toPublicError(e));
@@ -67,16 +78,23 @@ record WatchEndpoint(QueryEngine engine, ResultStore results, Supplier<ItemCatal
       this.view = view;
       this.nameCatalog = includeNames ? view.catalog() : null;
       this.resumeToken = resumeToken;
-      clientSet = results.findResult(resumeToken);
+      clientSet = results.findResult(getSetId(resumeToken));
+    }
+
+    /** An analyst never resumes from the set of an administrator. */
+    private String getSetId(String token) {
+      return token + "_" + view.disclosure().minDisclosedCount();
     }
 
     void streamChanges(Threshold threshold, ClientConnection connection) {
       AnswerQueue answers = new AnswerQueue();
-      Cancellable watch = engine.watchThreshold(threshold, answers);
+      Cancellable watch =
+          engine.watchThreshold(
+              threshold, QueryEngine.AllowLag.SLOW, QueryEngine.Scope.ALL, answers);
       try {
         while (true) {
           Answer answer = answers.pollAnswer(connection);
-          if (answer != null) {
+          if (answer != null && answer.isExact()) {
             writeChange(answer);
           }
           if (System.nanoTime() - lastLineNanos > HEARTBEAT_INTERVAL.toNanos()) {
@@ -89,6 +107,7 @@ record WatchEndpoint(QueryEngine engine, ResultStore results, Supplier<ItemCatal
     }
 
     private void writeChange(Answer answer) {
+      view.disclosure().checkThreshold(answer.minCount(), answer.cut().getBasketCount());
       FrequentItemsets itemsets = ResultStore.toItemsets(answer);
       ItemsetSelection matches = view.selectMatches(itemsets);
       ItemsetTable current = matches.toTable();
@@ -104,7 +123,7 @@ record WatchEndpoint(QueryEngine engine, ResultStore results, Supplier<ItemCatal
       ItemsetDifference difference =
           ItemsetDifference.compareTables(
               (previous == null ? matches.getPage(0, 0) : previous).toTable(), current);
-      ResultStore.Lease currentSet = results.addResult(fingerprint, itemsets, view);
+      ResultStore.Lease currentSet = results.addResult(getSetId(fingerprint), itemsets, view);
       close();
       clientSet = currentSet;
       resumeToken = fingerprint;

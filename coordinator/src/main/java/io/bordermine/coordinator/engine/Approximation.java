@@ -1,7 +1,8 @@
 package io.bordermine.coordinator.engine;
 
-import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -64,17 +65,16 @@ final class Approximation {
     for (int index = 1; index < totals.length; index++) {
       unlistedBound = Math.max(unlistedBound, isListed[index] ? 0 : widenUpward(totals[index]));
     }
-    int[] rows = PlanItemsets.selectRows(estimates, minCount);
-    long[] lower = new long[rows.length];
-    long[] upper = new long[rows.length];
-    for (int row = 0; row < rows.length; row++) {
-      int tracked = trackedIndexes[rows[row]];
-      lower[row] = tracked == Plan.ABSENT ? 0 : widenDownward(totals[tracked]);
-      upper[row] = tracked == Plan.ABSENT ? untrackedBound : widenUpward(totals[tracked]);
+    long[] lower = new long[estimates.length];
+    long[] upper = new long[estimates.length];
+    for (int index = 1; index < estimates.length; index++) {
+      int tracked = trackedIndexes[index];
+      lower[index] = tracked == Plan.ABSENT ? 0 : widenDownward(totals[tracked]);
+      upper[index] = tracked == Plan.ABSENT ? untrackedBound : widenUpward(totals[tracked]);
     }
+    var snapshot = new CountSnapshot(listed.getPlan(), estimates, lower, upper);
     return new TierSnapshot.Result(
-        listed.getItemsets().createTable(rows, estimates, new ItemsetTable.Bounds(lower, upper)),
-        unlistedBound);
+        new ItemsetListing(snapshot, minCount, new int[0], false), unlistedBound);
   }
 
   private long widenDownward(long count) {

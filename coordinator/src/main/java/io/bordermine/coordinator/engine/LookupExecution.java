@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.ItemNames;
 import io.bordermine.protocol.wire.LookupTask;
@@ -67,18 +68,20 @@ final class LookupExecution extends Execution {
 
   private final class CountCollector implements Call.Handler {
     private final SitePosition[] positions;
-    private final Map<String, long[]> countsBySite = new TreeMap<>();
+    private final Cut countedCut;
+    private final Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>();
 
     CountCollector(SitePosition[] positions) {
       this.positions = positions;
+      this.countedCut = sites.toCut(positions);
     }
 
     @Override
     public void onReply(Reply reply, int[] answeredSites) {
       for (SiteRange range : reply.getRangesList()) {
-        countsBySite.put(
-            range.getSite(),
-            range.getLookupCountsList().stream().mapToLong(Long::longValue).toArray());
+        long[] counts = range.getLookupCountsList().stream().mapToLong(Long::longValue).toArray();
+        long basketCount = countedCut.getPosition(range.getSite()).getBasketCount();
+        countsBySite.put(range.getSite(), new QueryEngine.SiteCounts(counts, counts, basketCount));
       }
       if (countsBySite.size() == sites.size()) {
         continueWith(
@@ -86,7 +89,8 @@ final class LookupExecution extends Execution {
             cut -> {
               request.finish();
               onResult.accept(
-                  new QueryEngine.ItemsetCounts(cut, sites.getMembership(), countsBySite));
+                  new QueryEngine.ItemsetCounts(
+                      cut, sites.getMembership(), countsBySite, List.of(), List.of()));
             });
       }
     }

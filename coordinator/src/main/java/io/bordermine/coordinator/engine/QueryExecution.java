@@ -254,7 +254,7 @@ sealed class QueryExecution extends Execution permits WatchExecution {
             .thenCombine(
                 session.getPublisher().publish(positions, cutTimeMillis),
                 (result, cut) -> {
-                  boolean exact = result.itemsets().bounds() == null;
+                  boolean exact = result.listing().exact();
                   // A site that failed after it had contributed does not affect an exact answer.
                   List<String> named =
                       unreachableSites.stream()
@@ -268,7 +268,10 @@ sealed class QueryExecution extends Execution permits WatchExecution {
                       result.unlistedUpperBound(),
                       laggingSites,
                       named,
-                      result.itemsets());
+                      result.listing(),
+                      cut.getBasketCount(),
+                      false,
+                      QueryEngine.Restriction.NONE);
                 });
     continueWith(
         future,

@@ -1,8 +1,9 @@
 package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.engine.Approximation.Widening;
-import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.protocol.RecentMap;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +17,12 @@ final class TierSnapshot {
 
   private final SessionContext context;
   private final TierCounts counts;
+  private final CountSnapshot totals;
   private final Map<ResultKey, CompletableFuture<Result>> results =
       new RecentMap<>(CACHED_RESULT_COUNT);
 
   /** The itemsets of an answer, and a bound on all others. */
-  record Result(ItemsetTable itemsets, long unlistedUpperBound) {}
+  record Result(ItemsetListing listing, long unlistedUpperBound) {}
 
   private record ResultKey(
       long minCount, @Nullable Widening widening, @Nullable SharedPlan predictedPlan) {}
@@ -28,6 +30,7 @@ final class TierSnapshot {
   TierSnapshot(SessionContext context, TierCounts source) {
     this.context = context;
     this.counts = source.copy();
+    this.totals = new CountSnapshot(counts.getPlan(), counts.getTotals());
   }
 
   SitePosition[] getCut() {
@@ -63,12 +66,10 @@ final class TierSnapshot {
   }
 
   private Result buildExactResult(long minCount) {
-    long[] totals = counts.getTotals();
-    int[] rows = PlanItemsets.selectRows(totals, minCount);
-    if (rows.length > context.settings().maxResultItemsets()) {
+    ItemsetListing listing = ItemsetListing.ofExact(totals, minCount);
+    if (listing.countRows() > context.settings().maxResultItemsets()) {
       throw ResultLimit.createError(List.of(counts), minCount, context.settings());
     }
-    return new Result(
-        counts.getSharedPlan().getItemsets().createTable(rows, totals, null), minCount - 1);
+    return new Result(listing, minCount - 1);
   }
 }

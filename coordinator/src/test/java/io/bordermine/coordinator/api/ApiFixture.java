@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
@@ -7,14 +8,23 @@ import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Cut;
-import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.security.CertificateAuthority;
+import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.security.NodeIdentity;
+import io.bordermine.runtime.security.Token;
 import io.bordermine.server.HttpServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -27,63 +37,142 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The query API on a real socket, in front of an engine that the test controls. */
 final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
+  private static final LeaderRouter SOLE_LEADER =
+      new LeaderRouter("leader", Map.of(), () -> Optional.of("leader"));
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** The listeners of the queries and watches that have not been cancelled. */
   final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
   volatile Consumer<Listener> onSubmit = _ -> {};
+
+  /** The queries that were submitted. */
+  final List<Query> queries = new CopyOnWriteArrayList<>();
+
+  volatile Function<CountRequest, ItemsetCounts> onCount =
+      _ -> {
+        throw new UnsupportedOperationException();
+      };
+
+  /** The basket count of the site's last heartbeat. No cut is published. */
+  volatile long reportedBasketCount;
+
+  /** The role of the following requests to a secured server. */
+  volatile Token.Role role = Token.Role.ANALYST;
+
   private volatile byte[] catalog = {};
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final QueryApi api;
   private final HttpServer server;
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .followRedirects(HttpClient.Redirect.NORMAL)
-          .build();
+  private final HttpClient client;
+  private final Map<Token.Role, String> tokens = new EnumMap<>(Token.Role.class);
 
   ApiFixture(Path directory, QueryApi.Limits limits) throws IOException {
-    this(directory, limits, new LeaderRouter("leader", Map.of(), () -> Optional.of("leader")));
+    this(directory, limits, SOLE_LEADER);
   }
 
   ApiFixture(Path directory, QueryApi.Limits limits, LeaderRouter router) throws IOException {
+    this(directory, limits, router, null);
+  }
+
+  private ApiFixture(
+      Path directory,
+      QueryApi.Limits limits,
+      LeaderRouter router,
+      @Nullable Credentials credentials)
+      throws IOException {
     api = new QueryApi(this, this, router, directory, limits, metrics);
-    server = HttpServer.startOnLoopback(api::registerRoutes);
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    server =
+        new HttpServer(
+            new HttpServer.Options("", "127.0.0.1", 0, credentials, List.of(), registry, () -> ""),
+            api::registerRoutes);
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL);
+    client =
+        (credentials == null ? builder : builder.sslContext(credentials.getSslContext())).build();
+  }
+
+  /** Starts a server with TLS and tokens. */
+  static ApiFixture startSecured(Path directory) throws Exception {
+    var authority = CertificateAuthority.create(directory.resolve("authority"), "test");
+    authority.issueCertificate(
+        directory, "leader", "127.0.0.1", new NodeIdentity("coordinator", Set.of()));
+    var fixture =
+        new ApiFixture(
+            directory.resolve("results"),
+            QueryApi.Limits.createDefault(),
+            SOLE_LEADER,
+            new Credentials(directory, "leader"));
+    for (Token.Role role : List.of(Token.Role.ANALYST, Token.Role.ADMINISTRATOR)) {
+      fixture.tokens.put(role, authority.issueToken(role.toString(), role, ""));
+    }
+    return fixture;
   }
 
   /** Returns the itemsets {i000000}, {i000001}, ... with counts from {@code rowCount} down to 1. */
   static Answer createAnswer(int rowCount, boolean exact) {
-    long[] counts = LongStream.range(0, rowCount).map(row -> rowCount - row).toArray();
-    var table =
-        new ItemsetTable(
-            IntStream.range(0, rowCount).mapToObj("i%06d"::formatted).toArray(String[]::new),
-            IntStream.rangeClosed(0, rowCount).toArray(),
-            IntStream.range(0, rowCount).toArray(),
-            counts,
-            exact ? null : new ItemsetTable.Bounds(new long[rowCount], counts));
-    Cut cut = new Cut(Map.of("site-000", new SitePosition(7, 0, 1_000_000, 0)));
-    Membership membership = Membership.createInitial(cut.positions().keySet());
-    return new Answer(cut, 0, membership, 1, 0, List.of(), List.of(), table);
+    long[] counts =
+        LongStream.rangeClosed(0, rowCount).map(index -> rowCount + 1 - index).toArray();
+    var snapshot =
+        new CountSnapshot(
+            createPlan(rowCount), counts, exact ? counts : new long[rowCount + 1], counts);
+    return createAnswer(new ItemsetListing(snapshot, 1, new int[0], exact), 1_000_000, false);
+  }
+
+  /** Returns a plan of the itemsets {i000000}, {i000001}, ... from index 1 on. */
+  static Plan createPlan(int itemCount) {
+    List<String> names = IntStream.range(0, itemCount).mapToObj("i%06d"::formatted).toList();
+    return Plan.EMPTY.extend(new PlanDelta(0, names, new long[0], new int[0]));
+  }
+
+  /** In a converged answer, the only site is unreachable. */
+  static Answer createAnswer(ItemsetListing listing, long basketCount, boolean converged) {
+    Cut cut = new Cut(Map.of("site-000", new SitePosition(7, 0, basketCount, 0)));
+    List<String> absentSites = converged ? List.of("site-000") : List.of();
+    long minCount = listing.minEstimate();
+    return new Answer(
+        cut,
+        0,
+        Membership.createInitial(cut.positions().keySet()),
+        minCount,
+        minCount - 1,
+        absentSites,
+        absentSites,
+        listing,
+        basketCount,
+        converged,
+        Restriction.NONE);
   }
 
   static List<JsonNode> parseLines(HttpResponse<String> response) {
     return response.body().lines().map(JsonMapper.shared()::readTree).toList();
+  }
+
+  /** Single quotes in {@code expected} stand for double quotes. */
+  static void assertJson(String expected, JsonNode actual) {
+    assertEquals(JsonMapper.shared().readTree(expected.replace('\'', '"')), actual);
   }
 
   static void waitUntil(Callable<Boolean> condition) throws Exception {
@@ -146,6 +235,7 @@ final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
   /** Single quotes in {@code body} stand for double quotes. */
   private HttpRequest createRequest(String method, String target, String body) {
     return HttpRequest.newBuilder(URI.create(getUrl() + target))
+        .header("Authorization", "Bearer " + tokens.getOrDefault(role, "none"))
         .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
         .timeout(TIMEOUT)
         .build();
@@ -153,25 +243,42 @@ final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
 
   @Override
   public Cancellable submitQuery(Query query, Listener listener) {
-    return watchThreshold(query.threshold(), listener);
+    queries.add(query);
+    return watchThreshold(query.threshold(), query.allowLag(), query.scope(), listener);
   }
 
   @Override
-  public Cancellable watchThreshold(Threshold threshold, Listener listener) {
+  public Cancellable watchThreshold(
+      Threshold threshold, AllowLag allowLag, Scope scope, Listener listener) {
     listeners.add(listener);
     onSubmit.accept(listener);
     return () -> listeners.remove(listener);
   }
 
   @Override
-  public CompletableFuture<ItemsetCounts> countItemsets(
-      List<List<String>> itemsets, Duration timeout) {
-    throw new UnsupportedOperationException();
+  public CompletableFuture<ItemsetCounts> countItemsets(CountRequest request) {
+    return CompletableFuture.completedFuture(onCount.apply(request));
   }
 
   @Override
   public CompletableFuture<EngineStatus> getStatus() {
-    throw new UnsupportedOperationException();
+    var site =
+        new EngineStatus.SiteStatus(
+            "site-000",
+            EngineStatus.SiteHealth.HEALTHY,
+            new SitePosition(7, 0, reportedBasketCount, 0),
+            "",
+            true,
+            List.of());
+    return CompletableFuture.completedFuture(
+        new EngineStatus(
+            Membership.createInitial(Set.of(site.site())),
+            Cut.EMPTY,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            List.of(site)));
   }
 
   @Override

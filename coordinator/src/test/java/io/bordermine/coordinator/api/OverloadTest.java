@@ -32,7 +32,7 @@ class OverloadTest {
   private ApiFixture startServer(int maxConcurrentRequests, Duration retention) throws Exception {
     return new ApiFixture(
         directory.resolve("results"),
-        new QueryApi.Limits(maxConcurrentRequests, MEMORY_BYTES, 4L * MEMORY_BYTES, retention));
+        new QueryApi.Limits(maxConcurrentRequests, MEMORY_BYTES, 4L * MEMORY_BYTES, retention, 5));
   }
 
   private static void assertOverloaded(HttpResponse<String> response) {
@@ -106,7 +106,7 @@ class OverloadTest {
   @Test
   void clientsThatStopReadingDoNotDelayOthers() throws Exception {
     // Only some of the encoded blocks fit in the working memory.
-    var limits = new QueryApi.Limits(16, 1L << 30, 16L * MEMORY_BYTES, Duration.ofMinutes(5));
+    var limits = new QueryApi.Limits(16, 1L << 30, 16L * MEMORY_BYTES, Duration.ofMinutes(5), 5);
     try (var api = new ApiFixture(directory, limits);
         var executor = Executors.newCachedThreadPool()) {
       String expected = formatRows(300_000);

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import static io.bordermine.coordinator.api.ApiFixture.assertJson;
 import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -24,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 @Timeout(120)
@@ -42,10 +43,6 @@ class QueryApiTest {
   @AfterEach
   void stopServer() {
     api.close();
-  }
-
-  private static void assertJson(String expected, JsonNode actual) {
-    assertEquals(JsonMapper.shared().readTree(expected.replace('\'', '"')), actual);
   }
 
   @Test
@@ -111,6 +108,10 @@ class QueryApiTest {
           POST | counts | {'itemsets': [[]]} | the length of itemsets[0]
           PUT | catalog | {'items': [{'code': 4011}]} | items[0].code
           PUT | catalog | {'items': [{'code': 'a'}, {'code': 'a', 'name': 'b'}]} | code 'a'
+          POST | queries | {'minCount': 1, 'excludeCategory': ['Fruit']} | catalog has no categories
+          POST | queries?limit=%FF | {'minCount': 1} | not percent-encoded UTF-8
+          GET | results/x?include=M%FCsli | `` | not percent-encoded UTF-8
+          GET | status?site=a | `` | takes no URL parameters
           GET | results/x?format=xml | `` | format must be one of
           GET | results/x?limit=1&limit=2 | `` | limit must be one value
           GET | results/x?minLength=3&maxLength=2 | `` | maxLength must be
@@ -122,6 +123,39 @@ class QueryApiTest {
 
     assertEquals(400, response.statusCode(), response.body());
     assertTrue(response.body().contains(expectedMessage), response.body());
+  }
+
+  @Test
+  void rejectsMisspeltCategoryAtEveryEndpoint() throws Exception {
+    api.sendRequest(
+        "PUT",
+        "/v1/catalog",
+        "{'items': [{'code': 'a', 'category': 'Bread'}, {'code': 'b', 'category': 'Drinks'}]}");
+    String result = api.createResult(createAnswer(3, true));
+    for (String name : List.of("includeCategory", "excludeCategory")) {
+      String body = "{'minCount': 1, '" + name + "': ['drink']}";
+      for (var response :
+          List.of(
+              api.sendGet(result + "?" + name + "=drink"),
+              api.sendGet(result + "/rules?" + name + "=drink"),
+              api.sendRequest("POST", "/v1/queries", body),
+              api.sendRequest("POST", "/v1/watch", body))) {
+        assertEquals(400, response.statusCode());
+        assertTrue(
+            response.body().contains(name + " is 'drink'")
+                && response.body().contains("[Drinks, Bread]"),
+            response.body());
+      }
+    }
+  }
+
+  @Test
+  void statusCountsBasketsBeforeAnyCutIsPublished() throws Exception {
+    api.reportedBasketCount = 42;
+    assertJson(
+        "{'basketCount': 42, 'publishedBasketCount': 0}",
+        ((ObjectNode) parseLines(api.sendGet("/v1/status")).getFirst())
+            .retain("basketCount", "publishedBasketCount"));
   }
 
   @Test

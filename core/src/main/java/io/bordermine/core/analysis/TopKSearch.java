@@ -30,9 +30,18 @@ public final class TopKSearch {
    */
   public static ItemsetSelection findCandidates(
       int topK, double initialSupport, Function<Threshold, ItemsetSelection> miner) {
+    return findCandidates(topK, initialSupport, 1, miner);
+  }
+
+  /** Searches no lower than {@code lowestMinCount}, where fewer than {@code topK} may match. */
+  public static ItemsetSelection findCandidates(
+      int topK,
+      double initialSupport,
+      long lowestMinCount,
+      Function<Threshold, ItemsetSelection> miner) {
     ItemsetSelection matches = mineAtOrAbove(initialSupport, miner);
     long tooLargeMinCount = 0;
-    while (!isComplete(topK, matches)) {
+    while (!isComplete(topK, lowestMinCount, matches)) {
       long minCount = matches.getSource().getMinCount();
       if (minCount - tooLargeMinCount <= Math.max(1, minCount / BISECTION_PRECISION)) {
         throw new BordermineException(
@@ -42,7 +51,8 @@ public final class TopKSearch {
                 .formatted(topK, matches.getRowCount(), minCount, tooLargeMinCount));
       }
       double step = Math.pow((double) topK / matches.getRowCount(), 1 / GROWTH_EXPONENT);
-      long next = Math.max(1, (long) (minCount / Math.clamp(step, MIN_STEP, MAX_STEP)));
+      long next =
+          Math.max(lowestMinCount, (long) (minCount / Math.clamp(step, MIN_STEP, MAX_STEP)));
       if (tooLargeMinCount > 0) {
         next = Math.max(next, (tooLargeMinCount + minCount) / 2);
       }
@@ -56,9 +66,12 @@ public final class TopKSearch {
     return matches;
   }
 
-  /** Returns whether exact {@code matches} include the {@code topK} highest at any threshold. */
-  public static boolean isComplete(int topK, ItemsetSelection matches) {
-    return matches.getRowCount() >= topK || matches.getSource().getMinCount() == 1;
+  /**
+   * Returns whether exact {@code matches} include the {@code topK} highest down to {@code
+   * lowestMinCount}.
+   */
+  public static boolean isComplete(int topK, long lowestMinCount, ItemsetSelection matches) {
+    return matches.getRowCount() >= topK || matches.getSource().getMinCount() <= lowestMinCount;
   }
 
   private static ItemsetSelection mineAtOrAbove(

@@ -18,6 +18,7 @@ import io.javalin.http.Header;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,7 +64,10 @@ public final class SiteRoutes {
     routes.delete(
         BATCH_PATH,
         Access.INGESTION,
-        routeToPrimary((site, context) -> site.expireBatch(parseBatchId(context))));
+        routeToPrimary((site, context) -> {
+          Requests.rejectQueryParameters(context);
+          return site.expireBatch(parseBatchId(context));
+        }));
     routes.get("/v1/sites/{site}/log", Access.INGESTION, this::streamLog);
     routes.post(
         "/v1/sites/{site}/clock/confirm",
@@ -113,9 +117,10 @@ public final class SiteRoutes {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE, "site " + site.getSite() + " is not serving: " + state.problem());
     }
-    context.contentType("application/x-ndjson");
+
     JsonGenerator json =
-        NDJSON.createGenerator(ObjectWriteContext.empty(), context.res().getOutputStream());
+        NDJSON.createGenerator(
+            ObjectWriteContext.empty(), Requests.openDownload(context, "application/x-ndjson"));
     for (long sequence = from; sequence <= state.committed().sequence(); sequence++) {
       RecordHeader header = site.getLog().getIndex().getHeader(sequence);
       json.writeStartObject()
@@ -144,12 +149,15 @@ public final class SiteRoutes {
    * Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day.
    */
   private static @Nullable String getSoleParameter(Context context, String expectedName) {
-    for (String name : context.queryParamMap().keySet()) {
-      if (!name.isEmpty() && !name.equals(expectedName)) {
+    Map<String, List<String>> parameters = Requests.getQueryParameters(context);
+    for (String name : parameters.keySet()) {
+      if (!name.equals(expectedName)) {
         throw createParameterError("a parameter name", name, expectedName);
       }
     }
-    return context.queryParam(expectedName);
+    List<String> values = parameters.getOrDefault(expectedName, List.of());
+    Validation.checkArgument(values.size() <= 1, "the parameter " + expectedName + " is repeated");
+    return values.isEmpty() ? null : values.getFirst();
   }
 
   private static String parseBatchId(Context context) {

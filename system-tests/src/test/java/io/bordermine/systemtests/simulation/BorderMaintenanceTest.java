@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -179,7 +181,7 @@ class BorderMaintenanceTest extends SimulatedClusterTest {
     startCluster(SimulatedCluster.Shape.createFlat(2).withAggregators(1));
     client.insertBatch(0, "2x tea jam / rye");
     client.insertBatch(1, "tea jam rye");
-    Map<String, long[]> counts =
+    var counts =
         cluster
             .simulation
             .waitFor(
@@ -187,11 +189,15 @@ class BorderMaintenanceTest extends SimulatedClusterTest {
                     .getLeader()
                     .getEngine()
                     .countItemsets(
-                        List.of(List.of("jam", "tea"), List.of("rye", "tea"), List.of("oil")),
-                        SimulatedCluster.TIMEOUT),
+                        new QueryEngine.CountRequest(
+                            List.of(List.of("jam", "tea"), List.of("rye", "tea"), List.of("oil")),
+                            QueryEngine.AllowLag.NONE,
+                            SimulatedCluster.TIMEOUT,
+                            QueryEngine.Scope.ALL,
+                            null)),
                 SimulatedCluster.TIMEOUT)
             .countsBySite();
-    assertArrayEquals(new long[] {2, 0, 0}, counts.get("site-000"));
-    assertArrayEquals(new long[] {1, 1, 0}, counts.get("site-001"));
+    assertArrayEquals(new long[] {2, 0, 0}, Objects.requireNonNull(counts.get("site-000")).lower());
+    assertArrayEquals(new long[] {1, 1, 0}, Objects.requireNonNull(counts.get("site-001")).upper());
   }
 }

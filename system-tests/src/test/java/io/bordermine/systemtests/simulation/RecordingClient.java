@@ -144,7 +144,8 @@ final class RecordingClient {
   AnswerStream startWatch(QueryEngine engine, Threshold threshold) {
     AnswerStream stream = new AnswerStream(threshold, AllowLag.SLOW);
     List<AnswerStream> watches = watchesByEngine.computeIfAbsent(engine, _ -> new ArrayList<>());
-    Cancellable subscription = engine.watchThreshold(threshold, stream);
+    Cancellable subscription =
+        engine.watchThreshold(threshold, QueryEngine.AllowLag.SLOW, QueryEngine.Scope.ALL, stream);
     watches.add(stream);
     stream.subscription =
         () -> {
@@ -301,7 +302,7 @@ final class RecordingClient {
               cut,
               answer.cut().getBasketCount(),
               answer.minCount(),
-              answer.itemsets().getRowCount(),
+              answer.listing().countRows(),
               answer.unlistedUpperBound(),
               answer.laggingSites(),
               answer.unreachableSites(),

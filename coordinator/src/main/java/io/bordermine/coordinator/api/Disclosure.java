@@ -1,0 +1,85 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Arrays;
+
+/** What one client may see: no count or bound below {@code minDisclosedCount}. */
+record Disclosure(long minDisclosedCount) {
+  static final Disclosure UNRESTRICTED = new Disclosure(1);
+
+  /** A window without baskets has nothing to disclose. */
+  boolean permitsThreshold(long minCount, long basketCount) {
+    return minCount >= minDisclosedCount || basketCount == 0;
+  }
+
+  /**
+   * Fails with {@code PERMISSION_DENIED} unless the threshold {@link #permitsThreshold is
+   * permitted}.
+   */
+  void checkThreshold(long minCount, long basketCount) {
+    if (!permitsThreshold(minCount, basketCount)) {
+      BigDecimal percent =
+          BigDecimal.valueOf(100 * minDisclosedCount)
+              .divide(BigDecimal.valueOf(basketCount), new MathContext(7, RoundingMode.DOWN));
+      throw createDenial(
+          minCount,
+          basketCount < minDisclosedCount
+              ? ""
+              : " (minSupport %s%% of %d baskets)".formatted(percent.toPlainString(), basketCount));
+    }
+  }
+
+  void checkMinCount(long minCount) {
+    if (minCount < minDisclosedCount) {
+      throw createDenial(minCount, "");
+    }
+  }
+
+  /**
+   * Fails if a result that was created under {@code owner} may hold a count that must be masked.
+   */
+  void checkResult(long minCount, boolean exact, Disclosure owner) {
+    if (owner.minDisclosedCount < minDisclosedCount && (!exact || minCount < minDisclosedCount)) {
+      throw new BordermineException(
+          ErrorCode.PERMISSION_DENIED,
+          "this result of an administrator may have counts below minDisclosedCount %d; repeat the query"
+              .formatted(minDisclosedCount));
+    }
+  }
+
+  private BordermineException createDenial(long minCount, String supportHint) {
+    return new BordermineException(
+        ErrorCode.PERMISSION_DENIED,
+        "the threshold is a count of %d, but the lowest that an analyst token may use is minCount %d%s"
+            .formatted(minCount, minDisclosedCount, supportHint));
+  }
+
+  long maskLowerBound(long bound) {
+    return bound < minDisclosedCount ? 0 : bound;
+  }
+
+  long maskUpperBound(long bound) {
+    return Math.max(bound, minDisclosedCount - 1);
+  }
+
+  /** Widens the small bounds of an approximate table. The order of its estimates is kept. */
+  ItemsetTable maskTable(ItemsetTable table) {
+    ItemsetTable.Bounds bounds = table.bounds();
+    if (bounds == null || equals(UNRESTRICTED)) {
+      return table;
+    }
+    return new ItemsetTable(
+        table.itemNames(),
+        table.offsets(),
+        table.items(),
+        Arrays.stream(table.counts()).map(this::maskUpperBound).toArray(),
+        new ItemsetTable.Bounds(
+            Arrays.stream(bounds.lower()).map(this::maskLowerBound).toArray(),
+            Arrays.stream(bounds.upper()).map(this::maskUpperBound).toArray()));
+  }
+}

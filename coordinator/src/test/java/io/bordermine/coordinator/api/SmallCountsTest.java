@@ -1,0 +1,150 @@
+package io.bordermine.coordinator.api;
+
+import static io.bordermine.coordinator.api.ApiFixture.assertJson;
+import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
+import static io.bordermine.coordinator.api.ApiFixture.createPlan;
+import static io.bordermine.coordinator.api.ApiFixture.parseLines;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.runtime.security.Token;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(120)
+class SmallCountsTest {
+  private static final int BASKET_COUNT = 30;
+  private static final CountSnapshot COUNTS =
+      new CountSnapshot(createPlan(4), new long[] {30, 20, 5, 4, 1});
+
+  @AutoClose private final ApiFixture api;
+
+  SmallCountsTest(@TempDir Path directory) throws Exception {
+    api = ApiFixture.startSecured(directory);
+    api.onSubmit = listener -> listener.onAnswer(createExactAnswer(BASKET_COUNT));
+  }
+
+  private Answer createExactAnswer(long basketCount) {
+    long minCount = api.queries.getLast().threshold().getMinCount(basketCount);
+    return createAnswer(ItemsetListing.ofExact(COUNTS, minCount), basketCount, false);
+  }
+
+  private JsonNode runQuery(String body) throws Exception {
+    return parseLines(api.sendRequest("POST", "/v1/queries", body)).getLast();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/queries", "/v1/watch"})
+  void deniesLowThresholdsBeforeMining(String path) throws Exception {
+    for (String body : List.of("{'minCount': 4}", "{'minSupport': 0.13}")) {
+      HttpResponse<String> response = api.sendRequest("POST", path, body);
+      assertEquals(403, response.statusCode());
+      assertTrue(response.body().contains("is minCount 5"), response.body());
+    }
+    assertEquals(
+        List.of(30L),
+        api.queries.stream().map(query -> query.threshold().getMinCount(BASKET_COUNT)).toList());
+  }
+
+  @Test
+  void acceptsTheSuggestedSupportBeforeTheHeartbeatReportsTheBaskets() throws Exception {
+    String message = runQuery("{'minSupport': 0.1}").at("/error/message").asString();
+    assertTrue(message.contains("minSupport 16.66666%"), message);
+    assertEquals(2, runQuery("{'minSupport': '16.66666%'}").get("itemsetCount").asInt());
+  }
+
+  @Test
+  void deniesAnAnswerWhoseBasketsHaveExpiredMeanwhile() throws Exception {
+    api.reportedBasketCount = 1000;
+    assertEquals("PERMISSION_DENIED", runQuery("{'minSupport': 0.1}").at("/error/code").asString());
+    assertEquals(403, api.sendRequest("POST", "/v1/watch", "{'minSupport': 0.1}").statusCode());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30, 10_000})
+  void topKStopsAtTheMinimum(long basketCount) throws Exception {
+    api.onSubmit = listener -> listener.onAnswer(createExactAnswer(basketCount));
+    assertJson(
+        "[{'items': ['i000000'], 'count': 20}, {'items': ['i000001'], 'count': 5}]",
+        runQuery("{'topK': 10}").get("itemsets"));
+    api.role = Token.Role.ADMINISTRATOR;
+    assertEquals(4, runQuery("{'topK': 10}").get("itemsetCount").asInt());
+  }
+
+  @Test
+  void analystCannotDownloadSmallCountsOfAnAdministrator() throws Exception {
+    api.role = Token.Role.ADMINISTRATOR;
+    String low = "/v1/results/" + runQuery("{'minCount': 1}").get("resultId").asString();
+    String high = "/v1/results/" + runQuery("{'minCount': 5}").get("resultId").asString();
+    assertEquals(4, parseLines(api.sendGet(low)).size());
+    api.role = Token.Role.ANALYST;
+    assertEquals(403, api.sendGet(low).statusCode());
+    assertEquals(403, api.sendGet(low + "/rules").statusCode());
+    assertEquals(2, parseLines(api.sendGet(high)).size());
+  }
+
+  @Test
+  void masksTheBoundsOfApproximateAnswers() throws Exception {
+    var snapshot =
+        new CountSnapshot(
+            createPlan(2), new long[] {0, 6, 3}, new long[] {0, 5, 2}, new long[] {0, 9, 7});
+    api.onSubmit =
+        listener ->
+            listener.onAnswer(
+                createAnswer(new ItemsetListing(snapshot, 5, new int[] {2}, false), 30, false));
+    JsonNode answer = api.openStream("/v1/queries", "{'minCount': 5}").next();
+    assertJson(
+        """
+        [{'items': ['i000000'], 'lowerBound': 5, 'upperBound': 9, 'estimate': 6},
+         {'items': ['i000001'], 'lowerBound': 0, 'upperBound': 7, 'estimate': 4}]
+        """,
+        answer.get("itemsets"));
+    assertEquals(
+        answer.get("itemsets").valueStream().toList(),
+        parseLines(api.sendGet("/v1/results/" + answer.get("resultId").asString())));
+  }
+
+  @Test
+  void masksSiteCountsOnlyForAnalysts() throws Exception {
+    long[] large = {90, 0};
+    long[] small = {2, 1};
+    var counts =
+        Map.of(
+            "a",
+            new QueryEngine.SiteCounts(large, large, 900),
+            "b",
+            new QueryEngine.SiteCounts(small, small, 20));
+    api.onCount =
+        _ ->
+            new QueryEngine.ItemsetCounts(
+                Cut.EMPTY, Membership.createInitial(counts.keySet()), counts, List.of(), List.of());
+    String body = "{'itemsets': [['x'], ['y']]}";
+    assertJson(
+        """
+        [{'items': ['x'], 'count': 92, 'siteCounts':
+           {'a': {'lowerBound': 88, 'upperBound': 92}, 'b': {'lowerBound': 0, 'upperBound': 4}}},
+         {'items': ['y'], 'lowerBound': 0, 'upperBound': 4, 'siteCounts':
+           {'a': {'lowerBound': 0, 'upperBound': 4}, 'b': {'lowerBound': 0, 'upperBound': 4}}}]
+        """,
+        api.openStream("/v1/counts", body).next().get("itemsets"));
+    api.role = Token.Role.ADMINISTRATOR;
+    assertJson(
+        "{'items': ['y'], 'count': 1, 'siteCounts': {'a': 0, 'b': 1}}",
+        api.openStream("/v1/counts", body).next().at("/itemsets/1"));
+  }
+}
