@@ -40,14 +40,19 @@ class BorderServiceTest {
   private final Step step = coordinator.extendPlan(Plan.EMPTY, ITEMS);
 
   @Test
-  void onlyProbesReportMissingPublishedPositions() {
+  void onlyProbesOfTheCurrentEpochReportMissingPublishedPositions() {
     SitePosition foreign = new SitePosition(1, first.chainHash() + 1, 10, 0);
     coordinator.assertRefusal(
         RefusalReason.UNKNOWN_POSITION, coordinator.createRefresh(step.plan(), foreign, first));
     coordinator.assertRefusal(
         RefusalReason.UNKNOWN_POSITION, coordinator.createExpansion(step, foreign));
+    Request.Builder probe = createProbe(foreign);
+    probe.getRangesBuilder(0).setEpoch(log.getState().epoch() - 1);
+    coordinator.assertRefusal(RefusalReason.UNKNOWN_POSITION, probe);
     assertEquals(0, log.missingPublishedCount);
-    coordinator.assertRefusal(RefusalReason.UNKNOWN_POSITION, createProbe(foreign));
+    probe = createProbe(foreign);
+    probe.getRangesBuilder(0).setEpoch(log.getState().epoch());
+    coordinator.assertRefusal(RefusalReason.UNKNOWN_POSITION, probe);
     assertEquals(1, log.missingPublishedCount);
   }
 
