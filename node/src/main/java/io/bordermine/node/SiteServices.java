@@ -10,6 +10,7 @@ import io.bordermine.site.SiteNode;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.border.BorderService;
 import io.bordermine.site.border.SharedResources;
+import io.bordermine.site.log.LogSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,24 +42,29 @@ public record SiteServices(List<SiteNode> nodes) {
         .orElse("");
   }
 
-  private static SiteNode createNode(
-      NodeContext context, SiteConfiguration site, long borderBytes, SharedResources shared)
-      throws IOException {
-    ClusterConfiguration cluster = context.cluster();
+  public static SiteSettings createSettings(
+      ClusterConfiguration cluster, String processId, SiteConfiguration site, LogSettings log) {
     SiteAssignment assignment =
         SiteAssignment.newBuilder()
             .setSite(site.id())
             .setPrimary(cluster.createEndpoint(site.primary()))
             .setReplica(cluster.createEndpoint(site.replica()))
             .build();
-    int windowDays = Objects.requireNonNullElse(cluster.settings().windowDays(), 0);
+    return new SiteSettings(
+        cluster.createEndpoint(processId),
+        assignment,
+        site.spares().stream().map(cluster::createEndpoint).toList(),
+        Objects.requireNonNullElse(cluster.settings().windowDays(), 0),
+        cluster.settings().getZoneId(),
+        log);
+  }
+
+  private static SiteNode createNode(
+      NodeContext context, SiteConfiguration site, long borderBytes, SharedResources shared)
+      throws IOException {
     return new SiteNode(
         context.platform().createSiteRuntime(site),
-        new SiteSettings(
-            cluster.createEndpoint(context.processId()),
-            assignment,
-            windowDays,
-            context.tuning().log()),
+        createSettings(context.cluster(), context.processId(), site, context.tuning().log()),
         new BorderService.Settings(
             site.id(), context.processId(), selectParents(context, site), borderBytes, shared),
         context.metrics());

@@ -3,19 +3,53 @@ package io.bordermine.site;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.site.log.LogSettings;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The configuration of one copy of one site.
  *
  * @param node this process; it is a spare unless the assignment names it
  * @param initialAssignment the site and its two nodes at epoch 0
+ * @param initialSpares all other nodes of the site
  * @param windowDays the length of the automatic window; 0 if only clients expire batches
+ * @param timeZone defines the days of the automatic window and of undated batches
  */
 public record SiteSettings(
-    NodeEndpoint node, SiteAssignment initialAssignment, int windowDays, LogSettings log) {
+    NodeEndpoint node,
+    SiteAssignment initialAssignment,
+    List<NodeEndpoint> initialSpares,
+    int windowDays,
+    ZoneId timeZone,
+    LogSettings log) {
 
+  /** Creates the settings of a site in UTC that has no spare. */
   public SiteSettings(NodeEndpoint node, SiteAssignment initialAssignment, int windowDays) {
-    this(node, initialAssignment, windowDays, LogSettings.DEFAULT);
+    this(node, initialAssignment, List.of(), windowDays, ZoneOffset.UTC, LogSettings.DEFAULT);
+  }
+
+  /** Returns the site's nodes in this process's configuration, with this one. */
+  public List<NodeEndpoint> listConfiguredNodes() {
+    return Stream.concat(
+            Stream.of(initialAssignment.getPrimary(), initialAssignment.getReplica()),
+            initialSpares.stream())
+        .toList();
+  }
+
+  /** Returns whether {@code assignment} gives both copies to other nodes. */
+  public boolean isSpareIn(SiteAssignment assignment) {
+    return assignment.hasPrimary()
+        && !assignment.getPrimary().getId().equals(node.getId())
+        && !assignment.getReplica().getId().equals(node.getId());
+  }
+
+  /** Returns the date of a wall-clock reading in the site's time zone. */
+  public LocalDate toDate(long timeMillis) {
+    return LocalDate.ofInstant(Instant.ofEpochMilli(timeMillis), timeZone);
   }
 
   /** Returns whether {@code endpoint} is this process. A node that moves keeps its id. */

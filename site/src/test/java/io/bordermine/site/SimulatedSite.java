@@ -24,6 +24,8 @@ import io.bordermine.site.replication.WriteResult;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -42,6 +44,10 @@ public final class SimulatedSite {
   public final Node replica;
   public final Node spare;
   private final int windowDays;
+  private boolean spareConfigured = true;
+
+  /** Applies to nodes that start later. */
+  public ZoneId timeZone = ZoneOffset.UTC;
 
   /** What a coordinator sends to each starting node; null while none is reachable. */
   public @Nullable SiteAssignment startAssignment;
@@ -57,6 +63,7 @@ public final class SimulatedSite {
   /** Returns a site without a spare whose copies have reconciled. */
   public static SimulatedSite startPair(int windowDays) {
     SimulatedSite site = new SimulatedSite(1, windowDays);
+    site.spareConfigured = false;
     site.startAssignment = createAssignment(0, site.primary, site.replica);
     site.primary.start();
     site.replica.start();
@@ -119,7 +126,9 @@ public final class SimulatedSite {
 
     public void start() {
       SiteAssignment initial = createAssignment(0, primary, replica);
-      var settings = new SiteSettings(getEndpoint(), initial, windowDays, SMALL_LOG);
+      List<NodeEndpoint> spares = spareConfigured ? List.of(spare.getEndpoint()) : List.of();
+      var settings =
+          new SiteSettings(getEndpoint(), initial, spares, windowDays, timeZone, SMALL_LOG);
       runtime = machine.start();
       service = new IngestionService(runtime, settings, new CompositeMeterRegistry());
       service.start();

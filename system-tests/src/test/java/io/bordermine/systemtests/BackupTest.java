@@ -10,6 +10,7 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,34 @@ class BackupTest {
       assertEquals(2, client.runQuery(Map.of("minCount", 1), _ -> {}).basketCount());
       assertTrue(client.insertBatch(SITE, "saved", null, TWO_BASKETS).duplicate());
       assertFalse(client.insertBatch(SITE, "lost", null, TWO_BASKETS).duplicate());
+    }
+  }
+
+  @Test
+  void backupOfAReplacedNodeIsCurrentOrFails(@TempDir Path directory) throws Exception {
+    try (var cluster =
+            ClusterFixture.startCluster(directory, "--sites=1", "--spares", "--no-count-ahead");
+        BordermineClient client = cluster.createClient()) {
+      Path target = directory.resolve("backup");
+      Object[] backup = {
+        "backup", "--cluster=" + cluster.getClusterFile(), "--id", REPLICA, target
+      };
+      client.insertBatch(SITE, "first", null, TWO_BASKETS);
+      cluster.killProcess(REPLICA);
+      client.insertBatch(SITE, "second", null, TWO_BASKETS);
+      Commands.runBordermine(backup).assertFailure(1, "lacks committed sequence 2");
+      assertFalse(Files.exists(target));
+
+      cluster.startProcesses(REPLICA);
+      client.insertBatch(SITE, "third", null, TWO_BASKETS);
+      String output = Commands.runBordermine(backup).assertSuccess();
+      assertTrue(output.contains("sequence 3,"), output);
+
+      for (String processId : List.of(REPLICA, PRIMARY, "site-000-spare")) {
+        cluster.killProcess(processId);
+      }
+      Files.move(target, directory.resolve("earlier-backup"));
+      Commands.runBordermine(backup).assertFailure(1, "is a spare");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.bordermine.cli.backup;
 
+import io.bordermine.site.log.LogBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -20,7 +21,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    selection.copyLog(backupDirectory, selection.resolveLogDirectory());
+    Path target = selection.resolveLogDirectory();
+    selection.printTail(
+        LogBackup.copyLog(selection.resolveSite(), backupDirectory, target), target);
     return 0;
   }
 }

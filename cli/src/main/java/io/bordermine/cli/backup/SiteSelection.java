@@ -4,8 +4,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.SiteConfiguration;
-import io.bordermine.site.log.LogBackup;
-import java.io.IOException;
+import io.bordermine.node.process.NodeBackup;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +38,19 @@ final class SiteSelection {
         clusterFile.toAbsolutePath().resolveSibling(process.dataDirectory()), resolveSite());
   }
 
-  /** Copies the site's log and prints where it ends. */
-  void copyLog(Path source, Path target) throws IOException {
-    String siteId = resolveSite();
-    SitePosition tail = LogBackup.copyLog(siteId, source, target);
+  NodeBackup createBackup() {
+    return new NodeBackup(ClusterConfiguration.resolveFile(clusterPath), processId, resolveSite());
+  }
+
+  void printTail(SitePosition tail, Path directory) {
     spec.commandLine()
         .getOut()
         .printf(
             "%s: sequence %d, %d baskets, in %s%n",
-            siteId, tail.sequence(), tail.getBasketCount(), target);
+            resolveSite(), tail.sequence(), tail.getBasketCount(), directory);
   }
 
-  private String resolveSite() {
+  String resolveSite() {
     List<String> hosted =
         ClusterConfiguration.readFile(ClusterConfiguration.resolveFile(clusterPath))
             .listHostedSiteIds(processId);

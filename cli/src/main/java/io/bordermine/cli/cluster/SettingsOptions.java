@@ -14,6 +14,12 @@ final class SettingsOptions {
       description = "Expire batches after D days. Default: only clients expire batches.")
   private @Nullable Integer windowDays;
 
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "Where a day of the window begins, such as Europe/Berlin. Default: UTC.")
+  private @Nullable String timeZone;
+
   @Option(names = "--no-count-ahead", description = "Do not lower the floor in idle time.")
   private boolean noCountAhead;
 
@@ -32,6 +38,7 @@ final class SettingsOptions {
   ClusterSettings applyTo(ClusterSettings current) {
     return new ClusterSettings(
         windowDays == null ? current.windowDays() : windowDays,
+        timeZone == null ? current.timeZone() : timeZone,
         current.countAhead() && !noCountAhead,
         maxResultItemsets == null ? current.maxResultItemsets() : maxResultItemsets,
         alpha == null ? current.alpha() : alpha);

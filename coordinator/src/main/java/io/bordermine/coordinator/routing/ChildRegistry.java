@@ -2,6 +2,7 @@ package io.bordermine.coordinator.routing;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Refusal;
@@ -73,7 +74,7 @@ public final class ChildRegistry {
     assignments
         .apply(status.getSite())
         .filter(assignment ->
-            !status.getProblem().isEmpty()
+            status.getHealth() != CopyHealth.REPLICATING
                 || status.hasNewerAssignment()
                 || status.getInquiryId() != assignment.getInquiryId()
                 || status.getEpoch() != assignment.getEpoch())

@@ -10,6 +10,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,15 @@ final class ClusterState {
 
   Optional<SiteRecord> findSite(String site) {
     return Optional.ofNullable(members.indexes.get(site)).map(members.sites::get);
+  }
+
+  /** Returns the assignment of a member as its nodes receive it, with its published position. */
+  Optional<SiteAssignment> findAssignment(String site) {
+    return Optional.ofNullable(members.indexes.get(site))
+        .map(index ->
+            members.sites.get(index).getAssignment().toBuilder()
+                .setPublished(Positions.encode(positions[index]))
+                .build());
   }
 
   SiteRecord getSite(String site) {

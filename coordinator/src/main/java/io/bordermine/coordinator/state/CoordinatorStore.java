@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.coordinator.ClusterStateStore;
-import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
@@ -174,7 +173,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
 
   @Override
   public Optional<SiteAssignment> findAssignment(String site) {
-    return log.getState().findSite(site).map(SiteRecord::getAssignment);
+    return log.getState().findAssignment(site);
   }
 
   /** Durably replaces the item catalog. Fails with {@code UNAVAILABLE} on a follower. */

@@ -5,6 +5,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
@@ -17,12 +18,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes the membership for administrators, and replaces dead copies by spares. Methods are
+ * Changes the membership for administrators, and replaces failed copies by spares. Methods are
  * thread-safe and do not block. Each returns the membership after its change is durable, and fails
  * with {@code UNAVAILABLE} on a follower.
  */
 public final class MembershipService {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FAILOVER_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final EventLoop loop;
   private final CoordinatorStore store;
@@ -39,9 +41,9 @@ public final class MembershipService {
     leadershipStartNanos = loop.nanoTime();
   }
 
-  /** Starts the periodic search for dead copies. */
+  /** Starts the periodic search for failed copies. */
   public void start() {
-    scheduleCheck();
+    scheduleCheck(CHECK_INTERVAL);
   }
 
   public CompletableFuture<Snapshot> readMembership() {
@@ -120,39 +122,50 @@ public final class MembershipService {
       SiteRecord record, Optional<EngineStatus.SiteStatus> status) {
     return new SiteObservation(
         record,
-        status.map(EngineStatus.SiteStatus::copies).orElse(List.of()),
+        new SiteReports(
+            record.getAssignment().getEpoch(),
+            status.map(EngineStatus.SiteStatus::copies).orElse(List.of()),
+            TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - leadershipStartNanos)),
         status.filter(EngineStatus.SiteStatus::epochVerified).isPresent(),
-        TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - leadershipStartNanos));
+        status.map(EngineStatus.SiteStatus::latest).orElse(SitePosition.ORIGIN));
   }
 
-  private void scheduleCheck() {
+  private void scheduleCheck(Duration delay) {
     loop.schedule(
-        CHECK_INTERVAL,
+        delay,
         () ->
             Tasks.addCallbacks(
                 engine.getStatus(),
                 loop,
-                this::replaceDeadCopies,
+                this::replaceFailedCopies,
                 _ -> {
                   leadershipStartNanos = loop.nanoTime();
-                  scheduleCheck();
+                  scheduleCheck(CHECK_INTERVAL);
                 }));
   }
 
   /** A change that fails is planned again by the next check. */
-  private void replaceDeadCopies(EngineStatus status) {
+  private void replaceFailedCopies(EngineStatus status) {
     ClusterState state = store.getState();
-    CompletableFuture<?>[] changes =
+    List<SiteObservation> observations =
         status.sites().stream()
             .flatMap(site ->
                 state
                     .findSite(site.site())
-                    .flatMap(record ->
-                        createObservation(record, Optional.of(site)).planAutomaticChange())
-                    .map(this::reassignSite)
+                    .map(record -> createObservation(record, Optional.of(site)))
                     .stream())
+            .toList();
+    CompletableFuture<?>[] changes =
+        observations.stream()
+            .flatMap(
+                observation -> observation.planAutomaticChange().map(this::reassignSite).stream())
             .toArray(CompletableFuture<?>[]::new);
+    boolean expectsChange =
+        changes.length > 0 || observations.stream().anyMatch(SiteObservation::expectsChange);
     Tasks.addCallbacks(
-        CompletableFuture.allOf(changes), loop, _ -> scheduleCheck(), _ -> scheduleCheck());
+        CompletableFuture.allOf(changes),
+        loop,
+        _ -> scheduleCheck(expectsChange ? FAILOVER_CHECK_INTERVAL : CHECK_INTERVAL),
+        _ -> scheduleCheck(CHECK_INTERVAL));
   }
 }

@@ -1,16 +1,18 @@
 package io.bordermine.coordinator.state;
 
-import io.bordermine.coordinator.EngineStatus.NodeStatus;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Validation;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +22,10 @@ import org.jspecify.annotations.Nullable;
  * survivor that still serves in it holds every acknowledged operation, and no more can follow. The
  * second makes it the primary of a new replica, with its sequence as the minimum for both.
  *
- * @param leadershipMillis how long this coordinator has led, which is the silence of a node that it
- *     has never heard
+ * @param latest the highest position that this coordinator knows to be committed
  */
 record SiteObservation(
-    SiteRecord record, List<NodeStatus> reports, boolean epochVerified, long leadershipMillis) {
-  /** Longer than a restart, and short enough for writes to resume within 30 s. */
-  private static final long DEAD_SILENCE_MILLIS = 15_000;
-
-  private static final long LIVE_SILENCE_MILLIS = 5_000;
-
+    SiteRecord record, SiteReports reports, boolean epochVerified, SitePosition latest) {
   /** A change of a site from {@code observed} to {@code next}, with its log line. */
   record Reassignment(SiteRecord observed, SiteRecord next, String reason) {}
 
@@ -40,14 +36,19 @@ record SiteObservation(
     if (!epochVerified) {
       return Optional.empty();
     }
-    return planEndOfFreeze().or(this::planReplacementOfDeadCopy).or(this::planRollback);
+    return planEndOfFreeze().or(this::planReplacementOfFailedCopy).or(this::planRollback);
   }
 
   /** Returns whether the site is frozen and an automatic change is about to end that. */
   boolean isReplacementInProgress() {
     return epochVerified
         && record.hasPending()
-        && isLive(record.getPending().getAssignment().getPrimary());
+        && reports.isLive(record.getPending().getAssignment().getPrimary());
+  }
+
+  /** Returns whether an automatic change is likely within seconds. */
+  boolean expectsChange() {
+    return isReplacementInProgress() || createDetector().suspectsFailure();
   }
 
   /** Plans an operator's replacement of {@code nodeId}; empty if it has already been made. */
@@ -83,19 +84,68 @@ record SiteObservation(
       // No role changes, so the node recovers as after any restart.
       return createReassignment(createNextEpoch(changed), "replaced " + summary);
     }
-    if (!isIntact(peer.get())) {
-      throw new BordermineException(
-          ErrorCode.REPLICA_UNAVAILABLE,
-          "node %s may hold the only complete copy, because node %s is not serving or has corrupt batches"
-              .formatted(nodeId, peer.get().getId()),
-          List.of(nodes.site()));
+    SiteNodes target = changed.assignCopies(peer.get(), replacement);
+    if (reports.isIntact(peer.get())) {
+      return planFreeze(target, "replacing " + summary);
     }
-    return planFreeze(changed.assignCopies(peer.get(), replacement), "replacing " + summary);
+    requireLostCopy(nodes.findNode(nodeId).orElseThrow(), peer.get());
+    // No freeze is needed, because a survivor that has not reconciled acknowledges nothing.
+    SiteRecord.Builder next = createNextEpoch(target);
+    if (!epochVerified) {
+      // The verification of the epoch would wait for the lost node even as a spare.
+      next.clearSpares()
+          .addAllSpares(
+              target.spares().stream().filter(node -> !node.getId().equals(nodeId)).toList());
+    }
+    if (latest.sequence() > record.getAssignment().getMinSequence()) {
+      setMinRecord(next, latest);
+    }
+    return createReassignment(next, "replaced lost " + summary);
+  }
+
+  /**
+   * Throws unless an operator may declare the copy on {@code lost} lost while {@code survivor} does
+   * not serve. Nothing can prove that a restarted survivor's disk is current, so this is never
+   * automatic; see journal/copy-replacement.md.
+   */
+  private void requireLostCopy(NodeEndpoint lost, NodeEndpoint survivor) {
+    long knownSequence =
+        reports.nodes().stream()
+            .filter(status -> status.epoch() == getEpoch())
+            .mapToLong(status -> Math.max(status.sequence(), status.report().getStoredSequence()))
+            .reduce(latest.sequence(), Math::max);
+    String cause;
+    if (!reports.hasCurrentReport(survivor, _ -> true) || isRecordOutdated()) {
+      cause = "is not running at epoch " + getEpoch();
+    } else if (reports.hasCurrentReport(survivor, CopyStatus::getCorrupt)) {
+      cause = "has corrupt batches";
+    } else if (!epochVerified && !record.getSparesList().stream().allMatch(reports::isLive)) {
+      cause = "cannot rule out a later epoch unless all spares run";
+    } else if (!reports.hasCurrentReport(
+        survivor,
+        report ->
+            report.hasStoredSequence()
+                && !report.getIncomplete()
+                && report.getLoggedSequence() >= knownSequence)) {
+      cause = "has an empty, old or damaged disk";
+    } else if (reports.getSilenceMillis(lost) < SiteReports.LIVE_SILENCE_MILLIS) {
+      cause =
+          "has restarted, and the two may yet reconcile; if they do not, stop the node and repeat the command after 5 s";
+    } else {
+      return;
+    }
+    throw new BordermineException(
+        ErrorCode.REPLICA_UNAVAILABLE,
+        ("node %s may hold the only complete copy, because node %s %s. Start both nodes,"
+                + " with an empty data directory where a disk is lost")
+            .formatted(lost.getId(), survivor.getId(), cause),
+        List.of(getNodes().site()));
   }
 
   /** An epoch that continued an outdated record could let a former copy overwrite the log. */
   void requireConfirmedEpoch(List<NodeEndpoint> nodes) {
-    if (isRecordOutdated() || !nodes.stream().allMatch(node -> hasCurrentReport(node, _ -> true))) {
+    if (isRecordOutdated()
+        || !nodes.stream().allMatch(node -> reports.hasCurrentReport(node, _ -> true))) {
       throw new BordermineException(
           ErrorCode.REPLICA_UNAVAILABLE,
           "nodes %s must be running at epoch %d"
@@ -105,12 +155,12 @@ record SiteObservation(
   }
 
   private boolean isRecordOutdated() {
-    return reports.stream().anyMatch(report -> report.epoch() > getEpoch());
+    return reports.nodes().stream().anyMatch(report -> report.epoch() > getEpoch());
   }
 
   /** A single coordinator forgets replacements when it loses its disk, but the site does not. */
   private Optional<Reassignment> planAdoption() {
-    return reports.stream()
+    return reports.nodes().stream()
         .map(node -> node.report().getNewerAssignment())
         .filter(newer -> newer.getSite().equals(getNodes().site()) && newer.getEpoch() > getEpoch())
         .max(Comparator.comparingLong(SiteAssignment::getEpoch))
@@ -121,22 +171,13 @@ record SiteObservation(
                 "adopted the assignment that the site reports"));
   }
 
-  private Optional<Reassignment> planReplacementOfDeadCopy() {
-    SiteNodes nodes = getNodes();
-    NodeEndpoint survivor = isIntact(nodes.primary()) ? nodes.primary() : nodes.replica();
-    NodeEndpoint peer = nodes.findPeer(survivor.getId()).orElseThrow();
-    // A survivor without a problem still replicates: its peer has only lost its uplink.
-    if (!isIntact(survivor)
-        || hasCurrentReport(survivor, report -> report.problem().isEmpty())
-        || findReport(peer).map(NodeStatus::silenceMillis).orElse(leadershipMillis)
-            < DEAD_SILENCE_MILLIS) {
-      return Optional.empty();
-    }
-    return findLiveSpare()
-        .flatMap(spare ->
+  private Optional<Reassignment> planReplacementOfFailedCopy() {
+    return createDetector()
+        .findFailure()
+        .flatMap(failure ->
             planFreeze(
-                nodes.assignCopies(survivor, spare),
-                "automatically replacing silent node " + peer.getId()));
+                getNodes().assignCopies(failure.survivor(), failure.spare()),
+                "automatically replacing " + failure.description()));
   }
 
   private Optional<Reassignment> planFreeze(SiteNodes target, String reason) {
@@ -151,31 +192,41 @@ record SiteObservation(
     }
     SiteNodes nodes = getNodes();
     SiteNodes target = SiteNodes.fromRecord(record.getPending());
-    if (record.hasPending() && isIntact(target.primary())) {
-      NodeStatus survivor = findReport(target.primary()).orElseThrow();
+    NodeEndpoint survivor = target.primary();
+    if (record.hasPending() && reports.isIntact(survivor)) {
+      CopyStatus report = reports.findReport(survivor).orElseThrow();
+      SitePosition committed = Positions.decode(report.getCommitted());
       SiteRecord.Builder next = createNextEpoch(target);
-      next.getAssignmentBuilder()
-          .setMinSequence(survivor.sequence())
-          .setMinChainHash(survivor.report().getCommitted().getChainHash())
-          .setMaxSequence(survivor.report().getLoggedSequence());
+      // A replica may have served a record that its primary does not know to be committed.
+      setMinRecord(
+          next,
+          latest.sequence() <= report.getLoggedSequence()
+              ? SitePosition.max(committed, latest)
+              : committed);
       return createReassignment(next, "assigned the replacement");
     }
     // The survivor has restarted or is corrupt, or a coordinator's disk lost the pending change.
-    List<NodeEndpoint> awaited = record.hasPending() ? List.of(target.primary()) : listCopies();
-    return awaited.stream().allMatch(node -> hasCurrentReport(node, _ -> true))
+    List<NodeEndpoint> awaited = record.hasPending() ? List.of(survivor) : listCopies();
+    return awaited.stream().allMatch(node -> reports.hasCurrentReport(node, _ -> true))
         ? createReassignment(createNextEpoch(nodes), "cancelled the replacement")
         : Optional.empty();
+  }
+
+  private static void setMinRecord(SiteRecord.Builder next, SitePosition position) {
+    next.getAssignmentBuilder()
+        .setMinSequence(position.sequence())
+        .setMinChainHash(position.chainHash());
   }
 
   /** If the survivor loses its disk before the new replica has caught up, no write has followed. */
   private Optional<Reassignment> planRollback() {
     SiteAssignment assignment = record.getAssignment();
     if (!listCopies().stream()
-        .allMatch(node -> hasCurrentReport(node, status -> status.report().getIncomplete()))) {
+        .allMatch(node -> reports.hasCurrentReport(node, CopyStatus::getIncomplete))) {
       return Optional.empty();
     }
     return record.getSparesList().stream()
-        .filter(node -> hasCurrentReport(node, report -> !report.report().getIncomplete()))
+        .filter(node -> reports.hasCurrentReport(node, report -> !report.getIncomplete()))
         .findFirst()
         .flatMap(node ->
             createReassignment(
@@ -189,8 +240,7 @@ record SiteObservation(
     SiteAssignment current = record.getAssignment();
     next.getAssignmentBuilder()
         .setMinSequence(current.getMinSequence())
-        .setMinChainHash(current.getMinChainHash())
-        .setMaxSequence(current.getMaxSequence());
+        .setMinChainHash(current.getMinChainHash());
     return next;
   }
 
@@ -211,28 +261,13 @@ record SiteObservation(
   }
 
   private Optional<NodeEndpoint> findLiveSpare() {
-    return record.getSparesList().stream().filter(this::isLive).findFirst();
+    return Stream.concat(
+            createDetector().listUsableSpares().stream(), record.getSparesList().stream())
+        .filter(reports::isLive)
+        .findFirst();
   }
 
-  private boolean isIntact(NodeEndpoint node) {
-    return hasCurrentReport(node, report -> report.serving() && !report.report().getCorrupt());
-  }
-
-  private boolean hasCurrentReport(NodeEndpoint node, Predicate<NodeStatus> condition) {
-    return isLive(node)
-        && findReport(node)
-            .filter(report -> report.epoch() == getEpoch())
-            .filter(condition)
-            .isPresent();
-  }
-
-  private boolean isLive(NodeEndpoint node) {
-    return findReport(node)
-        .filter(report -> report.silenceMillis() < LIVE_SILENCE_MILLIS)
-        .isPresent();
-  }
-
-  private Optional<NodeStatus> findReport(NodeEndpoint node) {
-    return reports.stream().filter(report -> report.node().equals(node.getId())).findFirst();
+  private FailureDetector createDetector() {
+    return new FailureDetector(getNodes(), reports);
   }
 }

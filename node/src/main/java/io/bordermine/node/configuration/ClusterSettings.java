@@ -2,30 +2,51 @@ package io.bordermine.node.configuration;
 
 import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.core.Validation;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that are equal on every host.
  *
  * @param windowDays the length of the automatic window; without it only clients expire batches
+ * @param timeZone the zone of the automatic window's days and of undated batches; UTC if absent
  * @param countAhead whether idle coordinators lower the floor
  * @param alpha overrides the sum of the quotas, as a fraction of the floor count
  */
 public record ClusterSettings(
     @Nullable Integer windowDays,
+    @Nullable String timeZone,
     boolean countAhead,
     int maxResultItemsets,
     @Nullable Double alpha) {
   public static final ClusterSettings DEFAULT =
-      new ClusterSettings(null, true, EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS, null);
+      new ClusterSettings(null, null, true, EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS, null);
 
   public ClusterSettings {
     Validation.checkRange("maxResultItemsets", maxResultItemsets, 1, 100_000_000);
     Validation.checkArgument(
         alpha == null || (alpha > 0 && alpha < 0.95),
         "alpha is " + alpha + ", expected above 0 and below 0.95");
+    parseTimeZone(timeZone);
     if (windowDays != null) {
       Validation.checkRange("windowDays", windowDays, 1, 36_500);
+    }
+  }
+
+  public ZoneId getZoneId() {
+    return parseTimeZone(timeZone);
+  }
+
+  private static ZoneId parseTimeZone(@Nullable String name) {
+    try {
+      return name == null ? ZoneOffset.UTC : ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw Validation.createError(
+          "timeZone is "
+              + name
+              + ", expected a zone such as Europe/Berlin or an offset such as +01:00");
     }
   }
 }

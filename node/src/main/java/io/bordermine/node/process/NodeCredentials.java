@@ -26,19 +26,24 @@ final class NodeCredentials implements Runnable {
     this.credentials = credentials;
   }
 
-  static Credentials loadAndWatch(
-      Path directory, ProcessConfiguration process, List<String> sites, MeterRegistry metrics) {
-    Credentials credentials;
+  static Credentials loadCredentials(
+      Path directory, ProcessConfiguration process, List<String> sites) {
     try {
-      credentials = new Credentials(directory, process.id());
+      var credentials = new Credentials(directory, process.id());
       NodeIdentity identity = NodeIdentity.fromCertificate(credentials.getCertificate());
       Validation.checkArgument(
           identity.role().equals(process.role().toString()) && identity.sites().containsAll(sites),
           "the certificate of %s has role %s and sites %s, expected %s and %s"
               .formatted(process.id(), identity.role(), identity.sites(), process.role(), sites));
+      return credentials;
     } catch (IOException | GeneralSecurityException e) {
       throw Validation.createError("cannot load the credentials in " + directory + ": " + e);
     }
+  }
+
+  static Credentials loadAndWatch(
+      Path directory, ProcessConfiguration process, List<String> sites, MeterRegistry metrics) {
+    Credentials credentials = loadCredentials(directory, process, sites);
     metrics.gauge(
         "bordermine.certificate.expiry.timestamp.seconds",
         credentials,

@@ -39,6 +39,7 @@ public final class NodeProcess {
     PidFile.acquireLock(dataDirectory.resolve("lock"));
     DirectoryIdentity.claimDirectory(
         dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
+    NativeLibraries.loadZstandard(dataDirectory);
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::haltProcess);
     HeapGrowthMonitor.startIfEnabled();
 

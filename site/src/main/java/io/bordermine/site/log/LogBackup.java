@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Copies a log between directories. A backup has the format of the log, so this also restores. */
 public final class LogBackup {
@@ -23,19 +24,20 @@ public final class LogBackup {
    * durable.
    */
   public static SitePosition copyLog(String site, Path source, Path target) throws IOException {
-    if (!Files.isDirectory(source) || listSegmentsAfter(source, "").isEmpty()) {
-      throw new BordermineException(ErrorCode.NOT_FOUND, source + " holds no log");
-    }
-    if (Files.exists(target)) {
-      throw Validation.createError(target + " already exists");
-    }
+    return copyLog(site, source, target, _ -> {});
+  }
+
+  /** Copies a log, unless {@code check} throws for the index of the verified copy. */
+  public static SitePosition copyLog(
+      String site, Path source, Path target, Consumer<LogIndex> check) throws IOException {
+    checkDirectories(source, target);
     Path parent = target.toAbsolutePath().resolveSibling("");
     Disk parentDisk = new FileDisk(parent);
     Path temporary = Files.createTempDirectory(parent, ".partial-");
     Disk disk = new FileDisk(temporary);
     try {
       copySegments(source, temporary);
-      SitePosition tail = verifyLog(site, disk, source);
+      SitePosition tail = verifyLog(site, disk, source, check);
       Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
       parentDisk.syncDirectory();
       return tail;
@@ -46,6 +48,16 @@ public final class LogBackup {
         }
         Files.delete(temporary);
       }
+    }
+  }
+
+  /** Throws unless {@code source} holds a log and {@code target} does not exist. */
+  public static void checkDirectories(Path source, Path target) throws IOException {
+    if (!Files.isDirectory(source) || listSegmentsAfter(source, "").isEmpty()) {
+      throw new BordermineException(ErrorCode.NOT_FOUND, source + " holds no log");
+    }
+    if (Files.exists(target)) {
+      throw Validation.createError(target + " already exists");
     }
   }
 
@@ -79,7 +91,8 @@ public final class LogBackup {
             .toList();
   }
 
-  private static SitePosition verifyLog(String site, Disk disk, Path source) throws IOException {
+  private static SitePosition verifyLog(
+      String site, Disk disk, Path source, Consumer<LogIndex> check) throws IOException {
     try (LogStore store = new LogStore(disk, site, LogSettings.DEFAULT)) {
       store.recoverIndex();
       LogIndex index = store.getIndex();
@@ -88,6 +101,7 @@ public final class LogBackup {
         long sequence = index.isComplete() ? missing.getFirst() : index.getTail().sequence() + 1;
         throw new IOException("record " + sequence + " of the log in " + source + " is corrupt");
       }
+      check.accept(index);
       return index.getTail();
     }
   }

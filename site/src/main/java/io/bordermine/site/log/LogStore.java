@@ -20,7 +20,7 @@ public final class LogStore implements Closeable {
   private final SegmentWriter writer;
   private final Compactor compactor;
   private final GenerationFiles generationFiles;
-  private long generation;
+  private volatile long generation;
 
   public LogStore(Disk disk, String site, LogSettings settings) {
     this.disk = disk;
@@ -118,14 +118,14 @@ public final class LogStore implements Closeable {
     }
   }
 
-  /** Durably empties the log. */
-  public void deleteRecords() throws IOException {
+  /** Durably empties the log. Its segments remain on the disk under other names. */
+  public void archiveRecords() throws IOException {
     synchronized (compactor) {
       writer.sealSegment();
+      files.archiveSegments();
+      generationFiles.writeGeneration(Generation.NONE);
+      generation = 0;
       index.resetEntries(Map.of(), RecordId.ORIGIN);
-      startGeneration(0);
-      files.deleteSegments(files.listSegments().reversed());
-      disk.syncDirectory();
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,5 +138,22 @@ final class SegmentFiles {
       disk.delete(formatName(segment));
       sealedSizes.remove(segment);
     }
+  }
+
+  /** Renames all segments to {@code archive-N-NAME}, with a number that no archive has. */
+  void archiveSegments() throws IOException {
+    List<String> names = disk.listFiles();
+    String prefix =
+        IntStream.iterate(1, number -> number + 1)
+            .mapToObj(number -> "archive-" + number + "-")
+            .filter(candidate -> names.stream().noneMatch(name -> name.startsWith(candidate)))
+            .findFirst()
+            .orElseThrow();
+    LOGGER.warn("{}: the site has abandoned this log's history; archiving it as {}*", site, prefix);
+    for (long segment : listSegments()) {
+      disk.rename(formatName(segment), prefix + formatName(segment));
+      sealedSizes.remove(segment);
+    }
+    disk.syncDirectory();
   }
 }

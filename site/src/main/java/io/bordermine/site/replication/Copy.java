@@ -5,11 +5,35 @@ import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
+import io.bordermine.site.replication.CopyState.Source;
+import java.io.IOException;
 
 /** The parts of a site copy that outlive its role. */
 record Copy(
-    NodeRuntime runtime, SiteSettings settings, LogStore store, DiskQueue queue, CopyState state) {
+    NodeRuntime runtime,
+    SiteSettings settings,
+    LogStore store,
+    DiskQueue queue,
+    CopyState state,
+    ClockReadings clocks) {
   LogIndex getIndex() {
     return store.getIndex();
+  }
+
+  RecordTransfer createTransfer() {
+    return new RecordTransfer(
+        store, settings.log(), records -> runWrite(() -> store.appendRecords(records)));
+  }
+
+  /** Runs a write to the store in the disk queue, and records whether the disk failed it. */
+  void runWrite(DiskQueue.Action write) throws IOException {
+    try {
+      write.run();
+    } catch (IOException e) {
+      String problem = "the last write to the log failed: " + e.getMessage();
+      runtime.loop().execute(() -> state.setProblem(Source.DISK, problem));
+      throw e;
+    }
+    runtime.loop().execute(state::clearDiskProblem);
   }
 }

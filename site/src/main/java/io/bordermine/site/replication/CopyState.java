@@ -1,12 +1,15 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.log.LogIndex;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,11 +17,15 @@ import org.slf4j.LoggerFactory;
 final class CopyState {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyState.class);
 
+  static final String LOST_PEER_REMEDY =
+      "this restarted copy cannot rule out an old disk: start the other copy or, if its machine is lost, name it in `cluster replace-node`";
+
   /** The sources of problems, most severe first. */
   enum Source {
     /** The log lacks a published position. The copy neither serves nor replicates. */
     PUBLISHED_POSITION,
     REPLICATION,
+    PEER,
     DISK,
     CORRUPTION,
     WINDOW
@@ -30,7 +37,10 @@ final class CopyState {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private boolean reconciled;
   private long epoch;
-  private volatile boolean replicating;
+  private volatile CopyHealth stage = CopyHealth.STARTING;
+  private @Nullable CopyHealth peerSilence;
+  private volatile CopyHealth health = CopyHealth.STARTING;
+  private volatile String followedNode = "";
   private volatile State published = new State(null, 0, 0, "recovering the log");
 
   CopyState(String site, LogIndex index) {
@@ -44,7 +54,43 @@ final class CopyState {
   }
 
   boolean isReplicating() {
-    return replicating;
+    return stage == CopyHealth.REPLICATING;
+  }
+
+  CopyHealth getHealth() {
+    return health;
+  }
+
+  /** Returns the copy that this spare has caught up with, or "". */
+  String getFollowedNode() {
+    return followedNode;
+  }
+
+  void setFollowedNode(String node) {
+    if (!node.equals(followedNode)) {
+      followedNode = node;
+      notifyListeners();
+    }
+    publishState();
+  }
+
+  /** Records what the role is doing. {@code problem} says why that permits no write. */
+  void setStage(CopyHealth newStage, String problem) {
+    stage = newStage;
+    setProblem(Source.REPLICATION, problem);
+  }
+
+  /** Records the health that the other copy's silence implies; null while it answers. */
+  void setPeerSilence(@Nullable CopyHealth silence) {
+    peerSilence = silence;
+    setProblem(
+        Source.PEER, silence == CopyHealth.PEER_UNREACHABLE && !reconciled ? LOST_PEER_REMEDY : "");
+  }
+
+  void clearDiskProblem() {
+    if (problems.containsKey(Source.DISK)) {
+      setProblem(Source.DISK, "");
+    }
   }
 
   void addListener(Runnable listener) {
@@ -69,7 +115,7 @@ final class CopyState {
 
   void startEpoch(long newEpoch) {
     epoch = newEpoch;
-    // Only a primary clears this by itself, and the role may have changed.
+    // The disk has just stored the assignment.
     problems.remove(Source.DISK);
     setProblem(Source.PUBLISHED_POSITION, "");
   }
@@ -77,7 +123,6 @@ final class CopyState {
   /** Takes a snapshot of the index and the problems, and calls the listeners if it has changed. */
   void publishState() {
     updateCorruption();
-    replicating = !problems.containsKey(Source.REPLICATION);
     boolean serving = reconciled && !problems.containsKey(Source.PUBLISHED_POSITION);
     SitePosition committed = serving ? index.getPosition(index.getCommitted().sequence()) : null;
     String problem = String.join("; ", problems.values().stream().distinct().toList());
@@ -85,7 +130,9 @@ final class CopyState {
     if (!problem.equals(published.problem())) {
       LOGGER.info("{}: {}", site, problem.isEmpty() ? "healthy" : problem);
     }
-    if (!state.equals(published)) {
+    CopyHealth currentHealth = computeHealth();
+    if (!state.equals(published) || currentHealth != health) {
+      health = currentHealth;
       published = state;
       notifyListeners();
     }
@@ -93,6 +140,15 @@ final class CopyState {
 
   void notifyListeners() {
     listeners.forEach(Runnable::run);
+  }
+
+  private CopyHealth computeHealth() {
+    if (problems.containsKey(Source.PUBLISHED_POSITION)) {
+      return CopyHealth.STOPPED;
+    }
+    return problems.containsKey(Source.DISK)
+        ? CopyHealth.DISK_FAILED
+        : Objects.requireNonNullElse(peerSilence, stage);
   }
 
   private void updateCorruption() {

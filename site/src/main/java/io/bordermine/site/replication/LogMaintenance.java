@@ -1,13 +1,16 @@
 package io.bordermine.site.replication;
 
-import io.bordermine.core.SitePosition;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.RecordId;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compacts and scrubs the log of a serving copy, outside the queue that writes wait in. */
+/**
+ * Compacts and scrubs the log of a serving copy or of a spare that has caught up, outside the queue
+ * that writes wait in.
+ */
 final class LogMaintenance implements Cancellable {
   static final Duration SCRUB_INTERVAL = Duration.ofMinutes(10);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -39,9 +42,9 @@ final class LogMaintenance implements Cancellable {
   }
 
   private void runDueTask() {
-    SitePosition committed = copy.state().getPublished().committed();
+    RecordId committed = copy.getIndex().getCommitted();
     long now = copy.runtime().loop().nanoTime();
-    if (cancelled || committed == null) {
+    if (cancelled || !isLogCurrent()) {
       scheduleCheck();
     } else if (now - lastScrubNanos >= SCRUB_INTERVAL.toNanos()) {
       lastScrubNanos = now;
@@ -52,6 +55,12 @@ final class LogMaintenance implements Cancellable {
     } else {
       scheduleCheck();
     }
+  }
+
+  private boolean isLogCurrent() {
+    return copy.state().getPublished().committed() != null
+        || (!copy.state().getFollowedNode().isEmpty()
+            && copy.getIndex().getCommitted().equals(RecordId.of(copy.getIndex().getTail())));
   }
 
   private void continueCompaction(boolean rewroteSegment) {

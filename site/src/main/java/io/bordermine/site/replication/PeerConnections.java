@@ -4,34 +4,42 @@ import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
-import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.Network;
 import java.util.function.Function;
 
 /** The connections of one service between the nodes of a site. */
 final class PeerConnections {
   static final String REPLICATION = "replication";
-  static final String REPAIR = "repair";
+  static final String FOLLOW = "follow";
+  static final String SURVEY = "survey";
 
   /** Messages above this size are flow-controlled. */
   private static final int BULK_BYTES = 256 << 10;
 
-  private final NodeRuntime runtime;
+  private final Network network;
+  private final EventLoop loop;
   private final String site;
   private final String service;
 
   PeerConnections(Copy copy, String serviceType) {
-    runtime = copy.runtime();
-    site = copy.settings().getSite();
+    this(copy.runtime().network(), copy.runtime().loop(), copy.settings().getSite(), serviceType);
+  }
+
+  PeerConnections(Network network, EventLoop loop, String site, String serviceType) {
+    this.network = network;
+    this.loop = loop;
+    this.site = site;
     service = serviceType + "/" + site;
   }
 
   Connection openConnection(NodeEndpoint peer, Connection.Handler handler) {
     Address address = new Address(peer.getHost(), peer.getNodePort(), service);
-    return runtime.network().connect(address, runtime.loop(), handler);
+    return network.connect(address, loop, handler);
   }
 
   Cancellable acceptConnections(Function<Connection, Connection.Handler> acceptor) {
-    return runtime.network().listen(service, runtime.loop(), acceptor);
+    return network.listen(service, loop, acceptor);
   }
 
   /** Returns whether the peer's certificate permits it to exchange this site's baskets. */

@@ -1,24 +1,24 @@
 package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.site.log.RecordId;
-import io.bordermine.site.replication.CopyState.Source;
 import io.bordermine.site.replication.wire.Exchange;
 import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The primary's side of replication during one epoch: one connection to the replica at a time. */
 final class PrimaryRole implements Cancellable {
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
   private static final int MIN_BYTES_PER_MILLISECOND = 1000;
@@ -31,27 +31,30 @@ final class PrimaryRole implements Cancellable {
   private final WriteQueue writes;
   private final SiteAssignment assignment;
   private final NodeEndpoint replica;
-  private final Cancellable spareRepair;
+  private final Supplier<RecordId> publishedRecord;
+  private final PeerMonitor peerMonitor;
   private @Nullable Session session;
   private Cancellable timer = () -> {};
   private long retryMillis = MIN_RETRY_MILLIS;
 
-  PrimaryRole(Copy copy, WriteQueue writes, SiteAssignment assignment) {
+  PrimaryRole(
+      Copy copy, WriteQueue writes, SiteAssignment assignment, Supplier<RecordId> publishedRecord) {
     this.copy = copy;
     peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     this.writes = writes;
     this.assignment = assignment;
     replica = assignment.getReplica();
     loop = copy.runtime().loop();
-    spareRepair = SpareRepair.startOnPrimary(copy);
-    copy.state().setProblem(Source.REPLICATION, "connecting to replica " + replica.getId());
+    this.publishedRecord = publishedRecord;
+    peerMonitor = new PeerMonitor(copy);
+    copy.state().setStage(CopyHealth.CONNECTING, "connecting to replica " + replica.getId());
     openSession();
   }
 
   @Override
   public void cancel() {
-    spareRepair.cancel();
     closeSession("replication stopped");
+    peerMonitor.cancel();
   }
 
   private void openSession() {
@@ -66,7 +69,7 @@ final class PrimaryRole implements Cancellable {
       session.connection.close();
       session = null;
     }
-    copy.state().setProblem(Source.REPLICATION, problem);
+    copy.state().setStage(CopyHealth.CONNECTING, problem);
     writes.suspendWrites();
   }
 
@@ -76,7 +79,7 @@ final class PrimaryRole implements Cancellable {
   }
 
   private final class Session implements Connection.Handler {
-    private final Reconciler reconciler = new Reconciler(copy, assignment.getMinSequence());
+    private final Reconciler reconciler = new Reconciler(copy, assignment, publishedRecord);
     private final Exchange.Builder exchange =
         Exchange.newBuilder().setPrimaryIncarnation(copy.runtime().random().nextLong());
     private final Connection connection;
@@ -124,6 +127,8 @@ final class PrimaryRole implements Cancellable {
         failSession(reply.getError());
         return;
       }
+      peerMonitor.recordContact();
+      copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
         copy.getIndex().advanceCommitted(replicaTail);
@@ -175,7 +180,7 @@ final class PrimaryRole implements Cancellable {
               + reply.getTransfer().getRepairsCount();
       if (reconciled && recordCount == 0 && !heartbeatDue && !writes.hasUnconfirmedRefusal()) {
         idleReply = reply;
-        setTimer(HEARTBEAT_INTERVAL, this::resumeExchange);
+        setTimer(PeerMonitor.HEARTBEAT_INTERVAL, this::resumeExchange);
       } else {
         sendRequest(request);
       }
@@ -185,8 +190,11 @@ final class PrimaryRole implements Cancellable {
         writes.resumeWrites(reply.getTailSequence(), this::resumeExchange);
         copy.state().setReconciled(true);
       }
-      String problem = reconciled ? "" : "reconciling with replica " + replica.getId();
-      copy.state().setProblem(Source.REPLICATION, problem);
+      if (reconciled) {
+        copy.state().setStage(CopyHealth.REPLICATING, "");
+      } else {
+        copy.state().setStage(CopyHealth.CONNECTING, "reconciling with replica " + replica.getId());
+      }
     }
 
     private void resumeExchange() {
@@ -213,6 +221,9 @@ final class PrimaryRole implements Cancellable {
           .setExchange(exchange)
           .setEpoch(assignment.getEpoch())
           .setPrimaryNode(copy.settings().node().getId());
+      copy.clocks()
+          .estimateTime(ClockReadings.Source.TRUSTED)
+          .ifPresent(request::setTrustedTimeMillis);
       byte[] message = request.build().toByteArray();
       PeerConnections.sendMessage(connection, message);
       writes.startExchange();

@@ -1,5 +1,6 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordId;
@@ -7,29 +8,51 @@ import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
+import java.util.function.Supplier;
 
 /**
  * Decides the primary's next request on one connection. Runs in the disk queue.
  *
  * <p>Where the logs differ, the replica's wins unless its disk is old. Once they are equal, the
  * replica and then the primary persist a generation above both of theirs, so only a replica that
- * has lost data can have the lower one.
+ * has lost data can have the lower one. A generation's upper 32 bits are at least its epoch, so
+ * that it also exceeds those of former copies after the site has been restored.
  */
 final class Reconciler {
+  private final Copy copy;
   private final LogStore store;
   private final LogIndex index;
   private final RecordTransfer transfers;
-  private final long minSequence;
+  private final RecordId minRecord;
+  private final Supplier<RecordId> publishedRecord;
+  private final long epochGeneration;
   private long fetchSequence;
   private long resentCount;
   private long newGeneration;
   private boolean reconciled;
 
-  Reconciler(Copy copy, long minSequence) {
-    this.minSequence = minSequence;
+  Reconciler(Copy copy, SiteAssignment assignment, Supplier<RecordId> publishedRecord) {
+    this.copy = copy;
+    this.publishedRecord = publishedRecord;
+    minRecord = getMinRecord(assignment);
+    epochGeneration = assignment.getEpoch() << Integer.SIZE;
     store = copy.store();
     index = copy.getIndex();
-    transfers = new RecordTransfer(store, copy.settings().log());
+    transfers = copy.createTransfer();
+  }
+
+  static RecordId getMinRecord(SiteAssignment assignment) {
+    return new RecordId(assignment.getMinSequence(), assignment.getMinChainHash());
+  }
+
+  static String describeLostPublication(Copy copy, RecordId published) {
+    return ("the log ends at sequence %d and lacks published sequence %d with chain hash %016x;"
+            + " restore a later backup, or accept the loss with `cluster restore-site %s`")
+        .formatted(
+            copy.getIndex().getTail().sequence(),
+            published.sequence(),
+            published.chainHash(),
+            copy.settings().getSite());
   }
 
   static RecordId getTail(ReplicationReply reply) {
@@ -48,6 +71,9 @@ final class Reconciler {
   }
 
   ReplicationRequest.Builder planRequest(ReplicationReply reply) throws IOException {
+    if (holdsAbandonedHistory(reply)) {
+      return ReplicationRequest.newBuilder().setArchiveLog(true);
+    }
     Transfer received = reply.getTransfer();
     boolean linked = transfers.applyTransfer(received);
     RecordId replicaTail = getTail(reply);
@@ -79,15 +105,25 @@ final class Reconciler {
   private void advanceGeneration(ReplicationReply reply) throws IOException {
     requireRecord(index.getCommitted());
     requireRecord(getCommitted(reply));
-    if (reply.getTailSequence() < minSequence) {
-      throw createLossError(minSequence);
+    requireRecord(minRecord);
+    RecordId published = publishedRecord.get();
+    if (!index.containsRecord(published)) {
+      throw new IOException(describeLostPublication(copy, published));
     }
     if (newGeneration == 0) {
-      newGeneration = Math.max(store.getGeneration(), reply.getGeneration()) + 1;
+      newGeneration =
+          Math.max(epochGeneration, Math.max(store.getGeneration(), reply.getGeneration())) + 1;
     } else {
-      store.startGeneration(newGeneration);
+      copy.runWrite(() -> store.startGeneration(newGeneration));
       reconciled = true;
     }
+  }
+
+  /** A serving primary holds every committed record of the history that a new replica joins. */
+  private boolean holdsAbandonedHistory(ReplicationReply reply) {
+    return reply.getGeneration() < epochGeneration
+        && copy.state().getPublished().committed() != null
+        && !index.containsRecord(getCommitted(reply));
   }
 
   private boolean mustResendLog(ReplicationReply reply) {

@@ -17,6 +17,12 @@ final class RecordTransfer {
   private final LogStore store;
   private final LogIndex index;
   private final int groupBytes;
+  private final Appender appender;
+
+  /** Makes records durable in the store. */
+  interface Appender {
+    void appendRecords(List<LogRecord> records) throws IOException;
+  }
 
   /** A record that may never have reached the other copy is corrupt. */
   static final class UncommittedCorruptionException extends IOException {
@@ -28,7 +34,8 @@ final class RecordTransfer {
     }
   }
 
-  RecordTransfer(LogStore store, LogSettings settings) {
+  RecordTransfer(LogStore store, LogSettings settings, Appender appender) {
+    this.appender = appender;
     this.store = store;
     index = store.getIndex();
     groupBytes = settings.groupBytes();
@@ -36,8 +43,14 @@ final class RecordTransfer {
 
   /** Reads the repairs that {@code received} asks for and, unless it is 0, from a sequence on. */
   Transfer readTransfer(Transfer received, long firstSequence) throws IOException {
+    return readTransfer(received, firstSequence, index.getTail().sequence());
+  }
+
+  /** Reads like {@link #readTransfer(Transfer, long)}, but no record beyond {@code maxSequence}. */
+  Transfer readTransfer(Transfer received, long firstSequence, long maxSequence)
+      throws IOException {
     Transfer.Builder transfer = Transfer.newBuilder();
-    long lastSequence = firstSequence > 0 ? index.getTail().sequence() : Long.MIN_VALUE;
+    long lastSequence = firstSequence > 0 ? maxSequence : Long.MIN_VALUE;
     int size = 0;
     for (long sequence = firstSequence; sequence <= lastSequence && size < groupBytes; sequence++) {
       LogRecord record = store.readRecord(sequence);
@@ -92,7 +105,9 @@ final class RecordTransfer {
         additions.addFirst(record);
       }
     }
-    store.appendRecords(additions);
+    if (!additions.isEmpty()) {
+      appender.appendRecords(additions);
+    }
     if (last != null) {
       index.advanceCommitted(last);
     }

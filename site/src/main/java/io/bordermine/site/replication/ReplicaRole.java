@@ -1,12 +1,12 @@
 package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordId;
-import io.bordermine.site.replication.CopyState.Source;
 import io.bordermine.site.replication.wire.Exchange;
 import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;
@@ -20,6 +20,7 @@ final class ReplicaRole implements Cancellable {
   private final SiteAssignment assignment;
   private final RecordTransfer transfers;
   private final Cancellable listener;
+  private final PeerMonitor peerMonitor;
   private @Nullable Session session;
   private boolean cancelled;
 
@@ -27,7 +28,8 @@ final class ReplicaRole implements Cancellable {
     this.copy = copy;
     peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     this.assignment = assignment;
-    transfers = new RecordTransfer(copy.store(), copy.settings().log());
+    transfers = copy.createTransfer();
+    peerMonitor = new PeerMonitor(copy);
     listener = peers.acceptConnections(Session::new);
     closeSession();
   }
@@ -37,6 +39,7 @@ final class ReplicaRole implements Cancellable {
     cancelled = true;
     listener.cancel();
     closeSession();
+    peerMonitor.cancel();
   }
 
   private void closeSession() {
@@ -45,19 +48,26 @@ final class ReplicaRole implements Cancellable {
       session = null;
     }
     copy.state()
-        .setProblem(Source.REPLICATION, "waiting for primary " + assignment.getPrimary().getId());
+        .setStage(CopyHealth.CONNECTING, "waiting for primary " + assignment.getPrimary().getId());
   }
 
   /** Runs in the disk queue. */
   private ReplicationReply.Builder executeRequest(ReplicationRequest request) throws IOException {
     LogIndex index = copy.getIndex();
+    if (request.getArchiveLog()) {
+      copy.runWrite(copy.store()::archiveRecords);
+    }
     if (!transfers.applyTransfer(request.getTransfer())) {
       throw new IOException("the records do not follow sequence " + index.getTail().sequence());
+    }
+    if (index.isComplete() && !index.containsRecord(Reconciler.getMinRecord(assignment))) {
+      // The log predates the last replacement, so its uncommitted records must not win.
+      index.truncateChain(index.getCommitted().sequence());
     }
     RecordId tail = RecordId.of(index.getTail());
     if (request.getNewGeneration() != 0) {
       index.advanceCommitted(tail);
-      copy.store().startGeneration(request.getNewGeneration());
+      copy.runWrite(() -> copy.store().startGeneration(request.getNewGeneration()));
     }
     return ReplicationReply.newBuilder()
         .setTransfer(transfers.readTransfer(request.getTransfer(), request.getFetchSequence()))
@@ -88,6 +98,7 @@ final class ReplicaRole implements Cancellable {
         if (expected.getNumber() == 1 && request.getExchange().getNumber() == 1) {
           handleFirstRequest(request);
         } else if (session == this && request.getExchange().equals(expected.build())) {
+          peerMonitor.recordContact();
           handleRequest(request);
         }
       } catch (InvalidProtocolBufferException e) {
@@ -124,6 +135,10 @@ final class ReplicaRole implements Cancellable {
     }
 
     private void handleRequest(ReplicationRequest request) {
+      if (request.hasTrustedTimeMillis()) {
+        copy.clocks()
+            .recordTime(ClockReadings.Source.TRUSTED_BY_PRIMARY, request.getTrustedTimeMillis());
+      }
       Exchange exchange = expected.build();
       expected.setNumber(exchange.getNumber() + 1);
       copy.queue()
@@ -132,7 +147,7 @@ final class ReplicaRole implements Cancellable {
               reply -> {
                 if (session == this && request.getReconciled()) {
                   copy.state().setReconciled(true);
-                  copy.state().setProblem(Source.REPLICATION, "");
+                  copy.state().setStage(CopyHealth.REPLICATING, "");
                 } else {
                   copy.state().publishState();
                 }
@@ -146,7 +161,8 @@ final class ReplicaRole implements Cancellable {
     }
 
     private void sendReply(Exchange exchange, ReplicationReply.Builder reply) {
-      PeerConnections.sendMessage(connection, reply.setExchange(exchange).build().toByteArray());
+      reply.setExchange(exchange).setTimeMillis(copy.runtime().loop().currentTimeMillis());
+      PeerConnections.sendMessage(connection, reply.build().toByteArray());
     }
   }
 }

@@ -15,8 +15,10 @@ import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of a site's log, in whichever role it has. */
@@ -26,13 +28,19 @@ public final class ReplicatedLog implements CommittedLog {
   private final WriteQueue writes;
   private final RoleController roles;
   private final LogMaintenance maintenance;
-  private LongConsumer coordinatorTimeListener = _ -> {};
 
   public ReplicatedLog(NodeRuntime runtime, SiteSettings settings) {
     LogStore store = new LogStore(runtime.disk(), settings.getSite(), settings.log());
     index = store.getIndex();
     CopyState state = new CopyState(settings.getSite(), index);
-    copy = new Copy(runtime, settings, store, new DiskQueue(runtime), state);
+    copy =
+        new Copy(
+            runtime,
+            settings,
+            store,
+            new DiskQueue(runtime),
+            state,
+            new ClockReadings(runtime.loop()));
     writes = new WriteQueue(copy);
     roles = new RoleController(copy, writes);
     maintenance = new LogMaintenance(copy);
@@ -81,11 +89,7 @@ public final class ReplicatedLog implements CommittedLog {
 
   /** Returns whether the current assignment gives this node no copy. */
   public boolean isSpare() {
-    SiteAssignment assignment = getAssignment();
-    String node = copy.settings().node().getId();
-    return assignment.hasPrimary()
-        && !assignment.getPrimary().getId().equals(node)
-        && !assignment.getReplica().getId().equals(node);
+    return copy.settings().isSpareIn(getAssignment());
   }
 
   /** Returns whether this copy has a reconciled connection to the other, which writes need. */
@@ -98,8 +102,8 @@ public final class ReplicatedLog implements CommittedLog {
     copy.state().setProblem(Source.WINDOW, problem);
   }
 
-  public void setCoordinatorTimeListener(LongConsumer listener) {
-    coordinatorTimeListener = listener;
+  public ClockReadings getClocks() {
+    return copy.clocks();
   }
 
   @Override
@@ -121,11 +125,8 @@ public final class ReplicatedLog implements CommittedLog {
       return true;
     }
     if (published) {
-      String problem =
-          ("the log ends at sequence %d and lacks published sequence %d with chain hash %016x;"
-                  + " restore the site")
-              .formatted(index.getTail().sequence(), id.sequence(), id.chainHash());
-      copy.state().setProblem(Source.PUBLISHED_POSITION, problem);
+      copy.state()
+          .setProblem(Source.PUBLISHED_POSITION, Reconciler.describeLostPublication(copy, id));
       roles.stopRole();
     }
     return false;
@@ -152,12 +153,33 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
+  public @Nullable ScheduledExpiry findNextExpiry() {
+    SiteSettings settings = copy.settings();
+    if (settings.windowDays() == 0) {
+      return null;
+    }
+    LocalDate tomorrow = settings.toDate(copy.runtime().loop().currentTimeMillis()).plusDays(1);
+    List<Long> sequences =
+        index
+            .findBatchIdsBefore(tomorrow.toEpochDay() - settings.windowDays(), Integer.MAX_VALUE)
+            .stream()
+            .map(index::findInsert)
+            .filter(Objects::nonNull)
+            .map(RecordHeader::getSequence)
+            .filter(sequence -> sequence <= index.getCommitted().sequence())
+            .toList();
+    long timeMillis = tomorrow.atStartOfDay(settings.timeZone()).toInstant().toEpochMilli();
+    return sequences.isEmpty() ? null : new ScheduledExpiry(timeMillis, sequences);
+  }
+
+  @Override
   public void observeCoordinatorTime(long timeMillis) {
-    coordinatorTimeListener.accept(timeMillis);
+    copy.clocks().recordTime(ClockReadings.Source.COORDINATOR, timeMillis);
   }
 
   @Override
   public void describeAssignment(CopyStatus.Builder status) {
+    status.setHealth(copy.state().getHealth()).setFollowedNode(copy.state().getFollowedNode());
     roles.describeAssignment(status.setCorrupt(!index.getMissingPayloads().isEmpty()));
   }
 

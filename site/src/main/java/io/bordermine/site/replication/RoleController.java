@@ -1,5 +1,7 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -7,10 +9,9 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.RecordId;
-import io.bordermine.site.log.StateFile;
-import io.bordermine.site.replication.CopyState.Source;
-import java.io.IOException;
+import io.bordermine.site.replication.wire.NodeReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -20,17 +21,19 @@ import java.util.stream.Stream;
 final class RoleController {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-  /** Assigns no role, and precedes every real assignment. */
-  private static final SiteAssignment UNKNOWN = SiteAssignment.newBuilder().setEpoch(-1).build();
-
   private final Copy copy;
   private final SiteSettings settings;
   private final WriteQueue writes;
-  private final StateFile file;
-  private volatile SiteAssignment stored = UNKNOWN;
+  private final AssignmentFile file;
+  private final NodeSurvey survey;
+  private Cancellable surveyListener = () -> {};
+  private volatile SiteAssignment stored = AssignmentFile.UNKNOWN;
 
-  /** The assignment with the highest epoch that a coordinator has sent to this process. */
-  private SiteAssignment announced = UNKNOWN;
+  /** The assignment with the highest epoch that has been confirmed to this process. */
+  private volatile SiteAssignment announced = AssignmentFile.UNKNOWN;
+
+  /** The highest published position that came with the epoch of {@link #announced}. */
+  private volatile RecordId publishedRecord = RecordId.ORIGIN;
 
   private long coordinatorEpoch = Long.MAX_VALUE;
   private long inquiryId;
@@ -39,7 +42,7 @@ final class RoleController {
 
   private enum Phase {
     UPDATING_DISK,
-    AWAITING_COORDINATOR,
+    AWAITING_CONFIRMATION,
     RUNNING,
     CLOSED
   }
@@ -48,43 +51,94 @@ final class RoleController {
     this.copy = copy;
     this.writes = writes;
     settings = copy.settings();
-    file = new StateFile(copy.runtime().disk(), "assignment");
+    file = new AssignmentFile(copy.runtime().disk());
+    survey = new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), settings.getSite());
   }
 
   void startRecovery() {
+    surveyListener = survey.answerRequests(this::createReport);
     updateDisk(
         "recover the log",
         () -> {
           copy.store().recoverIndex();
-          byte[] content = file.readContent();
-          if (content == null) {
-            return file.exists() ? UNKNOWN : settings.initialAssignment();
-          }
-          return SiteAssignment.parseFrom(content);
+          return file.readAssignment(settings.initialAssignment());
         });
   }
 
+  /** Returns the latest assignment, even if the disk has not stored it. Any thread may call it. */
   SiteAssignment getAssignment() {
-    return stored;
+    return announced.getEpoch() > Math.max(0, stored.getEpoch()) ? announced : stored;
   }
 
-  void announceAssignment(SiteAssignment assignment) {
-    coordinatorEpoch = assignment.getEpoch();
-    if (inquiryId != assignment.getInquiryId()) {
-      inquiryId = assignment.getInquiryId();
+  /** Handles a coordinator's message, which may be a delayed one from a former leader. */
+  void announceAssignment(SiteAssignment message) {
+    coordinatorEpoch = message.getEpoch();
+    if (inquiryId != message.getInquiryId()) {
+      inquiryId = message.getInquiryId();
       copy.state().notifyListeners();
     }
-    if (inquiryId == 0 && supersedesAssignment(assignment, announced)) {
+    if (inquiryId == 0) {
+      adoptAssignment(message);
+    }
+  }
+
+  private void adoptAssignment(SiteAssignment message) {
+    // A restore starts an epoch and discards the published position of the earlier ones.
+    RecordId published = RecordId.of(Positions.decode(message.getPublished()));
+    if (message.getEpoch() > announced.getEpoch()
+        || (message.getEpoch() == announced.getEpoch()
+            && published.sequence() > publishedRecord.sequence())) {
+      publishedRecord = published;
+    }
+    SiteAssignment assignment = message.toBuilder().clearPublished().build();
+    if (supersedesAssignment(assignment, announced)) {
       announced = assignment;
-      if (phase == Phase.AWAITING_COORDINATOR
+      if (settings.isSpareIn(getAssignment())) {
+        copy.state().setReconciled(false);
+      }
+      if (phase == Phase.AWAITING_CONFIRMATION
           || (phase == Phase.RUNNING && supersedesAssignment(assignment, stored))) {
         selectRole();
       }
     }
   }
 
+  private RecordId getPublishedRecord() {
+    return announced.getEpoch() == stored.getEpoch() ? publishedRecord : RecordId.ORIGIN;
+  }
+
+  /** At epoch 0, the stored assignment comes from this node's own configuration. */
+  private SiteAssignment getConfirmedAssignment() {
+    return announced.getEpoch() >= stored.getEpoch() ? announced : stored;
+  }
+
+  /** Returns nothing while the stored epoch is unknown, because the node cannot deny any. */
+  private Optional<NodeReport> createReport() {
+    if (stored.getEpoch() < 0) {
+      return Optional.empty();
+    }
+    RecordId committed = copy.getIndex().getCommitted();
+    return Optional.of(
+        NodeReport.newBuilder()
+            .setNode(settings.node().getId())
+            .setAssignment(getConfirmedAssignment())
+            .setServing(phase == Phase.RUNNING && copy.state().getPublished().committed() != null)
+            .setHealth(copy.state().getHealth())
+            .setCommittedSequence(committed.sequence())
+            .setCommittedHash(committed.chainHash())
+            .build());
+  }
+
   void describeAssignment(CopyStatus.Builder status) {
-    status.setIncomplete(stored.getMinSequence() > 0 && !containsMinRecord(stored));
+    status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
+    boolean hasHistory =
+        copy.store().getGeneration() > 0 || copy.getIndex().getTail().sequence() > 0;
+    if (!status.hasCommitted()
+        && phase != Phase.UPDATING_DISK
+        && hasHistory
+        && copy.getIndex().isComplete()) {
+      status.setStoredSequence(copy.getIndex().getCommitted().sequence());
+    }
     if (stored.getEpoch() > coordinatorEpoch) {
       status.setNewerAssignment(stored);
     }
@@ -110,6 +164,7 @@ final class RoleController {
 
   void close() {
     phase = Phase.CLOSED;
+    surveyListener.cancel();
     stopRole();
   }
 
@@ -119,8 +174,8 @@ final class RoleController {
       persistAssignment(announced);
     } else if (announced.getEpoch() < 0) {
       // An old disk could otherwise pair with a node that has since been replaced.
-      phase = Phase.AWAITING_COORDINATOR;
-      copy.state().setProblem(Source.REPLICATION, "waiting for a coordinator to confirm the epoch");
+      phase = Phase.AWAITING_CONFIRMATION;
+      role = new EpochConfirmation(copy, survey, stored, this::adoptAssignment);
     } else {
       phase = Phase.RUNNING;
       startRole();
@@ -128,25 +183,29 @@ final class RoleController {
   }
 
   private void startRole() {
-
-    // At epoch 0, the stored assignment comes from this node's own configuration.
-    SiteAssignment confirmed = announced.getEpoch() == stored.getEpoch() ? announced : stored;
-    Optional<NodeEndpoint> moved = findMovedEndpoint(confirmed);
+    Optional<NodeEndpoint> moved = findMovedEndpoint(getConfirmedAssignment());
     if (moved.isPresent()) {
       String problem =
           "the membership has node %s at %s:%d; replace-node moves it here"
               .formatted(moved.get().getId(), moved.get().getHost(), moved.get().getNodePort());
-      copy.state().setProblem(Source.REPLICATION, problem);
-    } else if (stored.getFrozen()) {
-      copy.state().setProblem(Source.REPLICATION, "a copy is being replaced");
-    } else if (settings.isLocal(stored.getReplica())) {
-      role = new ReplicaRole(copy, stored);
-    } else if (!settings.isLocal(stored.getPrimary())) {
-      copy.state().setProblem(Source.REPLICATION, "spare");
-      role = SpareRepair.startOnSpare(copy, stored.getPrimary());
+      copy.state().setStage(CopyHealth.STOPPED, problem);
+    } else if (settings.isSpareIn(stored)) {
+      copy.state().setStage(CopyHealth.SPARE, "spare");
+      role = new LogFollower(copy, stored);
     } else {
-      role = new PrimaryRole(copy, writes, stored);
+      List<Cancellable> parts = List.of(new LogFeed(copy), startReplication());
+      role = () -> parts.forEach(Cancellable::cancel);
     }
+  }
+
+  private Cancellable startReplication() {
+    if (stored.getFrozen()) {
+      copy.state().setStage(CopyHealth.FROZEN, "a copy is being replaced");
+      return () -> {};
+    }
+    return settings.isLocal(stored.getReplica())
+        ? new ReplicaRole(copy, stored)
+        : new PrimaryRole(copy, writes, stored, this::getPublishedRecord);
   }
 
   /** Returns the copy that has this node's id and another address. */
@@ -169,33 +228,12 @@ final class RoleController {
     updateDisk(
         "persist epoch " + next.getEpoch(),
         () -> {
-          if (joinsAsReplica) {
-            prepareNewReplica(next);
-          } else if (next.getFrozen() && keepsCopy) {
+          if (next.getFrozen() && keepsCopy) {
             copy.store().verifyPayloads();
           }
-          file.writeContent(next.toByteArray());
+          file.writeAssignment(next);
           return next;
         });
-  }
-
-  /**
-   * Keeps a log that is still complete, because it is the only other copy if the last replica never
-   * caught up. Either way the generation becomes 0, so that the primary's records win.
-   */
-  private void prepareNewReplica(SiteAssignment next) throws IOException {
-    if (next.getMinSequence() > 0
-        && containsMinRecord(next)
-        && copy.getIndex().getCommitted().sequence() <= next.getMaxSequence()) {
-      copy.store().startGeneration(0);
-    } else {
-      copy.store().deleteRecords();
-    }
-  }
-
-  private boolean containsMinRecord(SiteAssignment assignment) {
-    return copy.getIndex()
-        .containsRecord(new RecordId(assignment.getMinSequence(), assignment.getMinChainHash()));
   }
 
   private void updateDisk(String description, DiskQueue.Task<SiteAssignment> task) {
@@ -214,7 +252,7 @@ final class RoleController {
               }
             },
             error -> {
-              copy.state().setProblem(Source.REPLICATION, "cannot " + description + ": " + error);
+              copy.state().setStage(CopyHealth.DISK_FAILED, "cannot " + description + ": " + error);
               copy.runtime().loop().schedule(RETRY_INTERVAL, () -> updateDisk(description, task));
             });
   }

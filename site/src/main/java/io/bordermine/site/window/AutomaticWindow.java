@@ -14,13 +14,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the batches dated {@code windowDays} days before today (UTC) or later. Confined to the
- * site's event loop.
+ * Keeps the batches dated {@code windowDays} days before today, in the site's time zone, or later.
+ * Confined to the site's event loop.
  */
 public final class AutomaticWindow {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -40,11 +39,10 @@ public final class AutomaticWindow {
     this.settings = settings;
     this.log = log;
     loop = runtime.loop();
-    clock = new ClockMonitor(runtime);
+    clock = new ClockMonitor(runtime, log.getClocks());
   }
 
   public void start() {
-    log.setCoordinatorTimeListener(clock::observeCoordinatorTime);
     if (settings.windowDays() > 0) {
       log.addListener(this::loadClock);
       runPeriodicCheck();
@@ -72,18 +70,15 @@ public final class AutomaticWindow {
     return Instant.ofEpochMilli(nowMillis);
   }
 
-  /**
-   * Returns the epoch day of a new batch. Where the clocks disagree, an undated batch gets the
-   * latest of their days, and a date is refused only if it is outside the window by all of them.
-   */
+  /** Returns the epoch day of a new batch, which is today's if {@code date} is null. */
   public int resolveDate(@Nullable LocalDate date) {
-    LongSummaryStatistics days = clock.summarizeDays();
+    long today = settings.toDate(clock.estimateCurrentMillis()).toEpochDay();
     if (date == null) {
-      return Math.toIntExact(days.getMax());
+      return Math.toIntExact(today);
     }
-    long firstDay = days.getMin() - settings.windowDays();
-    // A time zone east of Greenwich is up to one day ahead.
-    long lastDay = days.getMax() + 1;
+    long firstDay = getFirstDay();
+    // A client in a time zone further east is up to one day ahead.
+    long lastDay = today + 1;
     if (settings.windowDays() > 0
         && (date.toEpochDay() < firstDay || date.toEpochDay() > lastDay)) {
       requireLoadedClock();
@@ -98,6 +93,11 @@ public final class AutomaticWindow {
                   LocalDate.ofEpochDay(lastDay)));
     }
     return Math.toIntExact(date.toEpochDay());
+  }
+
+  /** Returns the first day that is inside the window by any of the clocks. */
+  private long getFirstDay() {
+    return settings.toDate(clock.getEarliestMillis()).toEpochDay() - settings.windowDays();
   }
 
   private void requireLoadedClock() {
@@ -135,7 +135,7 @@ public final class AutomaticWindow {
     if (!isPrimary || suspended || !clock.hasCoordinatorTime() || !pendingExpiries.isDone()) {
       return;
     }
-    long firstDay = clock.summarizeDays().getMin() - settings.windowDays();
+    long firstDay = getFirstDay();
     List<String> batchIds = log.getIndex().findBatchIdsBefore(firstDay, EXPIRIES_PER_GROUP);
     if (!batchIds.isEmpty()) {
       CompletableFuture<?>[] expiries =

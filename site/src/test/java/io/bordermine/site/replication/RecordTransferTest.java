@@ -24,7 +24,7 @@ class RecordTransferTest {
     LogStore source = new LogStore(site.primary.disk.mount(), SITE, SMALL_LOG);
     source.recoverIndex();
     byte[] message =
-        new RecordTransfer(source, SMALL_LOG)
+        new RecordTransfer(source, SMALL_LOG, source::appendRecords)
             .readTransfer(Transfer.getDefaultInstance(), 1)
             .toByteArray();
 
@@ -33,7 +33,7 @@ class RecordTransferTest {
       LogStore target = new LogStore(new SimulatedDisk(random).mount(), SITE, SMALL_LOG);
       try {
         Transfer mutated = Transfer.parseFrom(TestBatches.mutateBytes(message, random));
-        new RecordTransfer(target, SMALL_LOG).applyTransfer(mutated);
+        new RecordTransfer(target, SMALL_LOG, target::appendRecords).applyTransfer(mutated);
         assertTrue(source.getIndex().containsRecord(RecordId.of(target.getIndex().getTail())));
         assertTrue(target.getIndex().getTail().sequence() == 0 || target.getIndex().hasPayload(1));
       } catch (IOException e) {

@@ -4,14 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.ErrorCode;
+import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.site.CommittedLog.ScheduledExpiry;
 import io.bordermine.site.SimulatedSite;
+import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.replication.WriteResult;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +77,7 @@ class AutomaticWindowTest {
     for (int[] hours : new int[][] {{9000, 0}, {-9000, 0}, {0, 9000}, {0, -9000}}) {
       setClocks(hours[0], hours[1]);
       assertTrue(site.primary.getProblem().contains("suspended"), site.primary.getProblem());
+      site.assertRefused(ErrorCode.OUTSIDE_WINDOW, insertBatch("future", 100));
       site.insertBatch("undated" + hours[0] + hours[1]);
       site.waitFor(insertBatch("dated" + hours[0] + hours[1], 0));
     }
@@ -102,6 +107,119 @@ class AutomaticWindowTest {
     site.runSeconds(2);
     assertEquals(300, getExpiredIds().size());
     assertEquals("", site.primary.getProblem());
+  }
+
+  @Test
+  void oneWrongClockMisdatesNoBatch() {
+    for (int windowDays : new int[] {0, 90}) {
+      for (int hours : new int[] {87_600, 30, -30, -87_600}) {
+        site = SimulatedSite.startPair(windowDays);
+        site.runSeconds(60);
+        for (Node node : List.of(site.primary, site.replica)) {
+          node.machine.setClockSkew(Duration.ofHours(hours));
+          site.runSeconds(12);
+          assertDatedToday("no-coordinator-" + node.machine.getHost());
+          node.machine.setClockSkew(Duration.ZERO);
+        }
+        setClocks(0, hours);
+        assertDatedToday("coordinator");
+        setClocks(hours, 0);
+        assertDatedToday("primary");
+        site.primary.restartWith(SimulatedDisk::wipe);
+        setClocks(hours, 0);
+        assertDatedToday("new-primary");
+      }
+    }
+  }
+
+  @Test
+  void copiesThatBothStartWithAResetClockMisdateNoBatch() {
+    setClocks(0, 0);
+    restartSiteAfterHours(-87_600);
+    assertDatedToday("no-coordinator");
+    setClocks(-87_600, 0);
+    assertDatedToday("coordinator");
+  }
+
+  @Test
+  void expiryResumesAfterAShutdownIfTheCoordinatorsClockAgrees() {
+    site.waitFor(insertBatch("oldest", -90));
+    setClocks(0, 0);
+    restartSiteAfterHours(96);
+    assertTrue(
+        site.primary.getProblem().contains("coordinator's clock"), site.primary.getProblem());
+    setClocks(96, 0);
+    assertEquals(List.of(), getExpiredIds());
+    setClocks(96, 96);
+    assertEquals(List.of("oldest"), getExpiredIds());
+    assertEquals("", site.primary.getProblem());
+  }
+
+  @Test
+  void restartDoesNotTurnAJumpIntoAShutdown() {
+    site.waitFor(insertBatch("oldest", -90));
+    setClocks(0, 0);
+    setClocks(96, 96);
+    restartSiteAfterHours(96);
+    setClocks(96, 96);
+    assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
+    assertEquals(List.of(), getExpiredIds());
+  }
+
+  @Test
+  void promotedReplicaNeedsNoSecondConfirmation() {
+    setClocks(0, 0);
+    restartSiteAfterHours(2400);
+    setClocks(2400, 2400);
+    assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
+    site.waitFor(site.primary.getService().confirmClock());
+    site.runSeconds(2);
+    for (Node node : List.of(site.primary, site.replica)) {
+      node.sendAssignment(
+          SimulatedSite.createAssignment(
+              1, /* primary= */ site.replica, /* replica= */ site.primary));
+    }
+    site.runSeconds(12);
+    assertEquals("", site.replica.getProblem());
+  }
+
+  @Test
+  void daysBeginAtMidnightInTheConfiguredTimeZone() {
+    site.timeZone = ZoneId.of("America/Los_Angeles");
+    restartSiteAfterHours(0);
+    setClocks(0, 0);
+    assertEquals(DAY_ZERO.minusDays(1), getDate(site.insertBatch("undated")));
+    long sequence = site.waitFor(insertBatch("oldest", -91)).sequence();
+    site.waitFor(insertBatch("next", -90));
+    long midnightMillis = SimulatedNode.START_TIME.plus(Duration.ofHours(8)).toEpochMilli();
+    for (Node node : List.of(site.primary, site.replica)) {
+      assertEquals(
+          new ScheduledExpiry(midnightMillis, List.of(sequence)), node.getLog().findNextExpiry());
+    }
+    setClocks(7, 7);
+    assertEquals(List.of(), getExpiredIds());
+    setClocks(8, 8);
+    assertEquals(List.of("oldest"), getExpiredIds());
+  }
+
+  private void restartSiteAfterHours(int hours) {
+    site.primary.machine.crash();
+    site.replica.machine.crash();
+    for (Node node : List.of(site.primary, site.replica)) {
+      node.machine.setClockSkew(Duration.ofHours(hours));
+      node.start();
+    }
+    site.runSeconds(12);
+  }
+
+  private void assertDatedToday(String batchId) {
+    assertEquals(DAY_ZERO, getDate(site.insertBatch(batchId)), batchId);
+    site.waitFor(insertBatch(batchId + "-dated", 0));
+  }
+
+  private LocalDate getDate(WriteResult result) {
+    return LocalDate.ofEpochDay(
+        site.primary.getLog().getIndex().getHeader(result.sequence()).epochDay());
   }
 
   private CompletableFuture<WriteResult> insertBatch(String batchId, int day) {

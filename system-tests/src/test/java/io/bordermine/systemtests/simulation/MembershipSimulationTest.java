@@ -99,6 +99,10 @@ class MembershipSimulationTest {
 
   @Test
   void deadCopyIsNotReplacedWhileTheSurvivorHasUndetectedCorruption() {
+    // A spare that had the batch would repair it.
+    site.getCopies()
+        .forEach(copy ->
+            simulation.getNetwork().cutLink(copy.machine.getHost(), spare.machine.getHost()));
     client.insertBatch(0, "tea");
     simulation.runFor(Duration.ofSeconds(5));
     corruptLastBatch(firstReplica);

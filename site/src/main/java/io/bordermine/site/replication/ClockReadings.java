@@ -1,0 +1,41 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.runtime.EventLoop;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** The last reading of each wall clock that a copy knows of. Confined to the site's event loop. */
+public final class ClockReadings {
+  /** The origin of a reading. */
+  public enum Source {
+    COORDINATOR,
+    /** The replica's clock, on the primary. */
+    REPLICA,
+    /** The primary's {@link #TRUSTED} reading, on the replica. */
+    TRUSTED_BY_PRIMARY,
+    /** This node's clock, when the automatic window last accepted it. */
+    TRUSTED
+  }
+
+  private final EventLoop loop;
+  private final Map<Source, Long> offsetsMillis = new EnumMap<>(Source.class);
+
+  ClockReadings(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  public void recordTime(Source source, long timeMillis) {
+    offsetsMillis.put(source, timeMillis - getMonotonicMillis());
+  }
+
+  /** Returns the last reading of {@code source} plus the monotonic time since then. */
+  public OptionalLong estimateTime(Source source) {
+    Long offset = offsetsMillis.get(source);
+    return offset == null ? OptionalLong.empty() : OptionalLong.of(offset + getMonotonicMillis());
+  }
+
+  public long getMonotonicMillis() {
+    return loop.nanoTime() / 1_000_000;
+  }
+}

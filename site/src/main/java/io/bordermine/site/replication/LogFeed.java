@@ -1,0 +1,96 @@
+package io.bordermine.site.replication;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.protocol.Positions;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.site.CommittedLog.State;
+import io.bordermine.site.log.RecordId;
+import io.bordermine.site.replication.wire.FollowReply;
+import io.bordermine.site.replication.wire.FollowRequest;
+import io.bordermine.site.replication.wire.Transfer;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A copy's side of {@link LogFollower}. It also accepts repairs of corrupt batches: until a new
+ * replica has caught up, a replaced node may hold the only other copy of them.
+ */
+final class LogFeed implements Cancellable {
+  private final Copy copy;
+  private final PeerConnections peers;
+  private final RecordTransfer transfers;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Cancellable listener;
+
+  LogFeed(Copy copy) {
+    this.copy = copy;
+    peers = new PeerConnections(copy, PeerConnections.FOLLOW);
+    transfers = copy.createTransfer();
+    listener = peers.acceptConnections(Session::new);
+  }
+
+  @Override
+  public void cancel() {
+    listener.cancel();
+    List<Connection> open = List.copyOf(connections);
+    connections.clear();
+    open.forEach(Connection::close);
+  }
+
+  /** Runs in the disk queue. */
+  private FollowReply executeRequest(FollowRequest request) throws IOException {
+    Transfer received = request.getTransfer().toBuilder().clearRecords().build();
+    transfers.applyTransfer(received);
+    FollowReply.Builder reply = FollowReply.newBuilder().setNumber(request.getNumber());
+    State state = copy.state().getPublished();
+    long firstSequence = 0;
+    if (state.committed() != null && state.epoch() == request.getEpoch()) {
+      RecordId start = RecordId.of(Positions.decode(request.getStart()));
+      var committed = new RecordId(request.getCommittedSequence(), request.getCommittedHash());
+      boolean linked =
+          copy.getIndex().containsRecord(start) && copy.getIndex().containsRecord(committed);
+      reply.setCommittedSequence(state.committed().sequence()).setConflict(!linked);
+      firstSequence = linked && request.getNumber() > 1 ? start.sequence() + 1 : 0;
+    }
+    return reply
+        .setTransfer(transfers.readTransfer(received, firstSequence, reply.getCommittedSequence()))
+        .build();
+  }
+
+  private final class Session implements Connection.Handler {
+    private final Connection connection;
+
+    Session(Connection connection) {
+      this.connection = connection;
+      connections.add(connection);
+    }
+
+    @Override
+    public void onMessage(byte[] message) {
+      if (!connections.contains(connection) || !peers.isAuthorized(connection)) {
+        connection.close();
+        return;
+      }
+      try {
+        FollowRequest request = FollowRequest.parseFrom(message);
+        copy.queue()
+            .submitTask(() -> executeRequest(request), this::sendReply, _ -> connection.close());
+      } catch (InvalidProtocolBufferException e) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onClose(String reason) {
+      connections.remove(connection);
+    }
+
+    private void sendReply(FollowReply reply) {
+      copy.state().publishState();
+      PeerConnections.sendMessage(connection, reply.toByteArray());
+    }
+  }
+}

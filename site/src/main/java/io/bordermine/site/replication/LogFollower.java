@@ -1,0 +1,167 @@
+package io.bordermine.site.replication;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.RecordId;
+import io.bordermine.site.replication.wire.FollowReply;
+import io.bordermine.site.replication.wire.FollowRequest;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A spare's role: copies the committed records from whichever copy it can reach, so that little
+ * remains to copy when it becomes the replica. No write waits for it.
+ */
+final class LogFollower implements Cancellable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
+
+  private final Copy copy;
+  private final SiteAssignment assignment;
+  private final PeerConnections peers;
+  private final RecordTransfer transfers;
+  private Cancellable timer = () -> {};
+  private @Nullable Session session;
+
+  LogFollower(Copy copy, SiteAssignment assignment) {
+    this.copy = copy;
+    this.assignment = assignment;
+    peers = new PeerConnections(copy, PeerConnections.FOLLOW);
+    transfers = copy.createTransfer();
+    // The replica has less work than the primary.
+    openSession(assignment.getReplica());
+  }
+
+  @Override
+  public void cancel() {
+    timer.cancel();
+    if (session != null) {
+      session.connection.close();
+      session = null;
+    }
+    copy.state().setFollowedNode("");
+  }
+
+  private void openSession(NodeEndpoint source) {
+    Session opened = new Session(source);
+    session = opened;
+    opened.submitReply(FollowReply.getDefaultInstance());
+  }
+
+  private void setTimer(Duration delay, Runnable task) {
+    timer.cancel();
+    timer = copy.runtime().loop().schedule(delay, task);
+  }
+
+  /** Stores the content of {@code reply}, and returns the next request. Runs in the disk queue. */
+  private FollowRequest applyReply(FollowReply reply) throws IOException {
+    if (reply.getConflict()) {
+      copy.runWrite(copy.store()::archiveRecords);
+    }
+    transfers.applyTransfer(reply.getTransfer());
+    if (reply.getTransfer().getRecordsCount() > 0) {
+      // Stores the committed record, which after a restart can expose a copy's old disk.
+      copy.runWrite(() -> copy.store().startGeneration(copy.store().getGeneration()));
+    }
+    LogIndex index = copy.getIndex();
+    RecordId committed = index.getCommitted();
+    // A former primary's records beyond the committed one may be no part of the site's history.
+    SitePosition start =
+        index.isComplete() ? index.getPosition(committed.sequence()) : index.getTail();
+    return FollowRequest.newBuilder()
+        .setNumber(reply.getNumber() + 1)
+        .setEpoch(assignment.getEpoch())
+        .setStart(Positions.encode(start))
+        .setCommittedSequence(committed.sequence())
+        .setCommittedHash(committed.chainHash())
+        .setTransfer(transfers.readTransfer(reply.getTransfer(), 0))
+        .build();
+  }
+
+  private final class Session implements Connection.Handler {
+    private final NodeEndpoint source;
+    private final Connection connection;
+
+    /** The number of the request that awaits its reply, or -1. */
+    private long awaitedNumber = -1;
+
+    private boolean caughtUp;
+
+    Session(NodeEndpoint source) {
+      this.source = source;
+      connection = peers.openConnection(source, this);
+    }
+
+    @Override
+    public void onMessage(byte[] message) {
+      if (session != this || !peers.isAuthorized(connection)) {
+        switchSource();
+        return;
+      }
+      try {
+        FollowReply reply = FollowReply.parseFrom(message);
+        if (reply.getNumber() == awaitedNumber) {
+          awaitedNumber = -1;
+          timer.cancel();
+          submitReply(reply);
+        }
+      } catch (InvalidProtocolBufferException e) {
+        switchSource();
+      }
+    }
+
+    @Override
+    public void onClose(String reason) {
+      switchSource();
+    }
+
+    private void submitReply(FollowReply reply) {
+      copy.queue()
+          .submitTask(
+              () -> applyReply(reply), request -> continueExchange(reply, request), this::onClose);
+    }
+
+    private void continueExchange(FollowReply reply, FollowRequest request) {
+      if (session != this) {
+        return;
+      }
+      boolean behind = request.getStart().getSequence() < reply.getCommittedSequence();
+      caughtUp = reply.hasCommittedSequence() && (caughtUp || !behind);
+      copy.state().setFollowedNode(caughtUp ? source.getId() : "");
+      if (request.getNumber() == 1) {
+        sendRequest(request, REPLY_TIMEOUT);
+      } else if (behind || request.getTransfer().getRepairsCount() > 0) {
+        sendRequest(request, caughtUp ? REPLY_TIMEOUT : CATCH_UP_TIMEOUT);
+      } else if (caughtUp) {
+        setTimer(POLL_INTERVAL, () -> sendRequest(request, REPLY_TIMEOUT));
+      } else {
+        switchSource();
+      }
+    }
+
+    private void sendRequest(FollowRequest request, Duration timeout) {
+      awaitedNumber = request.getNumber();
+      PeerConnections.sendMessage(connection, request.toByteArray());
+      setTimer(timeout, this::switchSource);
+    }
+
+    private void switchSource() {
+      if (session == this) {
+        cancel();
+        NodeEndpoint next =
+            source.equals(assignment.getReplica())
+                ? assignment.getPrimary()
+                : assignment.getReplica();
+        setTimer(caughtUp ? Duration.ZERO : POLL_INTERVAL, () -> openSession(next));
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.CopyHealth;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.Network;
+import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.site.SiteSettings;
+import io.bordermine.site.log.LogBackup;
+import io.bordermine.site.log.RecordId;
+import io.bordermine.site.replication.wire.NodeReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Backs up one node's log, and refuses an outdated one. A disk does not show that its node has been
+ * replaced, so the site's running nodes are asked what they have committed. Methods block.
+ */
+public final class SiteBackup {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final EventLoop loop;
+  private final SiteSettings settings;
+  private final NodeSurvey survey;
+
+  /**
+   * A finished backup.
+   *
+   * @param confirmed whether the running nodes showed that it holds every acknowledged operation
+   */
+  public record Result(SitePosition tail, boolean confirmed) {}
+
+  /** {@code settings} are those of the node whose log is copied. */
+  public SiteBackup(Network network, EventLoop loop, SiteSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+    survey = new NodeSurvey(network, loop, settings.getSite());
+  }
+
+  public Result copyLog(Path source, Path target) throws IOException, InterruptedException {
+    LogBackup.checkDirectories(source, target);
+    List<NodeReport> reports = collectReports(settings.listConfiguredNodes());
+    SiteAssignment stored =
+        new AssignmentFile(new FileDisk(source)).readAssignment(settings.initialAssignment());
+    SiteAssignment latest =
+        reports.stream()
+            .map(NodeReport::getAssignment)
+            .reduce(
+                stored, (first, second) -> second.getEpoch() > first.getEpoch() ? second : first);
+    Optional<NodeReport> servingCopy =
+        reports.stream()
+            .filter(report ->
+                report.getServing() && report.getAssignment().getEpoch() == latest.getEpoch())
+            .max(Comparator.comparingLong(NodeReport::getCommittedSequence));
+    if (servingCopy.isEmpty()) {
+      if (settings.isSpareIn(latest)) {
+        throw createOutdatedError("is a spare, and no running copy confirms its log", latest);
+      }
+      return new Result(LogBackup.copyLog(settings.getSite(), source, target), false);
+    }
+    NodeReport copy = servingCopy.get();
+    var required = new RecordId(copy.getCommittedSequence(), copy.getCommittedHash());
+    waitUntilCommitted(required.sequence());
+    SitePosition tail =
+        LogBackup.copyLog(
+            settings.getSite(),
+            source,
+            target,
+            index -> {
+              if (!index.containsRecord(required)) {
+                throw createOutdatedError(
+                    "lacks committed sequence %d; its log ends at sequence %d"
+                        .formatted(required.sequence(), index.getTail().sequence()),
+                    latest);
+              }
+            });
+    boolean allAnswered = reports.size() == settings.listConfiguredNodes().size();
+    return new Result(tail, allAnswered || copy.getHealth() == CopyHealth.REPLICATING);
+  }
+
+  /** Gives a running node, such as a spare, time to copy the log up to {@code sequence}. */
+  private void waitUntilCommitted(long sequence) throws InterruptedException {
+    long startNanos = loop.nanoTime();
+    while (loop.nanoTime() - startNanos < CATCH_UP_TIMEOUT.toNanos()
+        && collectReports(List.of(settings.node())).stream()
+            .anyMatch(report -> report.getCommittedSequence() < sequence)) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private List<NodeReport> collectReports(List<NodeEndpoint> nodes) {
+    return CompletableFuture.completedFuture(nodes)
+        .thenComposeAsync(survey::collectReports, loop)
+        .join();
+  }
+
+  private BordermineException createOutdatedError(String cause, SiteAssignment assignment) {
+    return new BordermineException(
+        ErrorCode.REPLICA_UNAVAILABLE,
+        "node %s %s; the copies of site %s are on nodes %s and %s, so back up one of them that is ready"
+            .formatted(
+                settings.node().getId(),
+                cause,
+                settings.getSite(),
+                assignment.getPrimary().getId(),
+                assignment.getReplica().getId()));
+  }
+}

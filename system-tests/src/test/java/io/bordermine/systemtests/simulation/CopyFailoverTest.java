@@ -1,0 +1,181 @@
+package io.bordermine.systemtests.simulation;
+
+import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The faults of one site after which a spare takes over, and those after which it must not. */
+class CopyFailoverTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, Shape.createFlat(1), true);
+  private final Simulation simulation = cluster.simulation;
+  private final RecordingClient client = new RecordingClient(cluster);
+  private final Site site = cluster.sites.getFirst();
+  private final Copy first = site.nodes().get(0);
+  private final Copy second = site.nodes().get(1);
+  private final Copy spare = site.nodes().get(2);
+
+  @BeforeEach
+  void insertFirstBatch() {
+    client.insertBatch(0, "tea");
+    runSeconds(3);
+  }
+
+  @Test
+  void writesResumeWithinFiveSecondsOfACopysDeath() {
+    for (int round = 0; round < 24; round++) {
+      SimulatedNode victim = site.getCopies().get(round % 2).machine;
+      long epoch = site.getAssignment().getEpoch();
+      List.<Runnable>of(victim::crash, victim::losePower, victim::pause).get(round % 3).run();
+      waitForEpoch(epoch + 2, 5);
+      client.insertBatch(0, "tea");
+      victim.resume();
+      cluster.startIfStopped(victim);
+      simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(8000, 10_000)));
+    }
+    assertEquals(Map.of("tea", 25L), client.queryCounts("0.1"));
+    client.checkHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void spareReplacesACopyWhoseDiskFailsWrites(int copyIndex) {
+    site.nodes().get(copyIndex).machine.getDisk().setFull(true);
+    var _ = client.sendWrite(site, client.createBatch(site, List.of()), true);
+    waitForEpoch(2, 5);
+    assertEquals(List.of(site.nodes().get(1 - copyIndex), spare), site.getCopies());
+    assertSecondBatchCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void spareReplacesACopyWhenTheLinkBetweenTheCopiesFails(int senderIndex) {
+    cutLink(site.nodes().get(senderIndex), site.nodes().get(1 - senderIndex));
+    waitForEpoch(2, 15);
+    runSeconds(60);
+    assertEquals(2, site.getAssignment().getEpoch());
+    assertSecondBatchCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void copyThatReachesOnlyTheCoordinatorIsTheOneReplaced(int copyIndex) {
+    site.nodes().forEach(node -> cutLink(site.nodes().get(copyIndex), node));
+    waitForEpoch(2, 15);
+    assertEquals(List.of(site.nodes().get(1 - copyIndex), spare), site.getCopies());
+  }
+
+  @Test
+  void spareRepairsTheSurvivorBeforeItTakesOver() {
+    second
+        .machine
+        .getDisk()
+        .corruptFile("000000000001.log", (int) second.getIngestion().getLog().getDiskBytes() - 1);
+    first.machine.crash();
+    simulation.waitUntil(() -> site.getCopies().contains(spare) && site.isHealthy(), TIMEOUT);
+    assertSecondBatchCounts();
+  }
+
+  @Test
+  void nothingIsReplacedWhileNoTwoNodesReachEachOther() {
+    site.nodes().forEach(sender -> site.nodes().forEach(receiver -> cutLink(sender, receiver)));
+    runSeconds(120);
+    assertEquals(0, site.getAssignment().getEpoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void operatorReplacesAMachineThatDoesNotReturnFromAPowerCut(boolean coordinatorRestarts) {
+    site.nodes().forEach(node -> node.machine.losePower());
+    if (coordinatorRestarts) {
+      restartMachine(cluster.getLeader().machine);
+    }
+    List.of(second, spare).forEach(node -> restartMachine(node.machine));
+    runSeconds(60);
+    assertEquals(0, site.getAssignment().getEpoch());
+    assertTrue(second.toString().contains("replace-node"), second::toString);
+    replaceNode(first);
+    waitForEpoch(1, 5);
+    assertSecondBatchCounts();
+  }
+
+  @Test
+  void spareExposesTheOldDiskOfTheSurvivorOfAPowerCut() {
+    SimulatedDisk.Snapshot old = second.machine.getDisk().takeSnapshot();
+    cluster.getLeader().machine.crash();
+    client.insertBatch(0, "tea");
+    runSeconds(1);
+    site.nodes().forEach(node -> node.machine.losePower());
+    second.machine.getDisk().restoreSnapshot(old);
+    List.of(cluster.getLeader().machine, second.machine, spare.machine)
+        .forEach(this::restartMachine);
+    runSeconds(60);
+    String message = assertThrows(CompletionException.class, () -> replaceNode(first)).toString();
+    assertTrue(message.contains("old or damaged disk"), message);
+    cluster.startIfStopped(first.machine);
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void restoredSiteNeverAcceptsAWriteBeforeTheLossIsAccepted() {
+    SimulatedDisk.Snapshot backup = first.machine.getDisk().takeSnapshot();
+    assertSecondBatchCounts();
+    site.getCopies().forEach(copy -> copy.machine.crash());
+    first.machine.getDisk().restoreSnapshot(backup);
+    second.machine.getDisk().wipe();
+    site.getCopies().forEach(copy -> restartMachine(copy.machine));
+    assertFalse(simulation.runUntil(first.getIngestion().getLog()::isReplicating, TIMEOUT));
+    simulation.waitUntil(() -> first.toString().contains("restore-site"), TIMEOUT);
+    simulation.waitFor(cluster.getLeader().getMembership().restoreSite(site.id()), TIMEOUT);
+    waitForEpoch(1, 5);
+    assertSecondBatchCounts();
+  }
+
+  private void assertSecondBatchCounts() {
+    client.insertBatch(0, "tea");
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+  }
+
+  private void replaceNode(Copy copy) {
+    simulation.waitFor(
+        cluster.getLeader().getMembership().replaceNode(site.id(), copy.machine.getHost(), null),
+        TIMEOUT);
+  }
+
+  private void restartMachine(SimulatedNode machine) {
+    machine.crash();
+    cluster.startIfStopped(machine);
+  }
+
+  private void cutLink(Copy sender, Copy receiver) {
+    simulation.getNetwork().cutLink(sender.machine.getHost(), receiver.machine.getHost());
+  }
+
+  private void waitForEpoch(long epoch, int timeoutSeconds) {
+    assertTrue(
+        simulation.runUntil(
+            () -> site.getAssignment().getEpoch() == epoch && site.isHealthy(),
+            Duration.ofSeconds(timeoutSeconds)),
+        site::toString);
+  }
+
+  private void runSeconds(int seconds) {
+    simulation.runFor(Duration.ofSeconds(seconds));
+  }
+}
