@@ -158,6 +158,11 @@ public final class Uplink {
       connection.sendBulk(message.toByteArray());
     }
 
+    /** See {@link Connection#sendBulk(byte[], int)}. */
+    public void sendBulk(UpstreamMessage message, int priority) {
+      connection.sendBulk(message.toByteArray(), priority);
+    }
+
     /** Tells the parent that {@code site} cannot answer {@code requestId} through this link now. */
     public void sendUnavailable(long requestId, String site, String message) {
       send(

@@ -6,12 +6,23 @@ package io.bordermine.runtime;
  * lost, repeated or reordered, and must recover by a timeout.
  */
 public interface Connection {
+  int PRIORITY_COUNT = 8;
+  int DEFAULT_PRIORITY = 4;
+
   void send(byte[] message);
 
   /**
    * Sends a large message in flow-controlled chunks, which messages from {@link #send} overtake.
    */
   void sendBulk(byte[] message);
+
+  /**
+   * Sends a bulk message that may overtake those with a higher {@code priority} number, also in
+   * transit. The number is below {@link #PRIORITY_COUNT}. An implementation may ignore it.
+   */
+  default void sendBulk(byte[] message, int priority) {
+    sendBulk(message);
+  }
 
   /** Returns the authenticated peer. Valid from the first received message on. */
   Peer getPeer();

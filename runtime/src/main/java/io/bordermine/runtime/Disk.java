@@ -22,6 +22,11 @@ public interface Disk {
   /** Makes earlier creations, deletions and renames durable. */
   void syncDirectory() throws IOException;
 
+  /** Returns whether so little space is free that only irreplaceable data should be written. */
+  default boolean isAlmostFull() throws IOException {
+    return false;
+  }
+
   /** An open file. Reads may run concurrently with one writer. */
   interface File extends Closeable {
     long size() throws IOException;

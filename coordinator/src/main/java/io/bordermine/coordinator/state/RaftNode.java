@@ -3,6 +3,7 @@ package io.bordermine.coordinator.state;
 import io.bordermine.coordinator.state.wire.PeerReply;
 import io.bordermine.coordinator.state.wire.PeerRequest;
 import io.bordermine.coordinator.state.wire.PeerStatus;
+import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.runtime.Disk;
@@ -15,30 +16,39 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server behind its recovery gate. After a failure a new instance recovers. */
 final class RaftNode implements Closeable {
+  /** At one check a second, this exceeds two election timeouts. */
+  private static final int MAX_CHECKS_WITHOUT_VOTE_REQUEST = 3;
+
+  /** The leader refuses entries while it transfers leadership. */
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+
   private final RaftSettings settings;
+  private final LeadershipPolicy policy;
   private final RecoveryGate gate;
   private final RaftTransport transport;
   private final RaftStateMachine stateMachine;
@@ -49,6 +59,7 @@ final class RaftNode implements Closeable {
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
   private final AtomicBoolean catchUpEntryInFlight = new AtomicBoolean();
+  private final AtomicInteger checksWithoutVoteRequest = new AtomicInteger();
 
   /** A term in which {@code node} leads and has applied all earlier entries. */
   record Leadership(RaftNode node, long term) {}
@@ -56,6 +67,7 @@ final class RaftNode implements Closeable {
   RaftNode(NodeRuntime runtime, RaftSettings settings, @Nullable Disk memory, Runnable onRoleChange)
       throws IOException {
     this.settings = settings;
+    policy = new LeadershipPolicy(settings.id());
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
     transport = new RaftTransport(runtime, settings.peers(), gate);
     threads = new RaftThreadGroup(settings.id());
@@ -128,12 +140,23 @@ final class RaftNode implements Closeable {
 
   /** Ratis stops after a disk error and after a process pause of a minute. */
   boolean hasFailed() {
-    return stateMachine.hasLogFailed() || threads.hasFailed() || !division.getInfo().isAlive();
+    return stateMachine.hasLogFailed()
+        || threads.hasFailed()
+        || checksWithoutVoteRequest.get() > MAX_CHECKS_WITHOUT_VOTE_REQUEST
+        || !division.getInfo().isAlive();
   }
 
-  /** Must be called periodically, so that {@link #hasFailed} covers an abandoned election. */
+  /**
+   * Lets {@link #hasFailed} cover a candidate that could not persist its term, whose next election
+   * Ratis never starts. Must be called once a second.
+   */
   void checkElection() {
-    threads.checkElection(division.getInfo());
+    boolean stalled = !transport.takeVoteActivity() && division.getInfo().isCandidate();
+    checksWithoutVoteRequest.updateAndGet(count -> stalled ? count + 1 : 0);
+  }
+
+  void setReachableSiteCount(int siteCount) {
+    policy.setReachableSiteCount(siteCount);
   }
 
   Optional<Leadership> findLeadership() {
@@ -170,7 +193,9 @@ final class RaftNode implements Closeable {
     if (getLeaderId().isEmpty()) {
       return Optional.of("the coordinators have no leader");
     }
-    return isCaughtUp() ? Optional.empty() : Optional.of("this coordinator is catching up");
+    return isCaughtUp() && !gate.isAwaitingPromise()
+        ? Optional.empty()
+        : Optional.of("this coordinator is catching up");
   }
 
   CompletableFuture<Void> appendChange(StateChange change) throws IOException {
@@ -210,11 +235,7 @@ final class RaftNode implements Closeable {
 
   PeerReply.Builder handleRequest(PeerRequest request) throws IOException {
     if (request.hasStatus()) {
-      return PeerReply.newBuilder()
-          .setStatus(
-              gate.answerStatusRequest(request.getStatus(), this::readPosition)
-                  .setLeader(getLeaderId().orElse(""))
-                  .setCaughtUp(isCaughtUp()));
+      return PeerReply.newBuilder().setStatus(answerPoll(request.getStatus()));
     }
     PeerReply.Builder reply =
         PeerReply.newBuilder()
@@ -224,36 +245,64 @@ final class RaftNode implements Closeable {
     return reply;
   }
 
+  private PeerStatus.Builder answerPoll(PeerStatusRequest request) throws IOException {
+    String leaderId = getLeaderId().orElse("");
+    if (leaderId.equals(request.getSender())
+        && request.getLeaderTerm() == division.getInfo().getCurrentTerm()) {
+      transport.recordLeaderContact(server, leaderId, request.getLeaderTerm());
+    }
+    return policy.describeStatus(
+        gate.answerStatusRequest(request, this::readPosition)
+            .setLeader(leaderId)
+            .setCaughtUp(isCaughtUp()),
+        System.nanoTime());
+  }
+
   /** Asks {@code peerId} for its status and acts on the result. */
   void pollPeer(String peerId, PeerChannel channel) throws IOException {
+    PeerStatusRequest.Builder request = gate.createStatusRequest(peerId).toBuilder();
+    // A new leader may need long to send an earlier entry before it is ready.
+    long term = division.getInfo().getCurrentTerm();
+    request.setLeaderTerm(division.getInfo().isLeader() ? term : 0);
     PeerStatus status;
     try {
-      status =
-          channel
-              .call(PeerRequest.newBuilder().setStatus(gate.createStatusRequest(peerId)))
-              .getStatus();
+      status = channel.call(PeerRequest.newBuilder().setStatus(request)).getStatus();
     } catch (IOException e) {
       gate.recordFailure(peerId, !(e instanceof SocketTimeoutException));
       return;
     }
     RaftPosition position = readPosition();
     gate.recordStatus(peerId, status, position);
+    long nowNanos = System.nanoTime();
+    policy.recordStatus(peerId, status, nowNanos);
     if (status.getLeader().equals(settings.id())
         && status.getPosition().getTerm() == position.getTerm()) {
       transport.recordFollowerContact(peerId);
       if (!status.getCaughtUp()) {
         appendCatchUpEntry();
+      } else if (policy.takeTransferDecision(peerId)) {
+        transferLeadership(peerId);
       }
     }
-    boolean leaderIsDead =
-        status.getGivenPromise() != 0
-            && getLeaderId()
-                .filter(leaderId -> !leaderId.equals(peerId) && !leaderId.equals(settings.id()))
-                .isPresent();
-    int order = RecoveryGate.LAST_ENTRY_ORDER.compare(position, status.getPosition());
-    if (leaderIsDead && (order > 0 || (order == 0 && settings.id().compareTo(peerId) < 0))) {
-      startElection();
+    Optional<String> leaderId = getLeaderId();
+    if (leaderId.isPresent()
+        && policy.shouldStartElection(leaderId.get(), position, peerId, status, nowNanos)) {
+      startElection(leaderId.get());
     }
+  }
+
+  private void transferLeadership(String peerId) throws IOException {
+    LoggerFactory.getLogger(RaftNode.class)
+        .warn("Transferring leadership to {}, which reaches more sites", peerId);
+    var _ =
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                RaftSettings.GROUP_ID,
+                nextCallId.incrementAndGet(),
+                RaftPeerId.valueOf(peerId),
+                TRANSFER_TIMEOUT.toMillis()));
   }
 
   /**
@@ -275,18 +324,12 @@ final class RaftNode implements Closeable {
   }
 
   /** Skips the election timeout, by the request that a leader sends to transfer leadership. */
-  private void startElection() throws IOException {
-    RaftPeerId leaderId = division.getInfo().getLeaderId();
-    if (leaderId != null) {
-      server.startLeaderElection(
-          StartLeaderElectionRequestProto.newBuilder()
-              .setServerRequest(
-                  RaftRpcRequestProto.newBuilder()
-                      .setRequestorId(leaderId.toByteString())
-                      .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftSettings.GROUP_ID)))
-              .setLeaderLastEntry(getLastEntry().toProto())
-              .build());
-    }
+  private void startElection(String leaderId) throws IOException {
+    server.startLeaderElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(RaftTransport.createRequestHeader(leaderId))
+            .setLeaderLastEntry(getLastEntry().toProto())
+            .build());
   }
 
   private boolean isCaughtUp() {

@@ -58,9 +58,10 @@ public record RaftSettings(String id, List<NodeEndpoint> peers, Path directory) 
     RaftConfigKeys.Rpc.setType(properties, new NodeRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
-    // A follower notices a silent leader after one to two of these timeouts.
-    Rpc.setTimeoutMin(properties, toDuration(700));
-    Rpc.setTimeoutMax(properties, toDuration(1000));
+    // Ratis notices a silent leader after one to two of these timeouts. LeadershipPolicy acts
+    // before the shortest, so that the two do not split the vote.
+    Rpc.setTimeoutMin(properties, toDuration(1400));
+    Rpc.setTimeoutMax(properties, toDuration(1700));
     Rpc.setFirstElectionTimeoutMin(properties, toDuration(200));
     Rpc.setFirstElectionTimeoutMax(properties, toDuration(700));
     Rpc.setSleepTime(properties, toDuration(100));

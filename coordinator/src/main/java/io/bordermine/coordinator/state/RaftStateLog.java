@@ -184,6 +184,11 @@ final class RaftStateLog implements StateLog {
   }
 
   @Override
+  public void setReachableSiteCount(int siteCount) {
+    node.ifPresent(current -> current.setReachableSiteCount(siteCount));
+  }
+
+  @Override
   public Optional<String> getLeaderId() {
     return node.flatMap(RaftNode::getLeaderId);
   }

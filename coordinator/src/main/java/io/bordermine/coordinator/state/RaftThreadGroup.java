@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.state;
 
-import java.util.Arrays;
-import org.apache.ratis.server.DivisionInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,11 +7,7 @@ import org.slf4j.LoggerFactory;
 final class RaftThreadGroup extends ThreadGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftThreadGroup.class);
 
-  /** A server becomes a candidate just before it starts its election thread. */
-  private static final int MAX_CHECKS_WITHOUT_ELECTION = 2;
-
   private volatile boolean failed;
-  private int checksWithoutElection;
 
   RaftThreadGroup(String serverId) {
     super(serverId);
@@ -28,20 +22,5 @@ final class RaftThreadGroup extends ThreadGroup {
   public void uncaughtException(Thread thread, Throwable failure) {
     LOGGER.error("Thread {} has failed", thread.getName(), failure);
     failed = true;
-  }
-
-  /** Detects a candidate that could not persist its term: Ratis never starts its next election. */
-  void checkElection(DivisionInfo server) {
-    checksWithoutElection =
-        server.isCandidate() && !hasElectionThread() ? checksWithoutElection + 1 : 0;
-    if (checksWithoutElection > MAX_CHECKS_WITHOUT_ELECTION) {
-      failed = true;
-    }
-  }
-
-  private boolean hasElectionThread() {
-    Thread[] threads = new Thread[2 * activeCount()];
-    return Arrays.stream(threads, 0, enumerate(threads))
-        .anyMatch(thread -> thread.getName().contains("LeaderElection"));
   }
 }

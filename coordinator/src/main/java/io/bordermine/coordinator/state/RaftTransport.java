@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -37,7 +38,9 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Carries the messages of Ratis over the node port, and passes each through the recovery gate. A
@@ -51,6 +54,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final Map<String, PeerChannel> channels = new HashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
   private final AtomicLong verifiedVoteTerm = new AtomicLong();
+  private final AtomicBoolean voteRequested = new AtomicBoolean();
   private volatile boolean closed;
 
   RaftTransport(NodeRuntime runtime, List<NodeEndpoint> peers, RecoveryGate gate) {
@@ -65,13 +69,42 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     return verifiedVoteTerm.get() == term;
   }
 
-  /** Keeps this leader from stepping down while a live follower waits for a slow disk. */
+  /** Returns whether the server has requested a vote since the last call. */
+  boolean takeVoteActivity() {
+    return voteRequested.getAndSet(false);
+  }
+
+  /**
+   * Keeps this leader from stepping down after a short pause, or while a live follower waits for a
+   * slow disk or link.
+   */
   void recordFollowerContact(String peerId) {
     LogAppender appender = appenders.get(peerId);
     // Ratis times its heartbeats by the same field, so it is updated only during a call.
     if (appender != null && requireNonNull(channels.get(peerId)).hasCallInFlight()) {
       appender.getFollower().updateLastRpcResponseTime();
+    } else if (appender != null) {
+      appender.triggerHeartbeat();
     }
+  }
+
+  /** Restarts the election timer of {@code server} by an append that changes nothing else. */
+  void recordLeaderContact(RaftServer server, String leaderId, long term) throws IOException {
+    if (gate.allowsPeer(leaderId) && gate.allowsLeader(term)) {
+      var _ =
+          server.appendEntriesAsync(
+              AppendEntriesRequestProto.newBuilder()
+                  .setServerRequest(createRequestHeader(leaderId))
+                  .setLeaderTerm(term)
+                  .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                  .build());
+    }
+  }
+
+  static RaftRpcRequestProto.Builder createRequestHeader(String senderId) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(RaftPeerId.valueOf(senderId).toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftSettings.GROUP_ID));
   }
 
   /** Executes a peer's Raft request on {@code server} and returns the encoded reply. */
@@ -93,6 +126,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             InstallSnapshotRequestProto.parseFrom(request.getInstallSnapshot().toByteArray());
         requireAllowedLeader(install.getLeaderTerm());
         yield executeRequest(install.getServerRequest(), () -> server.installSnapshot(install));
+      }
+      case START_LEADER_ELECTION -> {
+        var start =
+            StartLeaderElectionRequestProto.parseFrom(
+                request.getStartLeaderElection().toByteArray());
+        yield executeRequest(start.getServerRequest(), () -> server.startLeaderElection(start));
       }
       default -> throw new IOException("unsupported request type " + request.getBodyCase());
     };
@@ -146,7 +185,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    throw new IOException("coordinators do not transfer leadership");
+    return StartLeaderElectionReplyProto.parseFrom(
+        callPeer(
+                getRecipient(request.getServerRequest()),
+                PeerRequest.newBuilder().setStartLeaderElection(encodeMessage(request)))
+            .getPayload()
+            .toByteArray());
   }
 
   /** Waits for an absent follower, because Ratis would retry and log without a delay. */

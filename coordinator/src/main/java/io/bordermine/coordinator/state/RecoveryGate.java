@@ -43,6 +43,7 @@ final class RecoveryGate {
   private final Map<String, PeerState> peers = new TreeMap<>();
   private @Nullable RaftPosition fence;
   private @Nullable Promise givenPromise;
+  private boolean awaitingPromise;
 
   private record Promise(String holder, long id) {}
 
@@ -132,7 +133,13 @@ final class RecoveryGate {
     if (fence == null && status.getHeldPromise() != 0) {
       givenPromise = new Promise(peerId, status.getHeldPromise());
       fence = mergePositions(ownPosition, status.getPromisedFence());
+      // The holder has found the third peer dead, and needs a promise before its own restart.
+      awaitingPromise = true;
+      peers.values().stream()
+          .filter(other -> other.status == null)
+          .forEach(other -> other.failureCount = DEAD_FAILURE_COUNT);
     }
+    awaitingPromise &= peer.promisedPosition == null && isOtherPeerDead(peerId);
     updateFence(ownPosition);
   }
 
@@ -183,6 +190,13 @@ final class RecoveryGate {
 
   synchronized boolean isRecovering() {
     return fence == null;
+  }
+
+  /**
+   * Returns whether this coordinator recovered from one peer that could not yet recover from it.
+   */
+  synchronized boolean isAwaitingPromise() {
+    return awaitingPromise;
   }
 
   synchronized long getFenceTerm() {

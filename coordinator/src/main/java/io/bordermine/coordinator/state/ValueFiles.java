@@ -149,6 +149,10 @@ final class ValueFiles {
       long syncedOffset = 0;
       byte[] chunk;
       do {
+        if (disk.isAlmostFull()) {
+          throw new IOException(
+              "the disk is almost full; its remaining space is reserved for the cluster state");
+        }
         chunk = readChunk.run();
         offset = Frames.writeFrame(file, offset, chunk);
         if (offset - syncedOffset >= Frames.CHUNK_BYTES) {

@@ -9,6 +9,7 @@ import io.bordermine.coordinator.state.wire.ValueChunkRequest;
 import io.bordermine.coordinator.state.wire.ValueHeader;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,6 +47,7 @@ final class ValueReplicator implements AutoCloseable {
   private static final Duration MAX_SILENCE = Duration.ofSeconds(1);
 
   private final String localId;
+  private final Disk disk;
   private final ValueFiles files;
   private final ValueServer server;
   private final Predicate<String> shouldCopyFrom;
@@ -61,6 +63,7 @@ final class ValueReplicator implements AutoCloseable {
       List<NodeEndpoint> peers,
       Predicate<String> shouldCopyFrom) {
     this.localId = localId;
+    this.disk = runtime.disk();
     this.files = files;
     server = new ValueServer(files);
     this.shouldCopyFrom = shouldCopyFrom;
@@ -212,6 +215,10 @@ final class ValueReplicator implements AutoCloseable {
         }
       }
       newer.sort(Comparator.comparingLong(ValueHeader::getVersion));
+      if (disk.isAlmostFull()) {
+        // The deletions must not wait behind a download that needs their space.
+        newer.sort(Comparator.comparing(header -> !header.getDeleted()));
+      }
       for (int index = 0; index < newer.size() && shouldCopyFrom.test(id); ) {
         if (newer.get(index).getDeleted()) {
           files.deleteValue(newer.get(index++));

@@ -13,6 +13,7 @@ import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.Network;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.ProcessExecutors;
+import io.bordermine.runtime.transport.LinkLimit;
 import io.bordermine.runtime.transport.TcpNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Three replicated stores in this process, on real sockets and files, with link cuts. */
 final class RaftGroupFixture implements AutoCloseable {
@@ -36,9 +38,17 @@ final class RaftGroupFixture implements AutoCloseable {
   final List<Member> members;
   private final int siteCount;
   private final Path directory;
+  private final @Nullable LinkLimit linkLimit;
   private long sequence;
 
   RaftGroupFixture(Path directory, int siteCount) throws IOException {
+    this(directory, siteCount, null);
+  }
+
+  /** All connections that one member opens share a link with {@code linkLimit}. */
+  RaftGroupFixture(Path directory, int siteCount, @Nullable LinkLimit linkLimit)
+      throws IOException {
+    this.linkLimit = linkLimit;
     this.directory = directory;
     this.siteCount = siteCount;
     members = List.of(new Member("a"), new Member("b"), new Member("c"));
@@ -100,6 +110,8 @@ final class RaftGroupFixture implements AutoCloseable {
     final Path dataDirectory;
     volatile boolean isolated;
     private final TcpNetwork tcp = new TcpNetwork("test", null, 1);
+    private final Network outbound =
+        linkLimit == null ? tcp : tcp.withLinkLimit(linkLimit, _ -> true);
     private final NodeEndpoint endpoint;
     private final Queue<Connection> acceptedConnections = new ConcurrentLinkedQueue<>();
     private volatile Optional<Run> run = Optional.empty();
@@ -214,7 +226,7 @@ final class RaftGroupFixture implements AutoCloseable {
               .findAny()
               .orElseThrow();
       return new LossyConnection(
-          tcp.connect(address, loop, handler), () -> isolated || target.isolated);
+          outbound.connect(address, loop, handler), () -> isolated || target.isolated);
     }
   }
 
@@ -236,7 +248,9 @@ final class RaftGroupFixture implements AutoCloseable {
 
     @Override
     public void sendBulk(byte[] message) {
-      send(message);
+      if (!isCut.getAsBoolean()) {
+        delegate.sendBulk(message);
+      }
     }
 
     @Override

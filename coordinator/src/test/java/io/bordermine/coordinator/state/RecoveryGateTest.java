@@ -103,6 +103,22 @@ class RecoveryGateTest {
   }
 
   @Test
+  void survivorsRestartInTurnBesideASilentPeer() {
+    for (int poll = 0; poll < 15; poll++) {
+      List.of("a", "b").forEach(id -> getGate(id).recordFailure("c", false));
+    }
+    pollPeers("b", "a");
+    for (List<String> order : List.of(List.of("a", "b"), List.of("b", "a"))) {
+      RecoveryGate gate = restartNode(order.getFirst(), EMPTY);
+      pollPeers(order.getFirst(), order.getLast());
+      assertTrue(gate.allowsPeer(order.getLast()));
+      assertTrue(gate.isAwaitingPromise());
+      pollPeers(order.getFirst(), order.getLast());
+      assertFalse(gate.isAwaitingPromise());
+    }
+  }
+
+  @Test
   void heldPromiseAlwaysBindsDespiteRestartsAndDelayedOrRepeatedPolls() {
     List<Runnable> deliveries = new ArrayList<>();
     Map<String, Object> pollsInFlight = new HashMap<>();

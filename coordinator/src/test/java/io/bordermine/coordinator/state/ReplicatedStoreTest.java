@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReplicatedStoreTest {
   /** Longer than an election takes. */
-  private static final Duration ELECTION_WINDOW = Duration.ofMillis(2500);
+  private static final Duration ELECTION_WINDOW = Duration.ofMillis(3500);
 
   @TempDir Path directory;
 

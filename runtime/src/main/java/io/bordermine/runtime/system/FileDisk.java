@@ -74,6 +74,13 @@ public final class FileDisk implements Disk {
     syncPath(directory);
   }
 
+  /** Returns whether less than both 1 GiB and a tenth of the file system are free. */
+  @Override
+  public boolean isAlmostFull() {
+    var file = directory.toFile();
+    return file.getUsableSpace() < Math.min(1L << 30, file.getTotalSpace() / 10);
+  }
+
   /** Durably creates the absolute {@code path} and its missing ancestors. */
   public static void createDirectories(Path path) throws IOException {
     Path parent = path.getParent();

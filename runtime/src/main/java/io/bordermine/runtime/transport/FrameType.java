@@ -5,9 +5,6 @@ final class FrameType {
   /** Lane of {@code Connection.send}. */
   static final int MESSAGE = 0;
 
-  /** Lane of {@code Connection.sendBulk}. */
-  static final int BULK = 1;
-
   /** Lane of revocation lists. */
   static final int REVOCATIONS = 2;
 
@@ -20,6 +17,9 @@ final class FrameType {
 
   /** Holds the reason in UTF-8. */
   static final int CLOSE = 6;
+
+  /** Plus the priority: the lanes of {@code Connection.sendBulk}. */
+  static final int BULK = 8;
 
   /** Set on every frame of a lane's message except the last. */
   static final int CONTINUED_FLAG = 0x80;

@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +43,13 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private final PeerSecurity security;
   private final SentByteCounter sentBytes = new SentByteCounter();
   private final Lane messageLane = new Lane(FrameType.MESSAGE);
-  private final Lane bulkLane = new Lane(FrameType.BULK);
+  private final List<Lane> bulkLanes =
+      IntStream.range(0, PRIORITY_COUNT)
+          .mapToObj(priority -> new Lane(FrameType.BULK + priority))
+          .toList();
   private final Lane revocationLane = new Lane(FrameType.REVOCATIONS);
-  private final List<Lane> lanesByPriority = List.of(revocationLane, messageLane, bulkLane);
+  private final List<Lane> lanesByPriority =
+      Stream.concat(Stream.of(revocationLane, messageLane), bulkLanes.stream()).toList();
   private final BulkWindow window = new BulkWindow();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -90,7 +96,12 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void sendBulk(byte[] message) {
-    enqueueMessage(bulkLane, message);
+    sendBulk(message, DEFAULT_PRIORITY);
+  }
+
+  @Override
+  public void sendBulk(byte[] message, int priority) {
+    enqueueMessage(bulkLanes.get(priority), message);
   }
 
   @Override
@@ -147,10 +158,6 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     switch (type) {
       case FrameType.HELLO -> receiveHello(Hello.decode(payload, network.getClusterId()));
       case FrameType.MESSAGE -> deliverMessage(messageLane.receiveChunk(payload, continued));
-      case FrameType.BULK -> {
-        unacknowledgedChunkCount++;
-        deliverMessage(bulkLane.receiveChunk(payload, continued));
-      }
       case FrameType.REVOCATIONS -> {
         byte[] list = revocationLane.receiveChunk(payload, continued);
         if (list != null) {
@@ -164,7 +171,14 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       }
       case FrameType.KEEPALIVE -> {}
       case FrameType.CLOSE -> closeWithReason("peer: " + payload.toString(UTF_8));
-      default -> throw new ProtocolException("unknown frame type " + type);
+      default -> {
+        int priority = type - FrameType.BULK;
+        if (priority < 0 || priority >= PRIORITY_COUNT) {
+          throw new ProtocolException("unknown frame type " + type);
+        }
+        unacknowledgedChunkCount++;
+        deliverMessage(bulkLanes.get(priority).receiveChunk(payload, continued));
+      }
     }
   }
 
@@ -285,7 +299,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       return;
     }
     for (Lane lane : lanesByPriority) {
-      boolean bulk = lane.frameType == FrameType.BULK;
+      boolean bulk = lane.frameType >= FrameType.BULK;
       while (!closed && lane.hasChunk() && channel.isWritable() && (!bulk || window.isOpen())) {
         ByteBuf chunk = lane.takeChunk();
         int length = chunk.readableBytes();

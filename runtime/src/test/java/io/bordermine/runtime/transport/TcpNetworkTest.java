@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.transport.TransportFixture.Endpoint;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
@@ -75,6 +76,8 @@ final class TcpNetworkTest {
     Thread.sleep(500);
     server.connection().send(new byte[1]);
     assertEquals(1, client.takeMessage().length);
+    server.connection().sendBulk(new byte[50_000], Connection.DEFAULT_PRIORITY - 1);
+    assertEquals(50_000, client.takeMessage().length);
     assertTrue(server.connection().getSentBytes() < 3 << 20);
   }
 

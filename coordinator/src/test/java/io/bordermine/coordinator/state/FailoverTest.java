@@ -1,0 +1,90 @@
+package io.bordermine.coordinator.state;
+
+import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.bordermine.coordinator.ClusterStateStore.LeaderState;
+import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import io.bordermine.core.Cut;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.runtime.transport.LinkLimit;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When three coordinators change their leader, and when they must not. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FailoverTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartOfBothFollowersMakesSitesUncertainOnlyWithOldDisks(boolean oldDisks)
+      throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      group.publishNextCut();
+      Member leader = group.waitForLeader();
+      Map<Member, Path> backups = new LinkedHashMap<>();
+      for (Member follower : group.getOthers(leader)) {
+        backups.put(follower, follower.backUpDisk());
+      }
+      for (int round = 0; round < 2; round++) {
+        Cut cut = group.publishNextCut();
+        waitUntil(() ->
+            group.members.stream()
+                .allMatch(member -> member.getStore().getState().getPublishedCut().equals(cut)));
+      }
+      backups.keySet().forEach(Member::stop);
+      waitUntil(() -> leader.findState().isEmpty());
+      for (var backup : backups.entrySet()) {
+        if (oldDisks) {
+          backup.getKey().restoreDisk(backup.getValue());
+        }
+        backup.getKey().start();
+      }
+      LeaderState state =
+          RaftGroupFixture.waitForValue(() -> group.findLeader().flatMap(Member::findState));
+      assertEquals(oldDisks, state.possiblyStale());
+    }
+  }
+
+  @Test
+  void leaderYieldsToAFollowerThatReachesMoreSites() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Cut cut = group.publishNextCut();
+      Member follower = group.getOthers(group.waitForLeader()).getLast();
+      follower.getStore().reportCopies(List.of(CopyStatus.newBuilder().setSite("site-0").build()));
+      LeaderState state = RaftGroupFixture.waitForValue(follower::findState);
+      assertEquals(cut, state.published());
+      assertFalse(state.possiblyStale());
+    }
+  }
+
+  @Test
+  void largeCatalogOverASlowLinkCausesNoElection() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3, new LinkLimit(20, 10))) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      long term = leader.findState().orElseThrow().term();
+      byte[] catalog = new byte[3 << 20];
+      new Random(1).nextBytes(catalog);
+      leader.getStore().saveCatalog(catalog).join();
+      waitUntil(() ->
+          group.members.stream()
+              .allMatch(member -> Arrays.equals(catalog, member.getStore().getCatalog())));
+      assertEquals(Optional.of(term), leader.findState().map(LeaderState::term));
+    }
+  }
+}
