@@ -24,6 +24,12 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "Seed of the data.")
   private long seed = 1;
 
+  @Option(
+      names = "--model",
+      paramLabel = "NAME",
+      description = "regional, or local for sites with their own assortments and bundles.")
+  private Chain.Model model = Chain.Model.REGIONAL;
+
   @Option(names = "--sites", paramLabel = "N", description = "Number of sites in the chain.")
   private int siteCount = 1;
 
@@ -53,7 +59,7 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Chain chain = new Chain(seed, siteCount, basketCount);
+    Chain chain = new Chain(model, seed, siteCount, basketCount);
     if (siteIndex != null) {
       checkRange("--site-index", siteIndex, 0, siteCount - 1);
     }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the baskets of one batch. */
 final class BatchGenerator {
@@ -31,10 +32,17 @@ final class BatchGenerator {
   private static final double SALE_ITEM_PROBABILITY = 0.25;
   static final int LAUNCH_ITEM_COUNT = 1_600;
   private static final int LAUNCH_DRAWS = 25;
+  private static final int RELEASE_ITEM_COUNT = 1_500;
+  private static final int RELEASE_DRAWS = 6;
+  private static final double RELEASE_ITEM_PROBABILITY = 0.6;
+
+  /** Of 4,096 draws, this many go to the bundles that only the site sells. */
+  private static final int OWN_BUNDLE_DRAWS = 24;
 
   private final long seed;
   private final Catalog catalog;
   private final Catalog.Assortment assortment;
+  private final @Nullable SiteProfile profile;
   private final BatchKey key;
   private final long[] basketBitmap = new long[Chain.MAX_ITEM_CODE / 64 + 1];
   private final int[] offsets;
@@ -42,10 +50,14 @@ final class BatchGenerator {
   private int basketCount;
   private int itemCount;
 
-  BatchGenerator(long seed, Catalog catalog, BatchKey key, int capacity) {
+  BatchGenerator(Chain.Model model, long seed, Catalog catalog, BatchKey key, int capacity) {
     this.seed = seed;
     this.catalog = catalog;
     this.assortment = catalog.getAssortment(key.siteIndex());
+    this.profile =
+        model == Chain.Model.LOCAL
+            ? new SiteProfile(combineHash(~seed, key.siteIndex()), catalog)
+            : null;
     this.key = key;
     this.offsets = new int[capacity + 1];
     this.items = new int[11 * capacity + MAX_LENGTH];
@@ -56,7 +68,7 @@ final class BatchGenerator {
     return length == 0 ? 0 : StrictMath.sqrt(length) * StrictMath.exp(-length / 6.3) + 8e-6;
   }
 
-  private static long combineHash(long hash, long value) {
+  static long combineHash(long hash, long value) {
     return HashCommon.murmurHash3(hash * 0x9E3779B97F4A7C15L + value + 1);
   }
 
@@ -87,16 +99,43 @@ final class BatchGenerator {
         addPromotedItem(promotion, interval / PROMOTION_INTERVALS);
         continue;
       }
+      if (profile != null && promotion < CHAIN_PROMOTIONS + SITE_PROMOTIONS + OWN_BUNDLE_DRAWS) {
+        addOwnBundle(profile, profile.selectOwnBundle(random.nextLong()), computeMemberMask(bits));
+        continue;
+      }
       int pattern = assortment.demand().sampleIndex(random.nextLong());
       // A triangle wave moves up to half of the demand to the substitute, whose phase is opposite.
       int phase = (byte) ((pattern >> 1) * 157 + (pattern << 7) + season);
       pattern ^= (((int) (bits >>> 44) & 255) - Math.abs(phase)) >>> 31;
-      if (pattern < Catalog.ITEM_COUNT) {
-        addItem(catalog.getCode(pattern));
-      } else {
-        // Each member is kept with probability 7/8.
-        addBundle(pattern - Catalog.ITEM_COUNT, (int) (bits | (bits >>> 14) | (bits >>> 28)));
+      if (profile != null) {
+        int preferred = profile.applyPreference(pattern, random.nextInt() & 255);
+        pattern = assortment.stocked()[preferred] ? preferred : pattern;
       }
+      if (pattern < Catalog.ITEM_COUNT) {
+        addStockedItem(catalog.getCode(pattern));
+      } else {
+        addBundle(pattern - Catalog.ITEM_COUNT, computeMemberMask(bits));
+      }
+    }
+  }
+
+  /** Keeps each member of a bundle with probability 7/8. */
+  private static int computeMemberMask(long bits) {
+    return (int) (bits | (bits >>> 14) | (bits >>> 28));
+  }
+
+  private void addOwnBundle(SiteProfile site, long bundleSeed, int memberMask) {
+    for (int member = 0; member < site.getOwnBundleLength(bundleSeed); member++) {
+      int rank = site.getOwnBundleRank(bundleSeed, member);
+      if (((memberMask >> member) & 1) != 0 && assortment.stocked()[rank]) {
+        addStockedItem(catalog.getCode(rank));
+      }
+    }
+  }
+
+  private void addStockedItem(int code) {
+    if (profile == null || profile.isStocked(code)) {
+      addItem(code);
     }
   }
 
@@ -104,7 +143,7 @@ final class BatchGenerator {
     long scope = combineHash(seed, promotion < CHAIN_PROMOTIONS ? -1 : -2L - key.siteIndex());
     int rank = Math.floorMod(combineHash(combineHash(scope, week), promotion), PROMOTION_RANKS);
     if (assortment.stocked()[rank]) {
-      addItem(catalog.getCode(rank));
+      addStockedItem(catalog.getCode(rank));
     }
   }
 
@@ -113,13 +152,24 @@ final class BatchGenerator {
     int start = bundles.offsets()[bundle];
     int length = bundles.offsets()[bundle + 1] - start;
     for (int mask = memberMask & ((1 << length) - 1); mask != 0; mask &= mask - 1) {
-      addItem(bundles.items()[start + Integer.numberOfTrailingZeros(mask)]);
+      addStockedItem(bundles.items()[start + Integer.numberOfTrailingZeros(mask)]);
     }
   }
 
   private void addEventItems(SplittableRandom random) {
     switch (key.kind()) {
-      case REGULAR -> {}
+      case REGULAR, FILE -> {}
+      case RELEASE -> {
+        if (random.nextDouble() < RELEASE_ITEM_PROBABILITY) {
+          addItem(Chain.MAX_ITEM_CODE);
+        }
+        // With skewed demand, the items and their pairs reach a threshold one after another.
+        for (int draw = 0; draw < RELEASE_DRAWS; draw++) {
+          double uniform = random.nextDouble();
+          addItem(
+              Chain.FIRST_NEW_ITEM_CODE + (int) (RELEASE_ITEM_COUNT * uniform * uniform * uniform));
+        }
+      }
       case SALE -> {
         for (int index = 0; index < SALE_ITEM_COUNT; index++) {
           if (random.nextDouble() < SALE_ITEM_PROBABILITY) {

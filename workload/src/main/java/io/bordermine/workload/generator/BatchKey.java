@@ -21,6 +21,17 @@ public record BatchKey(Kind kind, int siteIndex, int firstInterval, int interval
     /** Adds 4% to a site's window, and brings 1,600 new items to a support of about 0.06%. */
     LAUNCH,
     /** Has the baskets of {@link #LAUNCH} in a batch of the regular size. */
-    ROLLOUT
+    ROLLOUT,
+    /** Replaces a regular batch: one new item is in 60% of its baskets, beside 1,500 others. */
+    RELEASE,
+    /** Further regular baskets, which arrive as one file. */
+    FILE;
+
+    /**
+     * Returns whether a site inserts one batch of this or another periodic kind in each interval.
+     */
+    public boolean isPeriodic() {
+      return this == REGULAR || this == RELEASE;
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.bordermine.workload.generator;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 final class Catalog {
   static final int ITEM_COUNT = 45_000;
   static final int REGION_COUNT = 8;
+  static final int STAPLE_COUNT = 100;
 
   private static final int BUNDLE_COUNT = 8_000;
   private static final double BUNDLE_DRAW_SHARE = 0.1;
@@ -22,12 +24,13 @@ final class Catalog {
   private static final int[] BUNDLE_LENGTHS = {3, 2, 5, 4, 9, 3, 6, 2, 4, 7, 3, 5, 2, 8, 4, 3, 11};
 
   private static final int ALL_REGIONS = (1 << REGION_COUNT) - 1;
-  private static final int STAPLE_COUNT = 100;
   private static final double REGIONAL_SHARE = 0.2;
   private static final double REGIONAL_DEVIATION = 0.3;
 
   private final int[] codesByRank = IntStream.rangeClosed(1, ITEM_COUNT).toArray();
   private final Assortment[] assortments = new Assortment[REGION_COUNT];
+  private final BitSet stapleCodes = new BitSet();
+  private final AliasTable popularity;
 
   /** What one region sells; bundle {@code b} is pattern {@code ITEM_COUNT + b}. */
   record Assortment(AliasTable demand, boolean[] stocked, Baskets bundles) {}
@@ -36,8 +39,10 @@ final class Catalog {
     SplittableRandom random = new SplittableRandom(seed);
     IntArrays.shuffle(codesByRank, Random.from(random));
     double[] weights = computeWeights();
+    popularity = new AliasTable(Arrays.copyOf(weights, ITEM_COUNT));
+    Arrays.stream(codesByRank, 0, STAPLE_COUNT).forEach(stapleCodes::set);
     int[] regionMasks = drawRegionMasks(random);
-    int[][] bundleRanks = drawBundles(Arrays.copyOf(weights, ITEM_COUNT), random);
+    int[][] bundleRanks = drawBundles(popularity, random);
     for (int region = 0; region < REGION_COUNT; region++) {
       boolean[] stocked = new boolean[weights.length];
       double[] demand = new double[weights.length];
@@ -93,8 +98,7 @@ final class Catalog {
     return masks;
   }
 
-  private static int[][] drawBundles(double[] itemWeights, SplittableRandom random) {
-    AliasTable popularity = new AliasTable(itemWeights);
+  private static int[][] drawBundles(AliasTable popularity, SplittableRandom random) {
     int[][] bundles = new int[BUNDLE_COUNT][];
     for (int bundle = 0; bundle < BUNDLE_COUNT; bundle++) {
       bundles[bundle] =
@@ -108,6 +112,14 @@ final class Catalog {
 
   int getCode(int rank) {
     return codesByRank[rank];
+  }
+
+  boolean isStaple(int code) {
+    return stapleCodes.get(code);
+  }
+
+  int sampleRank(long randomBits) {
+    return popularity.sampleIndex(randomBits);
   }
 
   Assortment getAssortment(int siteIndex) {

@@ -11,6 +11,7 @@ public final class Chain {
   public static final int INTERVAL_SECONDS = 600;
   public static final int DAY_INTERVALS = 144;
   public static final int WINDOW_INTERVALS = 90 * DAY_INTERVALS;
+  public static final int FIRST_NEW_ITEM_CODE = Catalog.ITEM_COUNT + 1;
   public static final int MAX_ITEM_CODE = Catalog.ITEM_COUNT + BatchGenerator.LAUNCH_ITEM_COUNT;
 
   private static final int SIZE_RATIO = 20;
@@ -20,11 +21,24 @@ public final class Chain {
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
   private final long seed;
+  private final Model model;
   private final Catalog catalog;
   private final long[] siteSizes;
 
-  /** Creates a chain whose history has exactly {@code basketCount} baskets. */
+  /** How the sites differ from each other. */
+  public enum Model {
+    /** The sites of a region differ only in their promotions. */
+    REGIONAL,
+    /** Each site also has its own assortment, preferences and bundles. */
+    LOCAL
+  }
+
   public Chain(long seed, int siteCount, long basketCount) {
+    this(Model.REGIONAL, seed, siteCount, basketCount);
+  }
+
+  /** Creates a chain whose history has exactly {@code basketCount} baskets. */
+  public Chain(Model model, long seed, int siteCount, long basketCount) {
     if (siteCount < 1
         || siteCount > MAX_SITE_COUNT
         || basketCount < 0
@@ -35,6 +49,7 @@ public final class Chain {
     }
     this.seed = seed;
     this.catalog = new Catalog(seed);
+    this.model = model;
     this.siteSizes = computeSiteSizes(siteCount, basketCount);
   }
 
@@ -72,6 +87,11 @@ public final class Chain {
     return Integer.parseInt(site.substring("site-".length()));
   }
 
+  /** Returns the code of the item with the popularity {@code rank}, counted from 0. */
+  public int getItemCode(int rank) {
+    return catalog.getCode(rank);
+  }
+
   public int getSiteCount() {
     return siteSizes.length;
   }
@@ -88,6 +108,27 @@ public final class Chain {
     return keys;
   }
 
+  /** Divides the history from {@code firstInterval} on into batches that lie within one day. */
+  public List<BatchKey> splitHistoryByDay(int siteIndex, int firstInterval) {
+    long dayBaskets = siteSizes[siteIndex] * DAY_INTERVALS / WINDOW_INTERVALS;
+    int step =
+        Math.ceilDiv(DAY_INTERVALS, Math.clamp(dayBaskets / BULK_BATCH_BASKETS, 1, DAY_INTERVALS));
+    List<BatchKey> keys = new ArrayList<>();
+    for (int start = firstInterval;
+        start < WINDOW_INTERVALS;
+        start += keys.getLast().intervalCount()) {
+      keys.add(
+          BatchKey.createRegular(
+              siteIndex, start, Math.min(step, DAY_INTERVALS - start % DAY_INTERVALS)));
+    }
+    return keys;
+  }
+
+  /** Returns the number of baskets in a site's history. */
+  public long getSiteSize(int siteIndex) {
+    return siteSizes[siteIndex];
+  }
+
   public int countBaskets(BatchKey key) {
     return countBaskets(key, key.firstInterval(), key.firstInterval() + key.intervalCount());
   }
@@ -96,7 +137,7 @@ public final class Chain {
     long size = siteSizes[key.siteIndex()];
     int divisor =
         switch (key.kind()) {
-          case REGULAR, ROLLOUT -> WINDOW_INTERVALS;
+          case REGULAR, ROLLOUT, RELEASE, FILE -> WINDOW_INTERVALS;
           case SALE -> 100 * BatchKey.EVENT_INTERVALS;
           case LAUNCH -> 25 * BatchKey.EVENT_INTERVALS;
         };
@@ -104,7 +145,7 @@ public final class Chain {
   }
 
   public Baskets generateBatch(BatchKey key) {
-    BatchGenerator generator = new BatchGenerator(seed, catalog, key, countBaskets(key));
+    BatchGenerator generator = new BatchGenerator(model, seed, catalog, key, countBaskets(key));
     for (int index = 0; index < key.intervalCount(); index++) {
       int interval = key.firstInterval() + index;
       generator.appendInterval(interval, countBaskets(key, interval, interval + 1));

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,35 @@ class ChainTest {
 
     batches.addAll(generateAtAllSites(chain, BatchKey.Kind.LAUNCH, BatchKey.EVENT_INTERVALS));
     assertTrue(countPairCandidates(ReferenceMiner.mineItemsets(batches, 520)) > 9_900_000);
+  }
+
+  /**
+   * Returns the share of site 0's frequent itemsets that are frequent at another site of its
+   * region.
+   */
+  private static double computeOverlap(Chain.Model model) {
+    Chain chain = new Chain(model, 77, 9, 1_000_000);
+    List<Set<Itemset>> frequent =
+        IntStream.of(0, Catalog.REGION_COUNT)
+            .mapToObj(site ->
+                chain.generateBatch(BatchKey.createRegular(site, 0, Chain.WINDOW_INTERVALS)))
+            .map(batch ->
+                Set.copyOf(ReferenceMiner.mineItemsets(List.of(batch), batch.size() / 2_000)))
+            .toList();
+    return (double) frequent.getFirst().stream().filter(frequent.getLast()::contains).count()
+        / frequent.getFirst().size();
+  }
+
+  @Test
+  void localModelHasEqualResultSizeButLessSimilarSites() {
+    Chain chain = new Chain(Chain.Model.LOCAL, 77, 100, 1_000_000);
+    assertEquals(
+        18_000,
+        ReferenceMiner.mineItemsets(
+                generateAtAllSites(chain, BatchKey.Kind.REGULAR, Chain.WINDOW_INTERVALS), 500)
+            .size(),
+        2_000);
+    assertTrue(computeOverlap(Chain.Model.LOCAL) < 0.7 * computeOverlap(Chain.Model.REGIONAL));
   }
 
   @Test
