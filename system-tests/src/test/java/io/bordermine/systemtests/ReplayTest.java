@@ -106,6 +106,28 @@ class ReplayTest {
   }
 
   @Test
+  void dayAndLoweringReportTheirTargets() throws Exception {
+    try (var cluster =
+        ClusterFixture.startCluster(
+            directory, "--sites=3", "--site-processes=2", "--no-count-ahead")) {
+      for (var target : Map.of("day", "R1", "lowering", "R5").entrySet()) {
+        runReplay(
+                cluster,
+                SHORT_RUN + " --settle=0 --no-faults --workload=" + target.getKey(),
+                getJsonOption())
+            .assertSuccess();
+        ReplayReport report = readReport();
+        assertTrue(report.checked().exactAnswers() > 3, report.checked().toString());
+        assertTrue(
+            report.measures().stream()
+                .anyMatch(
+                    measure -> measure.target().equals(target.getValue()) && measure.value() > 0),
+            report.measures().toString());
+      }
+    }
+  }
+
+  @Test
   void rolesCheckSampleOverTls() throws Exception {
     String hosts =
         "coordinator 127.0.0.1\n"

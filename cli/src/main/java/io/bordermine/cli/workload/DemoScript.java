@@ -50,7 +50,7 @@ final class DemoScript {
         "Load %,d generated baskets, then keep inserting and expiring batches"
             .formatted(BASKET_COUNT));
     sites.loadHistory();
-    sites.startStreaming();
+    sites.startStreaming(System.nanoTime());
     printHeading("Query at 0.5%");
     runQuery("0.5%");
     printHeading("Lower the threshold to " + LOWEST_SUPPORT);

@@ -33,8 +33,7 @@ record LocalFaults(LocalCluster cluster, BordermineClient client) {
   }
 
   void killProcess(String processId) throws IOException, InterruptedException {
-    getProcess(processId).destroyForcibly();
-    cluster.stopProcesses(List.of(processId));
+    getProcesses().killProcesses(List.of(processId));
   }
 
   void restartProcess(String processId) throws IOException, InterruptedException {
@@ -61,18 +60,13 @@ record LocalFaults(LocalCluster cluster, BordermineClient client) {
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     do {
-      String pids = getProcess(site.primary()).pid() + " " + getProcess(site.replica()).pid();
-      // The shell resumes the processes even if this one is interrupted.
-      String script =
-          "trap '' INT HUP TERM; kill -STOP %s; sleep 3; kill -CONT %s".formatted(pids, pids);
-      new ProcessBuilder("sh", "-c", script).inheritIO().start().waitFor();
+      getProcesses()
+          .pauseProcesses(List.of(site.primary(), site.replica()), Duration.ofSeconds(3), false);
       Thread.sleep(Duration.ofSeconds(1));
     } while (System.nanoTime() < deadlineNanos);
   }
 
-  private ProcessHandle getProcess(String processId) throws IOException {
-    return cluster
-        .findProcess(processId)
-        .orElseThrow(() -> new IOException(processId + " is not running on this machine"));
+  private LocalProcesses getProcesses() {
+    return new LocalProcesses(cluster.getClusterFile().resolveSibling("."), null);
   }
 }

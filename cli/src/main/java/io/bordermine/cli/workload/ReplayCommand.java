@@ -8,6 +8,7 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClusterFile;
 import io.bordermine.core.Validation;
 import io.bordermine.workload.generator.Chain;
+import io.bordermine.workload.replay.FaultSites;
 import io.bordermine.workload.replay.LocalSites;
 import io.bordermine.workload.replay.RemoteSites;
 import io.bordermine.workload.replay.Replay;
@@ -23,7 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -48,8 +52,11 @@ public final class ReplayCommand implements Callable<Integer> {
     ANALYSTS
   }
 
-  /** A sample needs few whole results, and keeping them costs the analysts' machine CPU. */
-  private static final int SAMPLED_RETENTION_INTERVAL = 10;
+  /**
+   * A sample needs the whole results of only this many analysts, and keeping them costs the
+   * analysts' machine CPU.
+   */
+  private static final int RETAINING_ANALYSTS = 4;
 
   private final long startNanos = System.nanoTime();
 
@@ -89,12 +96,34 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Queries that the role analysts has recounted. Default: 6.")
   private int checkedQueryCount = 6;
 
+  @Option(
+      names = "--bundle",
+      paramLabel = "DIR",
+      description = "The bundle of this machine's processes. Default: the directory of --cluster.")
+  private @Nullable Path bundleDirectory;
+
+  @Option(
+      names = "--node-launcher",
+      paramLabel = "FILE",
+      description = "The bin/bordermine that restarts nodes after a fault. Default: this build.")
+  private @Nullable Path nodeLauncher;
+
+  @Option(
+      names = "--print-fault-sites",
+      description = "Only print, as JSON, the sites that need processes of their own.")
+  private boolean printFaultSites;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")
   private @Nullable Path jsonFile;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = scenarioOptions.createScenario();
+    if (printFaultSites) {
+      System.out.println(
+          JsonMapper.shared().writeValueAsString(FaultSites.selectSites(scenario.siteCount())));
+      return 0;
+    }
     Duration timeout = Duration.ofSeconds(exchangeTimeoutSeconds);
     try (BordermineClient client = connection.createClient()) {
       switch (role) {
@@ -102,7 +131,10 @@ public final class ReplayCommand implements Callable<Integer> {
           return runReplay(
               scenario,
               new LocalSites(
-                  scenario, client, IntStream.range(0, scenario.siteCount()).boxed().toList()));
+                  scenario,
+                  client,
+                  IntStream.range(0, scenario.siteCount()).boxed().toList(),
+                  getProcesses()));
         }
         case ANALYSTS -> {
           var address =
@@ -118,11 +150,8 @@ public final class ReplayCommand implements Callable<Integer> {
         }
         case LOAD -> new LocalSites(scenario, client, selectSiteIndexes()).loadHistory();
         case SITES -> {
-          List<Integer> indexes = selectSiteIndexes();
-          if (!indexes.isEmpty()) {
-            try (var worker = new SiteWorker(getExchangeUrl(), timeout)) {
-              worker.runSites(client, indexes);
-            }
+          try (var worker = new SiteWorker(getExchangeUrl(), timeout)) {
+            worker.runSites(client, selectSiteIndexes(), getProcesses());
           }
         }
       }
@@ -141,6 +170,7 @@ public final class ReplayCommand implements Callable<Integer> {
           "the workload needs the sites site-000 to %s, but the cluster has %d sites; pass --sites or --scale"
               .formatted(expectedSites.getLast(), cluster.sites().size()));
     }
+    scenario.listFaultSites().forEach(site -> checkOwnProcesses(cluster.getSiteUrls(), site));
     if (jsonFile != null) {
       // An invalid path must fail before the run, not after it.
       Files.writeString(jsonFile, "");
@@ -153,7 +183,7 @@ public final class ReplayCommand implements Callable<Integer> {
                 sites,
                 cluster,
                 connection.getSettings(),
-                role == Role.ALL ? 1 : SAMPLED_RETENTION_INTERVAL,
+                role == Role.ALL ? 1 : Math.max(1, scenario.analystCount() / RETAINING_ANALYSTS),
                 this::printProgress);
         BordermineClient client = connection.createClient()) {
       report =
@@ -182,7 +212,23 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   private LocalCluster openLocalCluster() {
-    return new LocalCluster(connection.getClusterPath().resolveSibling("."));
+    return new LocalCluster(getProcesses().directory());
+  }
+
+  private LocalProcesses getProcesses() {
+    return new LocalProcesses(
+        Objects.requireNonNullElse(
+            bundleDirectory, connection.getClusterPath().resolveSibling(".")),
+        nodeLauncher);
+  }
+
+  private static void checkOwnProcesses(Map<String, List<URI>> siteUrls, String site) {
+    siteUrls.forEach((other, urls) ->
+        Validation.checkArgument(
+            other.equals(site)
+                || Collections.disjoint(urls, siteUrls.getOrDefault(site, List.of())),
+            "the workload stops %s, which shares a process with %s; see --print-fault-sites and --no-faults"
+                .formatted(site, other)));
   }
 
   private URI getExchangeUrl() {
@@ -196,6 +242,8 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   private void printProgress(String message) {
-    System.err.printf("[%6.1f s] %s%n", (System.nanoTime() - startNanos) / 1e9, message);
+    System.err.printf(
+        "[%tT, %6.1f s] %s%n",
+        System.currentTimeMillis(), (System.nanoTime() - startNanos) / 1e9, message);
   }
 }

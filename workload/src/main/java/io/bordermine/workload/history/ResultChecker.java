@@ -5,6 +5,7 @@ import io.bordermine.client.QueryAnswer;
 import io.bordermine.workload.oracle.Itemset;
 import io.bordermine.workload.oracle.ItemsetCounter;
 import io.bordermine.workload.oracle.Oracle;
+import io.bordermine.workload.oracle.Restriction;
 import io.bordermine.workload.oracle.ScopedBatches;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,7 +69,9 @@ final class ResultChecker {
     long aboveBound = Math.clamp(line.unlistedUpperBound(), 0, Long.MAX_VALUE - 1) + 1;
     // Accuracy needs the frequent itemsets, which may be too many if the query was refused.
     boolean measurable =
-        line.basketCount() >= MIN_SHARED_BASKETS && query.answers().getLast().line().isExact();
+        line.basketCount() >= MIN_SHARED_BASKETS
+            && query.restriction().topK() == Restriction.UNLIMITED
+            && query.answers().getLast().line().isExact();
     return measurable ? Math.min(aboveBound, line.minCount()) : aboveBound;
   }
 

@@ -2,102 +2,194 @@ package io.bordermine.workload.replay;
 
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
+import io.bordermine.client.QueryAnswer;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.workload.history.ReceivedAnswer;
 import io.bordermine.workload.replay.ResultSpool.Chunk;
-import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 
 /** One analyst, with an HTTP client of its own so that downloads share no selector thread. */
 final class Analyst implements AutoCloseable {
-  private static final double THINK_TIME_LOG_DEVIATION = 0.7;
+  private static final long MAX_REFUSAL_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The coordinator keeps a result for 60 seconds. */
+  private static final long MAX_DOWNLOAD_DELAY_NANOS = Duration.ofSeconds(45).toNanos();
 
   private final Scenario scenario;
+  private final Features features;
   private final BordermineClient client;
   private final ResultSpool spool;
-  private final SplittableRandom random;
+  private final PhaseRecorder phases;
+  private volatile boolean repeated;
 
-  Analyst(Scenario scenario, ClientSettings settings, ResultSpool spool, SplittableRandom random) {
+  /** What is kept of a query for the check. */
+  enum Retention {
+    /** Only the fields of each answer, without itemsets. */
+    HEADERS,
+    RESULTS,
+    /** Whole results, of a query that is not part of the analysts' mix. */
+    PROBE
+  }
+
+  Analyst(
+      Scenario scenario,
+      Features features,
+      ClientSettings settings,
+      ResultSpool spool,
+      PhaseRecorder phases) {
     this.scenario = scenario;
-    this.client = new BordermineClient(settings);
+    this.features = features;
     this.spool = spool;
-    this.random = random;
+    this.phases = phases;
+    this.client = new BordermineClient(settings).withFailureListener(this::handleFailure);
   }
 
-  long drawThinkNanos() {
-    return (long)
-        (scenario.thinkSeconds()
-            * 1e9
-            * Math.exp(random.nextGaussian(0, THINK_TIME_LOG_DEVIATION)));
-  }
-
-  BigDecimal drawSupport() {
-    return ThresholdMix.drawSupport(random, scenario.lowestSupport());
+  private void handleFailure(BordermineException failure) {
+    if (failure.getCode() == ErrorCode.OVERLOADED && scenario.workload().hasTargets()) {
+      throw failure;
+    }
+    repeated = true;
   }
 
   /**
-   * Times a query up to the last byte of its whole exact result.
+   * Times a query up to the last byte of its whole final result. The results of earlier answers are
+   * downloaded after the timed part, unless they would expire before it ends.
    *
-   * @param retain whether to keep the whole results for the check; those of approximate answers are
-   *     downloaded after the timed part
+   * @param outage whether the query ends without the unreachable sites
    */
-  QuerySample runQuery(String phase, BigDecimal support, boolean cold, boolean retain) {
-    List<ReceivedAnswer> answers = new ArrayList<>();
+  QuerySample runQuery(Request request, boolean cold, boolean outage, Retention retention) {
+    // Without converged answers, the nearest equivalent is an exact answer that holds those sites.
+    String allowLag = outage && !features.convergedAnswers() ? "unreachable" : scenario.allowLag();
+    Map<String, Object> fields = request.toFields();
+    fields.put("allowLag", allowLag);
+    fields.put("timeoutMs", scenario.queryTimeoutSeconds() * 1000L);
+    if (outage && features.convergedAnswers()) {
+      fields.put("stopWhenConverged", true);
+    }
+    if (features.heartbeats()) {
+      fields.put("heartbeats", true);
+    }
+    AnswerRecorder recorder = new AnswerRecorder(retention != Retention.HEADERS);
+    String phase = phases.getName();
+    repeated = false;
     long sentNanos = System.nanoTime();
-    long completedNanos;
+    List<Chunk> body = null;
     String error = null;
     try {
-      List<Chunk> body = fetchExactResult(support, answers);
-      completedNanos = System.nanoTime();
-      if (retain) {
-        answers.add(attachResult(answers.removeLast(), body));
-      } else {
-        spool.recycleBody(body);
+      body =
+          client.runQueryAndDownload(
+              fields,
+              line -> recorder.addAnswer(line, line.isExact() || (outage && line.converged())),
+              recorder::downloadResult);
+    } catch (BordermineException e) {
+      boolean expected =
+          request.label().equals(Request.MISTYPED) && e.getCode() == ErrorCode.RESULT_TOO_LARGE;
+      if (!expected) {
+        error = e.getCode() + ": " + e.getMessage();
+      } else if (System.nanoTime() - sentNanos > MAX_REFUSAL_NANOS) {
+        error = e.getCode() + ": a mistyped threshold was refused after more than 3 s";
       }
-    } catch (BordermineException e) {
-      completedNanos = System.nanoTime();
-      error = e.getCode() + ": " + e.getMessage();
     }
-    if (retain) {
-      answers.replaceAll(this::downloadApproximateResult);
-    }
-    return new QuerySample(phase, support, cold, sentNanos, completedNanos, answers, error);
-  }
-
-  private List<Chunk> fetchExactResult(BigDecimal support, List<ReceivedAnswer> answers) {
-    Map<String, String> query =
-        Map.of("minSupport", support.toPlainString(), "allowLag", scenario.allowLag());
-    return client.runQueryAndDownload(
-        query,
-        line -> answers.add(new ReceivedAnswer(System.nanoTime(), line, null)),
-        exact -> downloadResult(exact.resultId()));
-  }
-
-  private ReceivedAnswer downloadApproximateResult(ReceivedAnswer answer) {
-    try {
-      return answer.line().isExact()
-          ? answer
-          : attachResult(answer, downloadResult(answer.line().resultId()));
-    } catch (BordermineException e) {
-      // The report counts this answer as partially checked.
-      return answer;
-    }
-  }
-
-  private List<Chunk> downloadResult(String resultId) {
-    return client.downloadResult(resultId, Map.of("format", "ndjson"), spool::readBody);
-  }
-
-  private ReceivedAnswer attachResult(ReceivedAnswer answer, List<Chunk> body) {
-    return new ReceivedAnswer(
-        answer.receivedNanos(), answer.line(), spool.storeResult(answer.line().resultId(), body));
+    long completedNanos = System.nanoTime();
+    return new QuerySample(
+        phase,
+        request,
+        allowLag,
+        cold,
+        retention == Retention.PROBE,
+        repeated,
+        sentNanos,
+        completedNanos,
+        recorder.collectAnswers(body),
+        error);
   }
 
   @Override
   public void close() {
     client.close();
+  }
+
+  /** The answers of one query. */
+  private final class AnswerRecorder {
+    private final boolean retain;
+    private final List<CompletableFuture<ReceivedAnswer>> answers = new ArrayList<>();
+    private final CountDownLatch completed = new CountDownLatch(1);
+    private boolean streamEnded;
+
+    AnswerRecorder(boolean retain) {
+      this.retain = retain;
+    }
+
+    void addAnswer(QueryAnswer line, boolean last) {
+      ReceivedAnswer answer =
+          new ReceivedAnswer(System.nanoTime(), retain ? line : removeItemsets(line), null);
+      if (streamEnded) {
+        repeated = true;
+      }
+      streamEnded = last;
+      answers.add(
+          retain && !last
+              ? CompletableFuture.supplyAsync(
+                  () -> downloadEarlierAnswer(answer), Thread::startVirtualThread)
+              : CompletableFuture.completedFuture(answer));
+    }
+
+    private static QueryAnswer removeItemsets(QueryAnswer line) {
+      return new QueryAnswer(
+          line.status(),
+          line.resultId(),
+          line.cut(),
+          line.basketCount(),
+          line.minCount(),
+          line.itemsetCount(),
+          line.unlistedUpperBound(),
+          line.laggingSites(),
+          line.unreachableSites(),
+          List.of(),
+          line.converged(),
+          line.catalogVersion());
+    }
+
+    List<Chunk> downloadResult(QueryAnswer line) {
+      return client.downloadResult(
+          line.resultId(),
+          Map.of("format", "ndjson"),
+          retain ? spool::readBody : spool::discardBody);
+    }
+
+    private ReceivedAnswer downloadEarlierAnswer(ReceivedAnswer answer) {
+      Tasks.waitUntil(answer.receivedNanos() + MAX_DOWNLOAD_DELAY_NANOS, completed);
+      // One download at a time, like an analyst.
+      synchronized (this) {
+        try {
+          return attachResult(answer, downloadResult(answer.line()));
+        } catch (BordermineException e) {
+          // The report counts this answer as partially checked.
+          return answer;
+        }
+      }
+    }
+
+    private ReceivedAnswer attachResult(ReceivedAnswer answer, List<Chunk> body) {
+      return new ReceivedAnswer(
+          answer.receivedNanos(), answer.line(), spool.storeResult(answer.line().resultId(), body));
+    }
+
+    List<ReceivedAnswer> collectAnswers(@Nullable List<Chunk> lastBody) {
+      completed.countDown();
+      List<ReceivedAnswer> collected =
+          new ArrayList<>(answers.stream().map(CompletableFuture::join).toList());
+      if (retain && lastBody != null) {
+        collected.add(attachResult(collected.removeLast(), lastBody));
+      }
+      return collected;
+    }
   }
 }

@@ -10,51 +10,93 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The analysts of a replay, and one more who lowers the threshold. */
+/** The analysts of a replay, and one more who sends the probes, such as a lower threshold. */
 final class AnalystPool implements AutoCloseable {
   private static final long POLL_NANOS = 50_000_000;
+  private static final double THINK_TIME_LOG_DEVIATION = 0.7;
 
+  private final Scenario scenario;
   private final List<Analyst> analysts;
+  private final List<SplittableRandom> randoms;
+  private final List<Request> scopedRequests;
   private final int retentionInterval;
   private final Queue<QuerySample> samples = new ConcurrentLinkedQueue<>();
   private final AtomicInteger warmQueryCount = new AtomicInteger();
   private final AtomicReference<BigDecimal> lowestAnswered = new AtomicReference<>(BigDecimal.ONE);
   private final CountDownLatch stop = new CountDownLatch(1);
   private CompletableFuture<?> running = CompletableFuture.allOf();
-  private volatile String phase = "";
+  private volatile double thinkTimeFactor = 1;
 
-  AnalystPool(Scenario scenario, ClientSettings settings, int retentionInterval) {
+  AnalystPool(
+      Scenario scenario,
+      Features features,
+      ClientSettings settings,
+      PhaseRecorder phases,
+      int retentionInterval) {
+    this.scenario = scenario;
     this.retentionInterval = retentionInterval;
+    scopedRequests = features.scopes() ? Request.createScoped(scenario) : List.of();
     ResultSpool spool = new ResultSpool();
-    SplittableRandom random = new SplittableRandom(scenario.seed());
-    analysts =
-        Stream.generate(() -> new Analyst(scenario, settings, spool, random.split()))
+    randoms =
+        Stream.generate(new SplittableRandom(scenario.seed())::split)
             .limit(scenario.analystCount() + 1L)
+            .toList();
+    analysts =
+        randoms.stream()
+            .map(_ -> new Analyst(scenario, features, settings, spool, phases))
             .toList();
   }
 
-  /** Labels the queries that are sent from now on. */
-  void setPhase(String name) {
-    phase = name;
-  }
-
   void lowerThreshold(BigDecimal support) {
-    runQuery(analysts.getFirst(), support);
+    runProbe(Request.createPlain(support));
   }
 
-  /** Starts the analysts, who stay at or above the lowest threshold that has been answered. */
+  void runProbe(Request request) {
+    runQuery(0, request, scenario.hasOutage());
+  }
+
+  /** Runs a probe that waits for unreachable sites. */
+  QuerySample awaitExactAnswer(BigDecimal support) {
+    return runQuery(0, Request.createPlain(support), false);
+  }
+
+  void setThinkTimeFactor(double factor) {
+    thinkTimeFactor = factor;
+  }
+
   void startQueries() {
     running =
-        runOnAllAnalysts(analyst -> {
+        runOnAllAnalysts(index -> {
+          SplittableRandom random = randoms.get(index);
+          Supplier<Request> mix = createMix(random);
           long previousNanos = System.nanoTime();
-          while (Tasks.waitUntil(previousNanos + analyst.drawThinkNanos(), stop)) {
-            previousNanos =
-                runQuery(analyst, analyst.drawSupport().max(lowestAnswered.get())).completedNanos();
+          while (Tasks.waitUntil(previousNanos + drawThinkNanos(random), stop)) {
+            previousNanos = runQuery(index, mix.get(), scenario.hasOutage()).completedNanos();
           }
         });
+  }
+
+  /** Except in the day, analysts stay at or above the lowest threshold that has been answered. */
+  private Supplier<Request> createMix(SplittableRandom random) {
+    return scenario.workload() == Scenario.Workload.DAY
+        ? new DayMix(random, scenario.lowestSupport(), scopedRequests)
+        : () ->
+            Request.createPlain(
+                ThresholdMix.drawSupport(random, scenario.lowestSupport())
+                    .max(lowestAnswered.get()));
+  }
+
+  private long drawThinkNanos(SplittableRandom random) {
+    return (long)
+        (thinkTimeFactor
+            * scenario.thinkSeconds()
+            * 1e9
+            * Math.exp(random.nextGaussian(0, THINK_TIME_LOG_DEVIATION)));
   }
 
   /** Returns once {@code minQueryCount} warm queries were sent and every query has ended. */
@@ -67,7 +109,13 @@ final class AnalystPool implements AutoCloseable {
   }
 
   void runBurst() {
-    runOnAllAnalysts(analyst -> runQuery(analyst, analyst.drawSupport())).join();
+    runOnAllAnalysts(index ->
+            runQuery(
+                index,
+                Request.createPlain(
+                    ThresholdMix.drawSupport(randoms.get(index), scenario.lowestSupport())),
+                false))
+        .join();
   }
 
   List<QuerySample> getSamples() {
@@ -75,22 +123,26 @@ final class AnalystPool implements AutoCloseable {
   }
 
   /** Platform threads, so that one analyst's compression never delays another's timestamps. */
-  private CompletableFuture<Void> runOnAllAnalysts(Consumer<Analyst> action) {
+  private CompletableFuture<Void> runOnAllAnalysts(IntConsumer action) {
     return CompletableFuture.allOf(
-        analysts.stream()
-            .skip(1)
-            .map(analyst ->
+        IntStream.range(1, analysts.size())
+            .mapToObj(index ->
                 CompletableFuture.runAsync(
-                    () -> action.accept(analyst), Thread.ofPlatform().daemon()::start))
+                    () -> action.accept(index), Thread.ofPlatform().daemon()::start))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private QuerySample runQuery(Analyst analyst, BigDecimal support) {
-    boolean cold = support.compareTo(lowestAnswered.get()) < 0;
-    boolean retain = cold || warmQueryCount.getAndIncrement() % retentionInterval == 0;
-    QuerySample sample = analyst.runQuery(phase, support, cold, retain);
-    if (sample.error() == null) {
-      lowestAnswered.accumulateAndGet(support, BigDecimal::min);
+  private QuerySample runQuery(int analystIndex, Request request, boolean outage) {
+    boolean cold = request.isPlain() && request.support().compareTo(lowestAnswered.get()) < 0;
+    boolean sampled = cold || warmQueryCount.getAndIncrement() % retentionInterval == 0;
+    Analyst.Retention retention = sampled ? Analyst.Retention.RESULTS : Analyst.Retention.HEADERS;
+    QuerySample sample =
+        analysts
+            .get(analystIndex)
+            .runQuery(
+                request, cold, outage, analystIndex == 0 ? Analyst.Retention.PROBE : retention);
+    if (request.isPlain() && sample.error() == null) {
+      lowestAnswered.accumulateAndGet(request.support(), BigDecimal::min);
     }
     samples.add(sample);
     return sample;

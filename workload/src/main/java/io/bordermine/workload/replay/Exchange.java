@@ -26,12 +26,13 @@ final class Exchange {
   enum Stage {
     LOADING,
     STREAMING,
+    REPAIRING,
     STOPPED,
     SAMPLED
   }
 
-  /** {@code clockNanos} is the analysts' monotonic clock. */
-  record State(Scenario scenario, Stage stage, long clockNanos) {}
+  /** Both times are on the analysts' monotonic clock. */
+  record State(Scenario scenario, Stage stage, long clockNanos, long streamStartNanos) {}
 
   record Sample(
       Scope scope, Restriction restriction, Baskets itemsets, List<Map<String, Long>> cuts) {}

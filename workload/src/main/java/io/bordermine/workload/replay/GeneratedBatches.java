@@ -6,23 +6,31 @@ import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.oracle.BatchSource;
 import java.time.LocalDate;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Regenerates batches from their ids, which name the chain so that other data is recognized. */
 final class GeneratedBatches implements BatchSource {
-  static final LocalDate FIRST_DATE = LocalDate.of(2020, 1, 1);
+  static final String LEVEL = "category";
+  static final int WINDOW_DAYS = Chain.WINDOW_INTERVALS / Chain.DAY_INTERVALS;
 
+  private static final int CATEGORY_COUNT = 300;
   private static final Pattern ITEM_NAME = Pattern.compile("[1-9][0-9]{0,5}");
 
   private final Chain chain;
+  private final LocalDate firstDate;
   private final String prefix;
   private final Pattern batchIdPattern;
 
   GeneratedBatches(Scenario scenario) {
     chain = scenario.createChain();
+    firstDate = scenario.firstDate();
     prefix =
         "replay-"
+            + (scenario.workload().hasTargets() ? "local-" + firstDate + "-" : "")
             + scenario.seed()
             + "-"
             + scenario.siteCount()
@@ -30,6 +38,13 @@ final class GeneratedBatches implements BatchSource {
             + scenario.basketCount()
             + "-";
     batchIdPattern = Pattern.compile(prefix + "([A-Z]+)-(\\d+)-(\\d+)");
+  }
+
+  /** Returns the category of each item. */
+  static Map<String, String> createCategories() {
+    return IntStream.rangeClosed(1, Chain.MAX_ITEM_CODE)
+        .boxed()
+        .collect(Collectors.toMap(String::valueOf, code -> "category-" + code % CATEGORY_COUNT));
   }
 
   Chain getChain() {
@@ -44,7 +59,7 @@ final class GeneratedBatches implements BatchSource {
     Matcher match = batchIdPattern.matcher(batchId);
     if (!match.matches()) {
       throw Validation.createError(
-          "%s has the batch '%s'; expected an empty cluster or one loaded with the same --seed, --sites and --baskets (%s*)"
+          "%s has the batch '%s'; expected an empty cluster or one loaded with the same --seed, --sites, --baskets, --first-date and data model (%s*)"
               .formatted(site, batchId, prefix));
     }
     return new BatchKey(
@@ -64,9 +79,9 @@ final class GeneratedBatches implements BatchSource {
     return getDate(parseBatchId(site, batchId));
   }
 
-  /** A batch has the date of its first interval. */
-  static LocalDate getDate(BatchKey key) {
-    return FIRST_DATE.plusDays(key.firstInterval() / Chain.DAY_INTERVALS);
+  /** A batch has the date of its first interval; all live batches have that of the last day. */
+  LocalDate getDate(BatchKey key) {
+    return firstDate.plusDays(Math.min(WINDOW_DAYS, key.firstInterval() / Chain.DAY_INTERVALS));
   }
 
   @Override

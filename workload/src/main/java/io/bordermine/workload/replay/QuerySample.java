@@ -1,7 +1,7 @@
 package io.bordermine.workload.replay;
 
+import io.bordermine.workload.history.Query;
 import io.bordermine.workload.history.ReceivedAnswer;
-import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,12 +9,18 @@ import org.jspecify.annotations.Nullable;
  * One timed query.
  *
  * @param cold whether the threshold was below every one that this replay had seen answered
- * @param completedNanos when the last byte of the exact result, or the error, arrived
+ * @param probe whether the query is outside the analysts' mix
+ * @param repeated whether the client sent a request again, so that the answers span several streams
+ * @param completedNanos when the last byte of the exact or converged result, or the error, arrived
+ * @param error null also after a timely refusal of a mistyped threshold
  */
 record QuerySample(
     String phase,
-    BigDecimal support,
+    Request request,
+    String allowLag,
     boolean cold,
+    boolean probe,
+    boolean repeated,
     long sentNanos,
     long completedNanos,
     List<ReceivedAnswer> answers,
@@ -24,16 +30,27 @@ record QuerySample(
     return error == null ? (completedNanos - sentNanos) / 1e6 : Double.POSITIVE_INFINITY;
   }
 
-  /** Returns the wait for the exact line, without the download of the whole result. */
+  /** Returns the wait for the last line, without the download of the whole result. */
   double getExactLineMillis() {
-    return error == null
-        ? (answers.getLast().receivedNanos() - sentNanos) / 1e6
-        : Double.POSITIVE_INFINITY;
+    return error != null || answers.isEmpty()
+        ? getExactMillis()
+        : (answers.getLast().receivedNanos() - sentNanos) / 1e6;
   }
 
   double getFirstAnswerMillis() {
     return answers.isEmpty()
-        ? Double.POSITIVE_INFINITY
+        ? getExactMillis()
         : (answers.getFirst().receivedNanos() - sentNanos) / 1e6;
+  }
+
+  Query toQuery(Features features) {
+    return new Query(
+        request.getThreshold(),
+        allowLag,
+        sentNanos,
+        answers,
+        request.scope(),
+        request.restriction(),
+        features.convergedAnswers() && !repeated);
   }
 }

@@ -43,6 +43,7 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
   private final Uploads<Recording> recordings;
   private final Uploads<Exchange.Counts> counts;
   private volatile Stage stage = Stage.LOADING;
+  private volatile long streamStartNanos;
   private volatile byte[] encodedSample = new byte[0];
 
   /** Starts listening. {@code timeout} limits each wait for the sites' processes. */
@@ -56,7 +57,9 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
     server.setExecutor(Thread::startVirtualThread);
     addRoute(
         Exchange.STATE_PATH,
-        _ -> Exchange.encodeDocument(new Exchange.State(scenario, stage, System.nanoTime())));
+        _ ->
+            Exchange.encodeDocument(
+                new Exchange.State(scenario, stage, System.nanoTime(), streamStartNanos)));
     addRoute(Exchange.SAMPLE_PATH, _ -> encodedSample);
     loadedSites = new Uploads<>(Exchange.LOADED_PATH, String[].class, List::of);
     recordings =
@@ -88,8 +91,16 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
   }
 
   @Override
-  public void startStreaming() {
+  public void startStreaming(long startNanos) {
+    streamStartNanos = startNanos;
     stage = Stage.STREAMING;
+  }
+
+  @Override
+  public void repairFaults() {
+    if (stage == Stage.STREAMING) {
+      stage = Stage.REPAIRING;
+    }
   }
 
   @Override

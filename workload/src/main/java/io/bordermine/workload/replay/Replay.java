@@ -1,11 +1,10 @@
 package io.bordermine.workload.replay;
 
+import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile;
-import io.bordermine.core.Threshold;
 import io.bordermine.workload.history.CheckReport;
 import io.bordermine.workload.history.History;
-import io.bordermine.workload.history.Query;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -16,19 +15,19 @@ import java.util.stream.Stream;
 
 /** Runs one scenario as a sequence of phases. Writers and analysts continue across them. */
 public final class Replay implements AutoCloseable {
-  static final String LOAD_PHASE = "load";
+  static final String IDLE_PHASE = "idle";
   static final String BURST_PHASE = "burst";
 
   private final Scenario scenario;
   private final SiteGroup sites;
-  private final AnalystPool analysts;
+  private final BordermineClient client;
+  private final Features features;
   private final ClusterCounters counters;
+  private final PhaseRecorder phases;
+  private final AnalystPool analysts;
+  private final History history = new History();
+  private final SideRequests sideRequests;
   private final Consumer<String> progress;
-  private final List<Phase> phases = new ArrayList<>();
-  private String phaseName = LOAD_PHASE;
-  private long phaseStartNanos;
-
-  record Phase(String name, long startNanos, long endNanos, ClusterCounters.Increase counters) {}
 
   /** The whole results of cold queries and of one in {@code retentionInterval} others are kept. */
   public Replay(
@@ -40,17 +39,24 @@ public final class Replay implements AutoCloseable {
       Consumer<String> progress) {
     this.scenario = scenario;
     this.sites = sites;
-    this.analysts = new AnalystPool(scenario, settings, retentionInterval);
-    this.counters = new ClusterCounters(cluster.processes(), settings);
     this.progress = progress;
+    client = new BordermineClient(settings);
+    features = scenario.workload().hasTargets() ? Features.detectFeatures(client) : Features.NONE;
+    counters = new ClusterCounters(cluster.processes(), settings);
+    phases = new PhaseRecorder(counters, progress);
+    analysts = new AnalystPool(scenario, features, settings, phases, retentionInterval);
+    sideRequests = new SideRequests(scenario, settings, history);
   }
 
   /** Runs the scenario and then checks it. Only the {@code faults} workload uses {@code faults}. */
   public ReplayReport runScenario(List<Fault> faults) throws IOException, InterruptedException {
-    counters.scrapeIncrease();
-    phaseStartNanos = System.nanoTime();
-    progress.accept("loading the history");
+    phases.beginLoad();
     sites.loadHistory();
+    if (scenario.workload().hasTargets()) {
+      return checkAndSummarize(
+          new TargetScript(scenario, features, client, sites, analysts, phases)
+              .runPhases(history, sideRequests));
+    }
     List<BigDecimal> steps =
         Stream.of(
                 ThresholdMix.HIGHEST_SUPPORT,
@@ -62,40 +68,39 @@ public final class Replay implements AutoCloseable {
     int initialSteps = scenario.workload() == Scenario.Workload.GROWTH ? 1 : steps.size();
     steps.stream().limit(initialSteps).forEach(this::lowerThreshold);
     if (scenario.idleSeconds() > 0) {
-      beginPhase("idle");
-      Tasks.sleepUntil(phaseStartNanos + (long) (scenario.idleSeconds() * 1e9));
+      phases.beginPhase(IDLE_PHASE);
+      Tasks.sleepUntil(System.nanoTime() + (long) (scenario.idleSeconds() * 1e9));
     }
-    beginPhase("steady");
+    phases.beginPhase("steady");
     long startNanos = System.nanoTime();
-    sites.startStreaming();
+    sites.startStreaming(startNanos);
     analysts.startQueries();
     runWorkloadPhases(startNanos, steps.subList(initialSteps, steps.size()), faults);
     Tasks.sleepUntil(startNanos + scenario.computeOffsetNanos(1));
     analysts.stopQueries(scenario.minQueryCount());
-    beginPhase(BURST_PHASE);
+    phases.beginPhase(BURST_PHASE);
     analysts.runBurst();
-    endPhase();
-    return checkAndSummarize();
+    return checkAndSummarize(List.of());
   }
 
   private void runWorkloadPhases(
       long startNanos, List<BigDecimal> remainingSupports, List<Fault> faults)
       throws IOException, InterruptedException {
     switch (scenario.workload()) {
-      case ORDINARY -> {}
       case SALE -> {
-        beginPhaseAt(startNanos, Scenario.SALE_START, "sale begins");
-        beginPhaseAt(startNanos, Scenario.SALE_START + Scenario.EVENT_LENGTH, "sale in window");
-        beginPhaseAt(startNanos, Scenario.SALE_EXPIRY_START, "sale expires");
+        beginPhaseAt(startNanos, Timeline.SALE_START, "sale begins");
+        beginPhaseAt(startNanos, Timeline.SALE_START + Timeline.EVENT_LENGTH, "sale in window");
+        beginPhaseAt(startNanos, Timeline.SALE_EXPIRY_START, "sale expires");
       }
       case GROWTH -> {
         Tasks.sleepUntil(startNanos + scenario.computeOffsetNanos(0.05));
         remainingSupports.forEach(this::lowerThreshold);
-        beginPhase("lowered");
-        beginPhaseAt(startNanos, Scenario.LAUNCH_START, "new items");
+        phases.beginPhase("lowered");
+        beginPhaseAt(startNanos, Timeline.LAUNCH_START, "new items");
       }
-      case ROLLOUT -> beginPhaseAt(startNanos, Scenario.ROLLOUT_START, "new items");
+      case ROLLOUT -> beginPhaseAt(startNanos, Timeline.ROLLOUT_START, "new items");
       case FAULTS -> injectFaults(startNanos, faults);
+      default -> {}
     }
   }
 
@@ -110,54 +115,58 @@ public final class Replay implements AutoCloseable {
     }
   }
 
-  private ReplayReport checkAndSummarize() {
+  private ReplayReport checkAndSummarize(List<Measure> scriptMeasures) {
+    List<PhaseRecorder.Phase> endedPhases = phases.endPhases();
     List<QuerySample> samples = analysts.getSamples();
     // The timings stay available if a site's process is lost before the check ends.
     progress.accept(
         "checking the answers; unchecked timings:\n"
             + ReportText.formatLatencies(ReplayReport.summarizeLatencies(scenario, samples)));
     SiteGroup.Recording recording = sites.stopStreaming();
-    History history = new History();
     recording.writes().forEach(history::addWrite);
-    for (QuerySample sample : samples) {
-      history.addQuery(
-          new Query(
-              new Threshold.MinSupport(sample.support()),
-              scenario.allowLag(),
-              sample.sentNanos(),
-              sample.answers()));
-    }
+    samples.forEach(sample -> history.addQuery(sample.toQuery(features)));
+    samples.stream()
+        .flatMap(sample -> sample.answers().stream())
+        .map(answer -> answer.line().catalogVersion())
+        .distinct()
+        .forEach(version ->
+            history.addCatalogLevel(
+                version, GeneratedBatches.LEVEL, GeneratedBatches.createCategories()));
     CheckReport check = sites.checkHistory(history, recording.logs());
     progress.accept("checked");
-    return ReplayReport.summarizeReplay(scenario, phases, samples, recording.writes(), check);
+    List<Measure> measures = new ArrayList<>();
+    if (scenario.workload().hasTargets()) {
+      measures.addAll(new TargetMeasures(scenario, samples).measureQueries());
+      measures.addAll(scriptMeasures);
+      measures.addAll(TargetMeasures.measureSites(scenario, endedPhases, recording.writes()));
+    }
+    return ReplayReport.summarizeReplay(
+        scenario,
+        features,
+        measures,
+        endedPhases,
+        samples,
+        sideRequests.getErrors(),
+        recording.writes(),
+        check);
   }
 
   private void lowerThreshold(BigDecimal support) {
-    beginPhase("lower to " + ThresholdMix.formatSupport(support));
+    phases.beginPhase("lower to " + ThresholdMix.formatSupport(support));
     analysts.lowerThreshold(support);
   }
 
   private void beginPhaseAt(long startNanos, double fraction, String name) {
     Tasks.sleepUntil(startNanos + scenario.computeOffsetNanos(fraction));
-    beginPhase(name);
-  }
-
-  private void beginPhase(String name) {
-    endPhase();
-    phaseName = name;
-    analysts.setPhase(name);
-    progress.accept("phase: " + name);
-  }
-
-  private void endPhase() {
-    ClusterCounters.Increase increase = counters.scrapeIncrease();
-    phases.add(new Phase(phaseName, phaseStartNanos, System.nanoTime(), increase));
-    phaseStartNanos = phases.getLast().endNanos();
+    phases.beginPhase(name);
   }
 
   @Override
   public void close() {
     analysts.close();
+    sideRequests.close();
     counters.close();
+    client.close();
+    sites.repairFaults();
   }
 }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The measurements of one replay; also the schema of its JSON output. Queries are grouped by
@@ -32,6 +33,9 @@ import java.util.function.Function;
 public record ReplayReport(
     int formatVersion,
     Scenario scenario,
+    Features features,
+    List<Measure> measures,
+    List<SlowQuery> slowestQueries,
     Map<String, Latency> latencies,
     Map<String, FirstAnswers> firstAnswers,
     Map<String, Accuracy> coldAccuracies,
@@ -40,6 +44,18 @@ public record ReplayReport(
     CheckReport.Totals checked,
     List<String> violations) {
   private static final int FORMAT_VERSION = 1;
+  private static final int SLOW_QUERY_COUNT = 15;
+
+  /** {@code sentSeconds} counts from the start of the load; {@code outcome} may be an error. */
+  public record SlowQuery(
+      double sentSeconds,
+      String phase,
+      String request,
+      double firstAnswerMs,
+      double lastLineMs,
+      double totalMs,
+      long itemsetCount,
+      String outcome) {}
 
   /** {@code exactMs} ends with the last byte of the whole result, {@code exactLineMs} before it. */
   public record Latency(
@@ -73,8 +89,11 @@ public record ReplayReport(
 
   static ReplayReport summarizeReplay(
       Scenario scenario,
-      List<Replay.Phase> phases,
+      Features features,
+      List<Measure> measures,
+      List<PhaseRecorder.Phase> phases,
       List<QuerySample> samples,
+      List<String> otherErrors,
       List<Write> writes,
       CheckReport check) {
     SequenceTimeline acknowledged = SequenceTimeline.fromAcknowledgements(writes);
@@ -83,11 +102,14 @@ public record ReplayReport(
         .filter(QuerySample::cold)
         .forEach(sample ->
             findEarlyAccuracy(sample, check)
-                .ifPresent(
-                    accuracy -> coldAccuracies.put(formatSupport(sample.support()), accuracy)));
+                .ifPresent(accuracy ->
+                    coldAccuracies.put(formatSupport(sample.request().support()), accuracy)));
     return new ReplayReport(
         FORMAT_VERSION,
         scenario,
+        features,
+        measures,
+        listSlowestQueries(samples, phases.getFirst().startNanos()),
         summarizeLatencies(scenario, samples),
         summarizeGroups(
             scenario,
@@ -95,12 +117,31 @@ public record ReplayReport(
             group -> summarizeFirstAnswers(group, acknowledged, check)),
         coldAccuracies,
         phases.stream().map(phase -> summarizePhase(phase, samples, writes)).toList(),
-        samples.stream()
-            .map(QuerySample::error)
+        Stream.concat(samples.stream().map(QuerySample::error), otherErrors.stream())
             .filter(Objects::nonNull)
             .collect(groupingBy(Function.identity(), counting())),
         check.getTotals(),
         check.getViolations());
+  }
+
+  private static List<SlowQuery> listSlowestQueries(List<QuerySample> samples, long startNanos) {
+    return samples.stream()
+        .sorted(Comparator.comparingLong(sample -> sample.sentNanos() - sample.completedNanos()))
+        .limit(SLOW_QUERY_COUNT)
+        .map(sample ->
+            new SlowQuery(
+                (sample.sentNanos() - startNanos) / 1e9,
+                sample.phase(),
+                sample.request().isPlain()
+                    ? formatSupport(sample.request().support())
+                    : sample.request().label(),
+                sample.getFirstAnswerMillis(),
+                sample.getExactLineMillis(),
+                (sample.completedNanos() - sample.sentNanos()) / 1e6,
+                sample.answers().isEmpty() ? 0 : sample.answers().getLast().line().itemsetCount(),
+                Objects.requireNonNullElse(
+                    sample.error(), sample.repeated() ? "repeated" : "answered")))
+        .toList();
   }
 
   static Map<String, Latency> summarizeLatencies(Scenario scenario, List<QuerySample> samples) {
@@ -126,7 +167,7 @@ public record ReplayReport(
         .sorted(
             Comparator.comparing(QuerySample::cold)
                 .thenComparing(sample -> sample.phase().equals(Replay.BURST_PHASE))
-                .thenComparing(QuerySample::support, Comparator.reverseOrder()))
+                .thenComparing(sample -> sample.request().support(), Comparator.reverseOrder()))
         .forEach(sample ->
             listGroups(scenario, sample)
                 .forEach(name -> groups.computeIfAbsent(name, _ -> new ArrayList<>()).add(sample)));
@@ -139,13 +180,16 @@ public record ReplayReport(
     if (sample.phase().equals(Replay.BURST_PHASE)) {
       return List.of(Replay.BURST_PHASE);
     }
-    if (sample.cold()) {
-      return List.of("cold " + formatSupport(sample.support()));
+    if (!sample.request().isPlain()) {
+      return List.of(sample.request().label());
     }
-    int order = sample.support().compareTo(STANDARD_SUPPORT);
+    if (sample.cold()) {
+      return List.of("cold " + formatSupport(sample.request().support()));
+    }
+    int order = sample.request().support().compareTo(STANDARD_SUPPORT);
     String band =
-        order == 0 || sample.support().compareTo(scenario.lowestSupport()) == 0
-            ? formatSupport(sample.support())
+        order == 0 || sample.request().support().compareTo(scenario.lowestSupport()) == 0
+            ? formatSupport(sample.request().support())
             : (order > 0 ? "above " : "below ") + formatSupport(STANDARD_SUPPORT);
     return List.of("warm", "warm " + band);
   }
@@ -176,18 +220,12 @@ public record ReplayReport(
   }
 
   private static PhaseSummary summarizePhase(
-      Replay.Phase phase, List<QuerySample> samples, List<Write> writes) {
+      PhaseRecorder.Phase phase, List<QuerySample> samples, List<Write> writes) {
     List<QuerySample> warm =
         samples.stream()
             .filter(sample -> !sample.cold() && sample.phase().equals(phase.name()))
             .toList();
-    // Operations that an earlier replay left in the log have no duration.
-    List<Write> inserts =
-        writes.stream()
-            .filter(write -> write.insert() && write.completedNanos() > write.sentNanos())
-            .filter(write ->
-                write.sentNanos() >= phase.startNanos() && write.sentNanos() < phase.endNanos())
-            .toList();
+    List<Write> inserts = phase.selectInserts(writes);
     Map<String, Long> bytesBySite = phase.counters().bytesBySite();
     return new PhaseSummary(
         phase.name(),
@@ -195,7 +233,7 @@ public record ReplayReport(
         summarizeValues(warm, QuerySample::getExactMillis),
         summarizeValues(
             warm.stream()
-                .filter(sample -> sample.support().compareTo(STANDARD_SUPPORT) == 0)
+                .filter(sample -> sample.request().support().compareTo(STANDARD_SUPPORT) == 0)
                 .toList(),
             QuerySample::getExactMillis),
         inserts.size(),

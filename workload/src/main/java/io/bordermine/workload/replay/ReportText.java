@@ -1,5 +1,7 @@
 package io.bordermine.workload.replay;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Formatter;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +26,10 @@ public final class ReportText {
     text.format("%s%n", formatLatencies(report.latencies()));
     appendAccuracy(text, report);
     appendPhases(text, report);
+    if (scenario.workload().hasTargets()) {
+      appendSlowestQueries(text, report);
+      appendMeasures(text, report);
+    }
     report
         .errors()
         .forEach((error, count) -> text.format("%d queries failed with %s%n", count, error));
@@ -70,6 +76,48 @@ public final class ReportText {
     return text.toString();
   }
 
+  private static void appendSlowestQueries(Formatter text, ReplayReport report) {
+    text.format(
+        "%-17s %-17s %8s %8s %9s %8s %9s%n",
+        "Slowest (ms)", "phase", "sent (s)", "first", "last line", "total", "itemsets");
+    for (ReplayReport.SlowQuery query : report.slowestQueries()) {
+      text.format(
+          "%-17s %-17s %8.1f %8.0f %9.0f %8.0f %9d %.20s%n",
+          query.request(),
+          query.phase(),
+          query.sentSeconds(),
+          query.firstAnswerMs(),
+          query.lastLineMs(),
+          query.totalMs(),
+          query.itemsetCount(),
+          query.outcome());
+    }
+  }
+
+  private static void appendMeasures(Formatter text, ReplayReport report) {
+    text.format("%n%-6s %-62s %12s %9s%n", "Target", "Measure", "value", "samples");
+    for (Measure measure : report.measures()) {
+      String value =
+          Double.isFinite(measure.value())
+              ? BigDecimal.valueOf(measure.value())
+                  .setScale(measure.value() < 0.1 ? 5 : 3, RoundingMode.HALF_UP)
+                  .stripTrailingZeros()
+                  .toPlainString()
+              : Double.toString(measure.value());
+      text.format(
+          "%-6s %-62s %12s %-1s %7d%n",
+          measure.target(), measure.name(), value, measure.unit(), measure.sampleCount());
+    }
+    if (!report.features().convergedAnswers()) {
+      text.format(
+          "The cluster has no converged answers: during an outage, queries use allowLag unreachable, without watches and counts.%n");
+    }
+    if (!report.features().scopes()) {
+      text.format("The cluster has no scopes: scoped queries are omitted.%n");
+    }
+    text.format("%n");
+  }
+
   private static void appendAccuracy(Formatter text, ReplayReport report) {
     text.format(
         "%-17s %16s %11s %13s %10s %12s %10s%n",
@@ -105,7 +153,7 @@ public final class ReportText {
 
   private static void appendPhases(Formatter text, ReplayReport report) {
     text.format(
-        "%n%-17s %7s %8s %9s %7s %7s %14s %11s %6s %9s %8s%n",
+        "%n%-17s %7s %8s %9s %7s %7s %14s %11s %6s %9s %8s %10s %10s%n",
         "Phase",
         "seconds",
         "warm p99",
@@ -116,12 +164,14 @@ public final class ReportText {
         "heartbeat B",
         "scans",
         "polled",
-        "site CPU");
+        "site CPU",
+        "coord. CPU",
+        "driver CPU");
     for (ReplayReport.PhaseSummary phase : report.phases()) {
       Map<String, Long> counters = phase.counters();
       long heartbeatBytes = counters.getOrDefault(ClusterCounters.HEARTBEAT_BYTES, 0L);
       text.format(
-          "%-17s %7.1f %8.0f %9.0f %7d %7.0f %,14d %,11d %6d %9d %7.1fs%n",
+          "%-17s %7.1f %8.0f %9.0f %7d %7.0f %,14d %,11d %6d %9d %7.1fs %9.1fs %9.1fs%n",
           phase.name(),
           phase.seconds(),
           phase.warmExactMs().p99(),
@@ -132,7 +182,9 @@ public final class ReportText {
           heartbeatBytes,
           counters.getOrDefault("window_scans", 0L),
           counters.getOrDefault("polled_itemsets", 0L),
-          counters.getOrDefault("cpu_time_ns/site", 0L) / 1e9);
+          counters.getOrDefault("cpu_time_ns/site", 0L) / 1e9,
+          counters.getOrDefault("cpu_time_ns/coordinator", 0L) / 1e9,
+          counters.getOrDefault("cpu_time_ns/driver", 0L) / 1e9);
       if (counters.containsKey(ClusterCounters.FAILED_SCRAPES)) {
         text.format(
             "  without the metrics of %d processes%n",

@@ -37,10 +37,25 @@ final class ResultSpool {
   List<Chunk> readBody(InputStream body) throws IOException {
     List<Chunk> chunks = new ArrayList<>();
     do {
-      byte[] chunk = Objects.requireNonNullElseGet(freeChunks.poll(), () -> new byte[CHUNK_BYTES]);
+      byte[] chunk = allocateChunk();
       chunks.add(new Chunk(chunk, body.readNBytes(chunk, 0, CHUNK_BYTES)));
     } while (chunks.getLast().length() == CHUNK_BYTES);
     return chunks;
+  }
+
+  /** Reads a body through one buffer, and returns no chunks. */
+  List<Chunk> discardBody(InputStream body) throws IOException {
+    byte[] chunk = allocateChunk();
+    int length;
+    do {
+      length = body.readNBytes(chunk, 0, CHUNK_BYTES);
+    } while (length == CHUNK_BYTES);
+    freeChunks.push(chunk);
+    return List.of();
+  }
+
+  private byte[] allocateChunk() {
+    return Objects.requireNonNullElseGet(freeChunks.poll(), () -> new byte[CHUNK_BYTES]);
   }
 
   /** Stores a body unless an equal download of the same result is stored, and recycles it. */
@@ -57,7 +72,7 @@ final class ResultSpool {
     return () -> readFile(Objects.requireNonNullElse(existing, created).join());
   }
 
-  void recycleBody(List<Chunk> chunks) {
+  private void recycleBody(List<Chunk> chunks) {
     chunks.forEach(chunk -> freeChunks.push(chunk.bytes()));
   }
 

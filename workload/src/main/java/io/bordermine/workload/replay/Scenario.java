@@ -2,6 +2,9 @@ package io.bordermine.workload.replay;
 
 import io.bordermine.workload.generator.Chain;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
 
 /**
  * The parameters of one replay.
@@ -11,6 +14,10 @@ import java.math.BigDecimal;
  * @param thinkSeconds an analyst's median pause between queries, in real seconds
  * @param minQueryCount analysts continue past {@code durationSeconds} until they have sent this
  *     many
+ * @param settleSeconds count-ahead has ended once the tiers are unchanged for this long
+ * @param faults whether the {@link FaultSchedule} applies
+ * @param firstDate the date of the oldest batches of the history
+ * @param automaticExpiry whether the sites expire the oldest day themselves, at midnight UTC
  */
 public record Scenario(
     Workload workload,
@@ -24,23 +31,40 @@ public record Scenario(
     double thinkSeconds,
     int minQueryCount,
     BigDecimal lowestSupport,
-    String allowLag) {
-  // Start times, as fractions of the duration.
-  static final double SALE_START = 0.25;
-  static final double SALE_EXPIRY_START = 0.75;
-  static final double LAUNCH_START = 0.5;
-  static final double ROLLOUT_START = 0.25;
+    String allowLag,
+    int queryTimeoutSeconds,
+    double settleSeconds,
+    boolean faults,
+    LocalDate firstDate,
+    boolean automaticExpiry) {
+  public static final LocalDate DEFAULT_FIRST_DATE = LocalDate.of(2020, 1, 1);
+  public static final int DEFAULT_QUERY_TIMEOUT_SECONDS = 300;
 
-  /** The fraction of the duration over which the batches of a sale or a launch are spread. */
-  static final double EVENT_LENGTH = 0.25;
+  /**
+   * An outage starts this long before the timed part, which exceeds the silence timeout of 10 s.
+   */
+  static final Duration OUTAGE_LEAD = Duration.ofSeconds(12);
 
-  /** What happens besides the regular inserts, expiries and queries. */
+  /** What happens besides the regular inserts, expiries and queries; see docs/workloads.md. */
   public enum Workload {
     ORDINARY,
     SALE,
     GROWTH,
     ROLLOUT,
-    FAULTS
+    FAULTS,
+    DAY,
+    STEADY,
+    EXPIRY,
+    LAUNCH,
+    LOWERING,
+    PEAK,
+    FAILOVER,
+    SCOPES;
+
+    /** Returns whether it measures one of R1 to R12, on a window that expires day by day. */
+    public boolean hasTargets() {
+      return compareTo(DAY) >= 0;
+    }
   }
 
   /** Returns regular basket traffic alone, for a caller that sends its own queries. */
@@ -58,11 +82,40 @@ public record Scenario(
         0,
         0,
         BigDecimal.ONE,
-        "slow");
+        "slow",
+        DEFAULT_QUERY_TIMEOUT_SECONDS,
+        0,
+        false,
+        DEFAULT_FIRST_DATE,
+        false);
   }
 
   Chain createChain() {
-    return new Chain(seed, siteCount, basketCount);
+    return new Chain(
+        workload.hasTargets() ? Chain.Model.LOCAL : Chain.Model.REGIONAL,
+        seed,
+        siteCount,
+        basketCount);
+  }
+
+  /** Returns the sites whose processes are stopped, and which must not share them. */
+  public List<String> listFaultSites() {
+    return FaultSchedule.listFaults(this).stream()
+        .flatMap(fault -> fault.sites().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether a site is unreachable throughout the timed part. */
+  boolean hasOutage() {
+    return faults && workload != Workload.FAILOVER;
+  }
+
+  /** Returns the time from the first streamed batch to the timed part. */
+  long computeLeadNanos() {
+    return workload.hasTargets()
+        ? (long) (idleSeconds * 1e9) + (hasOutage() ? OUTAGE_LEAD.toNanos() : 0)
+        : 0;
   }
 
   /** Returns a fraction of the duration. */

@@ -14,7 +14,11 @@ public interface SiteGroup {
 
   void loadHistory();
 
-  void startStreaming();
+  /** Starts the writers and the faults, whose schedules count from {@code startNanos}. */
+  void startStreaming(long startNanos);
+
+  /** Starts the stopped processes again. {@link #stopStreaming} implies it. */
+  void repairFaults();
 
   Recording stopStreaming();
 

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** Writes to some sites during a replay whose analysts run elsewhere, and then recounts them. */
 public final class SiteWorker implements AutoCloseable {
-  private static final long POLL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long POLL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Allows for clocks whose rates differ by 100 ppm over 500 seconds. */
   private static final long CLOCK_DRIFT_NANOS = Duration.ofMillis(50).toNanos();
@@ -38,14 +38,25 @@ public final class SiteWorker implements AutoCloseable {
             new ClientSettings(List.of(exchangeUrl), Map.of(), null, null, timeout));
   }
 
-  /** Returns when the analysts' process has received the counts. */
-  public void runSites(BordermineClient client, List<Integer> siteIndexes) {
+  /**
+   * Returns when the analysts' process has received the counts. Without sites, it only injects
+   * faults.
+   */
+  public void runSites(
+      BordermineClient client, List<Integer> siteIndexes, ProcessControl processes) {
     List<String> siteIds = siteIndexes.stream().map(Chain::formatSiteId).toList();
-    LocalSites sites = new LocalSites(fetchState().scenario(), client, siteIndexes);
+    LocalSites sites = new LocalSites(fetchState().scenario(), client, siteIndexes, processes);
     sites.loadHistory();
     uploadDocument(Exchange.LOADED_PATH, siteIds);
-    awaitStage(Stage.STREAMING);
-    sites.startStreaming();
+    sites.startStreaming(awaitStage(Stage.STREAMING).streamStartNanos() - clockOffsetNanos);
+    try {
+      awaitStage(Stage.REPAIRING);
+    } finally {
+      sites.repairFaults();
+    }
+    if (siteIds.isEmpty()) {
+      return;
+    }
     awaitStage(Stage.STOPPED);
     SiteGroup.Recording recording = sites.stopStreaming();
     List<Write> writes = recording.writes().stream().map(this::convertClock).toList();
@@ -65,7 +76,7 @@ public final class SiteWorker implements AutoCloseable {
                                 sites.getBatches(),
                                 sample.scope(),
                                 sample.restriction(),
-                                Map.of()))))
+                                GeneratedBatches.createCategories()))))
                 .toList()));
   }
 
@@ -98,10 +109,13 @@ public final class SiteWorker implements AutoCloseable {
         write.reply());
   }
 
-  private void awaitStage(Stage stage) {
-    while (fetchState().stage().compareTo(stage) < 0) {
+  private Exchange.State awaitStage(Stage stage) {
+    Exchange.State state = fetchState();
+    while (state.stage().compareTo(stage) < 0) {
       Tasks.sleepUntil(System.nanoTime() + POLL_NANOS);
+      state = fetchState();
     }
+    return state;
   }
 
   private Exchange.State fetchState() {

@@ -8,13 +8,18 @@ import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.history.History;
 import io.bordermine.workload.history.Write;
+import java.time.Duration;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.DoubleToLongFunction;
+import java.util.stream.Collectors;
 
 /** The inserts and expiries of one site. It continues from the site's log. */
 final class SiteWriter {
@@ -22,6 +27,10 @@ final class SiteWriter {
   private static final int SEPARATELY_LOADED_RUNS = 6;
 
   private static final double REPEATED_REQUEST_SHARE = 0.2;
+  private static final int FILE_SITE_STRIDE = 10;
+
+  /** The automatic window of each site checks the date at this interval. */
+  private static final long EXPIRY_SPREAD_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Scenario scenario;
   private final GeneratedBatches batches;
@@ -70,6 +79,13 @@ final class SiteWriter {
         applyOperation(key, false);
       }
     }
+    if (scenario.workload().hasTargets()) {
+      batches
+          .getChain()
+          .splitHistoryByDay(siteIndex, nextInterval)
+          .forEach(key -> applyOperation(key, true));
+      return;
+    }
     double runIntervals =
         scenario.durationSeconds() * scenario.compression() / Chain.INTERVAL_SECONDS;
     while (nextInterval < Math.min(Chain.WINDOW_INTERVALS, SEPARATELY_LOADED_RUNS * runIntervals)) {
@@ -83,43 +99,91 @@ final class SiteWriter {
 
   /** Inserts a batch in every interval and expires what has left the window, until {@code stop}. */
   void streamBatches(long startNanos, CountDownLatch stop) {
-    CompletableFuture<Void> events = Tasks.startTask(() -> streamEvents(startNanos, stop));
+    long originNanos = startNanos + scenario.computeLeadNanos();
+    List<BatchKey> initialWindow = List.copyOf(window);
+    CompletableFuture<Void> events =
+        Tasks.startTask(() -> {
+          expireOldestDays(initialWindow, originNanos, stop);
+          streamEvents(originNanos, stop);
+        });
     long periodNanos = (long) (Chain.INTERVAL_SECONDS * 1e9 / scenario.compression());
     for (long due = startNanos + (long) (random.nextDouble() * periodNanos);
         Tasks.waitUntil(due, stop);
         due += periodNanos) {
-      applyOperation(BatchKey.createRegular(siteIndex, nextInterval, 1), true);
+      applyOperation(new BatchKey(selectKind(due - originNanos), siteIndex, nextInterval, 1), true);
       if (scenario.workload() == Scenario.Workload.ROLLOUT
-          && due - startNanos >= scenario.computeOffsetNanos(Scenario.ROLLOUT_START)) {
+          && due - startNanos >= scenario.computeOffsetNanos(Timeline.ROLLOUT_START)) {
         sendOperation(new BatchKey(BatchKey.Kind.ROLLOUT, siteIndex, nextInterval, 1), true);
       }
       BatchKey oldest = window.getFirst();
-      if (oldest.firstInterval() + oldest.intervalCount()
-          <= nextInterval - Chain.WINDOW_INTERVALS) {
+      if (!scenario.workload().hasTargets()
+          && oldest.firstInterval() + oldest.intervalCount()
+              <= nextInterval - Chain.WINDOW_INTERVALS) {
         applyOperation(oldest, false);
       }
     }
     Tasks.joinTask(events);
   }
 
-  private void streamEvents(long startNanos, CountDownLatch stop) {
-    if (scenario.workload() == Scenario.Workload.SALE && siteIndex == 0) {
-      streamEvent(
-          BatchKey.Kind.SALE,
-          true,
-          startNanos + scenario.computeOffsetNanos(Scenario.SALE_START),
-          stop);
-      streamEvent(
-          BatchKey.Kind.SALE,
-          false,
-          startNanos + scenario.computeOffsetNanos(Scenario.SALE_EXPIRY_START),
-          stop);
-    } else if (scenario.workload() == Scenario.Workload.GROWTH) {
-      streamEvent(
-          BatchKey.Kind.LAUNCH,
-          true,
-          startNanos + scenario.computeOffsetNanos(Scenario.LAUNCH_START),
-          stop);
+  private BatchKey.Kind selectKind(long offsetNanos) {
+    boolean released =
+        switch (scenario.workload()) {
+          case LAUNCH -> offsetNanos >= 0;
+          case DAY -> offsetNanos >= scenario.computeOffsetNanos(Timeline.LAUNCH_START);
+          default -> false;
+        };
+    return released ? BatchKey.Kind.RELEASE : BatchKey.Kind.REGULAR;
+  }
+
+  /** Does what the automatic window does at midnight, which compressed time does not reach. */
+  private void expireOldestDays(List<BatchKey> keys, long originNanos, CountDownLatch stop) {
+    if (scenario.automaticExpiry()) {
+      return;
+    }
+    Iterator<List<BatchKey>> days =
+        keys.stream()
+            .collect(Collectors.groupingBy(batches::getDate, TreeMap::new, Collectors.toList()))
+            .values()
+            .iterator();
+    long spreadNanos = Math.min(EXPIRY_SPREAD_NANOS, scenario.computeOffsetNanos(0.2));
+    for (double fraction : Timeline.listExpiries(scenario)) {
+      long dueNanos =
+          originNanos
+              + scenario.computeOffsetNanos(fraction)
+              + (long) (random.nextDouble() * spreadNanos);
+      if (days.hasNext() && Tasks.waitUntil(dueNanos, stop)) {
+        List<BatchKey> day = days.next();
+        Tasks.runConcurrently(day, day.size(), key -> sendOperation(key, false));
+      }
+    }
+  }
+
+  private void streamEvents(long originNanos, CountDownLatch stop) {
+    DoubleToLongFunction getTime = fraction -> originNanos + scenario.computeOffsetNanos(fraction);
+    switch (scenario.workload()) {
+      case SALE -> {
+        streamSale(true, getTime.applyAsLong(Timeline.SALE_START), stop);
+        streamSale(false, getTime.applyAsLong(Timeline.SALE_EXPIRY_START), stop);
+      }
+      case GROWTH ->
+          streamEvent(BatchKey.Kind.LAUNCH, true, getTime.applyAsLong(Timeline.LAUNCH_START), stop);
+      case LAUNCH -> streamSale(true, getTime.applyAsLong(Timeline.SALE_START), stop);
+      case DAY -> {
+        if (siteIndex % FILE_SITE_STRIDE == 1
+            && Tasks.waitUntil(getTime.applyAsLong(Timeline.DAY_FILE_LOAD), stop)) {
+          sendOperation(
+              new BatchKey(BatchKey.Kind.FILE, siteIndex, firstEventInterval, Chain.DAY_INTERVALS),
+              true);
+        }
+        streamSale(true, getTime.applyAsLong(Timeline.LAUNCH_START), stop);
+      }
+      default -> {}
+    }
+  }
+
+  private void streamSale(boolean insert, long startNanos, CountDownLatch stop) {
+    if (siteIndex == 0) {
+      streamEvent(BatchKey.Kind.SALE, insert, startNanos, stop);
     }
   }
 
@@ -128,7 +192,7 @@ final class SiteWriter {
       BatchKey.Kind kind, boolean insert, long startNanos, CountDownLatch stop) {
     for (int index = 0; index < BatchKey.EVENT_INTERVALS; index++) {
       double fraction =
-          Scenario.EVENT_LENGTH * (index + random.nextDouble(0.5)) / BatchKey.EVENT_INTERVALS;
+          Timeline.EVENT_LENGTH * (index + random.nextDouble(0.5)) / BatchKey.EVENT_INTERVALS;
       if (Tasks.waitUntil(startNanos + scenario.computeOffsetNanos(fraction), stop)) {
         sendOperation(new BatchKey(kind, siteIndex, firstEventInterval + index, 1), insert);
       }
@@ -143,7 +207,7 @@ final class SiteWriter {
   private void updateWindow(BatchKey key, boolean insert) {
     if (!insert) {
       window.remove(key);
-    } else if (window.add(key) && key.kind() == BatchKey.Kind.REGULAR) {
+    } else if (window.add(key) && key.kind().isPeriodic()) {
       nextInterval = key.firstInterval() + key.intervalCount();
     }
   }
@@ -167,7 +231,11 @@ final class SiteWriter {
     WriteReply reply =
         body == null
             ? client.expireBatch(site, batchId)
-            : client.insertBatch(site, batchId, null, body);
+            : client.insertBatch(
+                site,
+                batchId,
+                scenario.workload().hasTargets() ? batches.getDate(key) : null,
+                body);
     history.addWrite(
         new Write(
             site, batchId, insert, chain.countBaskets(key), sentNanos, System.nanoTime(), reply));

@@ -21,9 +21,11 @@ final class ThresholdMix {
       return choice < LOWEST_SHARE ? lowest : STANDARD_SUPPORT.max(lowest);
     }
     double ratio = HIGHEST_SUPPORT.doubleValue() / lowest.doubleValue();
-    return lowest
-        .multiply(BigDecimal.valueOf(Math.pow(ratio, random.nextDouble())), new MathContext(3))
-        .max(lowest);
+    return scaleSupport(lowest, Math.pow(ratio, random.nextDouble())).max(lowest);
+  }
+
+  static BigDecimal scaleSupport(BigDecimal support, double factor) {
+    return support.multiply(BigDecimal.valueOf(factor), new MathContext(3));
   }
 
   static String formatSupport(BigDecimal support) {

@@ -1,0 +1,100 @@
+package io.bordermine.workload.replay;
+
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.core.BordermineException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** Follows {@code /v1/status}: the leader, the tiers and the unreachable sites. */
+final class StatusMonitor implements AutoCloseable {
+  private static final long POLL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RETURN_POLL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_SETTLE_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final BordermineClient client;
+  private final CountDownLatch stop = new CountDownLatch(1);
+  private final AtomicInteger leaderChangeCount = new AtomicInteger();
+
+  StatusMonitor(BordermineClient client) {
+    this.client = client;
+  }
+
+  static JsonNode fetchStatus(BordermineClient client) {
+    return client.callCoordinator(ApiRequest.createGet("/v1/status"));
+  }
+
+  void startMonitoring() {
+    String firstLeader = fetchStatus(client).path("coordinator").asString();
+    Thread.startVirtualThread(() -> {
+      String leader = firstLeader;
+      while (Tasks.waitUntil(System.nanoTime() + POLL_NANOS, stop)) {
+        try {
+          String current = fetchStatus(client).path("coordinator").asString();
+          leaderChangeCount.addAndGet(current.equals(leader) ? 0 : 1);
+          leader = current;
+        } catch (BordermineException e) {
+          // The analysts' queries record that no coordinator leads.
+        }
+      }
+    });
+  }
+
+  int getLeaderChangeCount() {
+    return leaderChangeCount.get();
+  }
+
+  /**
+   * Waits until all tiers have been ready, with the same floors, for {@code seconds}; returns the
+   * lowest.
+   */
+  JsonNode awaitSettledTier(double seconds) {
+    long startNanos = System.nanoTime();
+    long changeNanos = startNanos;
+    List<JsonNode> floors = List.of();
+    while (true) {
+      JsonNode tiers = fetchStatus(client).path("tiers");
+      List<JsonNode> ready =
+          tiers.valueStream().filter(tier -> tier.path("ready").asBoolean()).toList();
+      long nowNanos = System.nanoTime();
+      if (ready.size() < tiers.size() || !tiers.findValues("floorSupport").equals(floors)) {
+        floors = tiers.findValues("floorSupport");
+        changeNanos = nowNanos;
+      }
+      if (nowNanos - changeNanos >= seconds * 1e9 || nowNanos - startNanos > MAX_SETTLE_NANOS) {
+        return ready.stream()
+            .min(Comparator.comparingDouble(tier -> tier.path("floorSupport").asDouble()))
+            .orElse(MissingNode.getInstance());
+      }
+      Tasks.sleepUntil(nowNanos + POLL_NANOS);
+    }
+  }
+
+  /**
+   * Returns the last time at which a site was known to be unreachable, once none is or {@code
+   * query} has ended.
+   */
+  long awaitReturn(CompletableFuture<?> query) {
+    long absentNanos = System.nanoTime();
+    while (!query.isDone()) {
+      long sentNanos = System.nanoTime();
+      if (!fetchStatus(client).path("sites").findValuesAsString("health").contains("unreachable")) {
+        break;
+      }
+      absentNanos = sentNanos;
+      Tasks.sleepUntil(sentNanos + RETURN_POLL_NANOS);
+    }
+    return absentNanos;
+  }
+
+  @Override
+  public void close() {
+    stop.countDown();
+  }
+}
