@@ -33,6 +33,12 @@ public final class ClusterFixture implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
+  /** Controls the cluster in {@code directory}, without starting a process. */
+  public static ClusterFixture openDirectory(Path directory) throws IOException {
+    ClusterLogExtension.logDirectory = directory.resolve("logs");
+    return new ClusterFixture(directory);
+  }
+
   /** Runs {@code cluster start} on free ports with {@code options}, such as {@code --sites 2}. */
   public static ClusterFixture startCluster(Path directory, Object... options) throws Exception {
     return startCluster(
@@ -68,8 +74,7 @@ public final class ClusterFixture implements AutoCloseable {
 
   private static ClusterFixture startCluster(Path directory, Preparation preparation)
       throws Exception {
-    ClusterLogExtension.logDirectory = directory.resolve("logs");
-    var fixture = new ClusterFixture(directory);
+    var fixture = openDirectory(directory);
     try {
       List<Object> arguments = new ArrayList<>(List.of("cluster", "start"));
       arguments.addAll(List.of("--data-dir", directory, "--timeout", TIMEOUT.toSeconds()));

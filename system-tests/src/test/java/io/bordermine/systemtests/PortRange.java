@@ -37,7 +37,7 @@ public record PortRange(ServerSocket reservation) implements AutoCloseable {
     reservation.close();
   }
 
-  private static PortRange reserveRange(int port) throws IOException {
+  public static PortRange reserveRange(int port) throws IOException {
     ServerSocket reservation = bindPort(port);
     try {
       for (int offset = 1; offset < RANGE_SIZE; offset++) {

@@ -1,0 +1,206 @@
+package io.bordermine.systemtests.upgrade;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
+import io.bordermine.client.ClusterFile;
+import io.bordermine.client.QueryAnswer;
+import io.bordermine.client.RequestBody;
+import io.bordermine.client.WriteReply;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.systemtests.ClusterFixture;
+import io.bordermine.systemtests.Commands;
+import io.bordermine.systemtests.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Starts the current code on the files that release 0.1.0 left when it was killed. */
+final class UpgradeTest {
+  private static final String SITE = "site-000";
+  private static final RequestBody BATCH =
+      RequestBody.ofText("4001 4002\n4003 Müsli\n".getBytes(UTF_8));
+  private static final Map<String, ?> QUERY = Map.of("minCount", 5, "allowLag", "none");
+
+  @TempDir private Path directory;
+
+  @Test
+  void singleCoordinatorSitesAndBackupOpenWhole() throws Exception {
+    ReleaseArchive.extractArchive("0.1.0/single.zip", directory);
+    try (var _ = reserveStoredPorts(12_800);
+        var cluster = ClusterFixture.openDirectory(directory);
+        BordermineClient client = cluster.createClient()) {
+      cluster.launchProcess("coordinator-0");
+      assertMembershipUnchanged(client);
+      // No site runs yet, so this cut can only come from the coordinator's disk.
+      assertEquals(readExpectedCut(), fetchJson(client, "/v1/status").get("cut"));
+
+      cluster.startProcesses();
+      assertAnswerUnchanged(client);
+      runCommand("ingest", directory.resolve("receipts.csv"), "--source=receipts");
+      assertRepeatedWritesAreDuplicates(client);
+      assertAnswerUnchanged(client);
+
+      for (String processId : List.of("sites-0", "sites-1", "sites-2")) {
+        cluster.killProcess(processId);
+        Files.move(
+            cluster.getDataDirectory(processId).resolve("sites", SITE),
+            directory.resolve("lost-" + processId));
+      }
+      runCommand("restore", "--id=sites-1", "--site=" + SITE, directory.resolve("backup"));
+      cluster.startProcesses();
+      assertAnswerUnchanged(client);
+      assertNextWriteSurvivesRestart(cluster, client);
+    }
+  }
+
+  @Test
+  void raftStateRetiredSiteAndCredentialsOpenWhole() throws Exception {
+    ReleaseArchive.extractArchive("0.1.0/replicated.zip", directory);
+    ReleaseArchive.renewValidity(directory);
+    try (var _ = reserveStoredPorts(12_900);
+        var cluster = ClusterFixture.openDirectory(directory.resolve("hosts/127.0.0.1"));
+        BordermineClient administrator = createClient("administrator");
+        BordermineClient analyst = createClient("analyst");
+        BordermineClient writer = createClient("ingestion-" + SITE);
+        BordermineClient revoked = createClient("revoked")) {
+      cluster.startProcesses(
+          "coordinator-0",
+          "coordinator-1",
+          "coordinator-2",
+          "site-000-primary",
+          "site-000-replica");
+      assertMembershipUnchanged(analyst);
+      assertEquals(
+          ErrorCode.UNAUTHENTICATED,
+          assertThrows(BordermineException.class, () -> fetchJson(revoked, "/v1/status"))
+              .getCode());
+      assertRepeatedWritesAreDuplicates(writer);
+
+      // The release did not store the published position of a retired site.
+      runCommand("cluster", "add-site", "site-001");
+      List<QueryAnswer> answers = new ArrayList<>();
+      try {
+        analyst.runQuery(
+            Map.of("minCount", 5, "allowLag", "unreachable", "timeoutMs", 3000), answers::add);
+      } catch (BordermineException refusal) {
+        assertTrue(refusal.toString().contains("site-001"), refusal::toString);
+      }
+      answers.forEach(answer -> assertEquals(readExpectedCut(), convertCut(answer)));
+
+      cluster.startProcesses();
+      assertAnswerUnchanged(analyst);
+      assertNextWriteSurvivesRestart(cluster, administrator);
+    }
+  }
+
+  private void assertMembershipUnchanged(BordermineClient client) {
+    JsonNode expected = readExpectedJson("membership.json");
+    JsonNode actual = fetchJson(client, "/v1/membership");
+    expected.propertyNames().forEach(name -> assertEquals(expected.get(name), actual.get(name)));
+  }
+
+  /** The item names in the output come from the catalog. */
+  private void assertAnswerUnchanged(BordermineClient client) throws Exception {
+    assertEquals(
+        readExpectedCut(),
+        convertCut(
+            client.runQuery(QUERY, answer -> assertEquals(readExpectedCut(), convertCut(answer)))));
+    Path output = directory.resolve("itemsets.csv");
+    runCommand("query", "--min-count=5", "--names", "--output", output);
+    assertEquals(
+        Files.readAllLines(directory.resolve("expected/itemsets.csv")).stream().sorted().toList(),
+        Files.readAllLines(output).stream().sorted().toList());
+  }
+
+  private static void assertRepeatedWritesAreDuplicates(BordermineClient client) {
+    assertTrue(client.insertBatch(SITE, "live", LocalDate.of(2024, 3, 5), BATCH).duplicate());
+    assertTrue(client.expireBatch(SITE, "expired").duplicate());
+  }
+
+  private void assertNextWriteSurvivesRestart(ClusterFixture cluster, BordermineClient client)
+      throws Exception {
+    long sequence = readExpectedCut().get(SITE).asLong();
+    assertEquals(sequence + 1, client.insertBatch(SITE, "new", null, BATCH).sequence());
+    WriteReply expiry = client.expireBatch(SITE, "large");
+    for (String processId : cluster.openCluster().listLocalProcessIds()) {
+      cluster.killProcess(processId);
+    }
+    cluster.startProcesses();
+    QueryAnswer answer = client.runQuery(QUERY, _ -> {});
+    assertEquals(sequence + 2, answer.cut().get(SITE));
+    assertEquals(
+        readExpectedJson("answer.json").get("basketCount").asLong() + 2 - expiry.basketCount(),
+        answer.basketCount());
+  }
+
+  /** The stored membership fixes the ports, so concurrent runs of this test take turns. */
+  private static PortRange reserveStoredPorts(int reservationPort) throws Exception {
+    List<PortRange> ranges = new ArrayList<>();
+    ClusterFixture.waitUntil(
+        "the ports from " + reservationPort + " are free",
+        () -> {
+          try {
+            return ranges.add(PortRange.reserveRange(reservationPort));
+          } catch (IOException inUse) {
+            return false;
+          }
+        });
+    return ranges.getFirst();
+  }
+
+  private void runCommand(Object... arguments) throws Exception {
+    List<Object> command = new ArrayList<>(List.of(arguments));
+    command.add("--cluster=" + directory.resolve("cluster.json"));
+    if (Files.exists(getTokenFile("administrator"))) {
+      command.add("--token-file=" + getTokenFile("administrator"));
+    }
+    Commands.runBordermine(command.toArray()).assertSuccess();
+  }
+
+  private BordermineClient createClient(String tokenName) throws IOException {
+    var settings =
+        ClientSettings.fromClusterFile(ClusterFile.read(directory.resolve("cluster.json")));
+    return new BordermineClient(
+        new ClientSettings(
+            settings.queryUrls(),
+            settings.siteUrls(),
+            Files.readString(getTokenFile(tokenName)).strip(),
+            settings.caFile(),
+            settings.retryTimeout()));
+  }
+
+  private Path getTokenFile(String name) {
+    return directory.resolve("tokens", name + ".token");
+  }
+
+  private static JsonNode fetchJson(BordermineClient client, String path) {
+    return client.callCoordinator(ApiRequest.createGet(path));
+  }
+
+  private static JsonNode convertCut(QueryAnswer answer) {
+    return JsonMapper.shared().readTree(JsonMapper.shared().writeValueAsString(answer.cut()));
+  }
+
+  private JsonNode readExpectedCut() {
+    return readExpectedJson("answer.json").get("cut");
+  }
+
+  private JsonNode readExpectedJson(String name) {
+    return JsonMapper.shared().readTree(directory.resolve("expected", name));
+  }
+}
