@@ -2,6 +2,7 @@ package io.bordermine.node;
 
 import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.node.configuration.ClusterSettings;
+import io.bordermine.site.border.BorderTuning;
 import io.bordermine.site.log.LogSettings;
 import java.util.Objects;
 
@@ -11,7 +12,8 @@ import java.util.Objects;
  *
  * @param borderBytes the budget for counts, which the site nodes of the process share equally
  */
-public record NodeTuning(EngineSettings engine, LogSettings log, long borderBytes) {
+public record NodeTuning(
+    EngineSettings engine, LogSettings log, BorderTuning border, long borderBytes) {
   /** The rest of the heap is for plans, scans and batches in transit. */
   private static final double BORDER_HEAP_FRACTION = 0.25;
 
@@ -26,6 +28,7 @@ public record NodeTuning(EngineSettings engine, LogSettings log, long borderByte
             settings.maxResultItemsets(),
             Objects.requireNonNullElse(settings.alpha(), EngineSettings.DEFAULT_ALPHA)),
         LogSettings.DEFAULT,
+        BorderTuning.DEFAULT,
         (long) (weightedBytes * BORDER_HEAP_FRACTION));
   }
 }

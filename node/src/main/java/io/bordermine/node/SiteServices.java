@@ -22,7 +22,7 @@ import java.util.SplittableRandom;
 public record SiteServices(List<SiteNode> nodes) {
   public static SiteServices start(NodeContext context) throws IOException {
     List<SiteConfiguration> sites = context.cluster().listHostedSites(context.processId());
-    var shared = new SharedResources();
+    var shared = new SharedResources(context.tuning().border());
     List<SiteNode> nodes = new ArrayList<>();
     for (SiteConfiguration site : sites) {
       SiteNode node =

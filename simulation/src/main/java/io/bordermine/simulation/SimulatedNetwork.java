@@ -40,6 +40,7 @@ public final class SimulatedNetwork {
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private final Map<String, Connection.Peer> identities = new HashMap<>();
+  private final Map<String, Long> releaseTimes = new HashMap<>();
   private final List<Consumer<Message>> taps = new ArrayList<>();
   private Predicate<Message> dropFilter = _ -> false;
   private Duration minDelay = Duration.ofMillis(1);
@@ -89,6 +90,14 @@ public final class SimulatedNetwork {
   /** Loses everything from {@code source} to {@code target}. The other direction is unaffected. */
   public void cutLink(String source, String target) {
     cutLinks.add(new Link(source, target));
+  }
+
+  /**
+   * Holds what {@code source} sends during the next {@code duration}, and then delivers it in
+   * order, even if the sender has ended. Its connections stay open meanwhile.
+   */
+  public void delayMessages(String source, Duration duration) {
+    releaseTimes.put(source, simulation.getNanoTime() + duration.toNanos());
   }
 
   /** Cuts both directions between {@code host} and every other existing node. */
@@ -142,7 +151,8 @@ public final class SimulatedNetwork {
     SimulatedProcess process = node == null ? null : node.getProcess();
     Listener listener = process == null ? null : process.listeners.get(client.service);
     if (process == null || listener == null) {
-      simulation.scheduleAt(drawArrivalTime(), () -> client.receiveClose("connection refused"));
+      simulation.scheduleAt(
+          drawArrivalTime(client.remoteHost), () -> client.receiveClose("connection refused"));
       return;
     }
     Endpoint server = new Endpoint(process, clientHost, client.service, listener.loop());
@@ -182,8 +192,10 @@ public final class SimulatedNetwork {
     return rate > 0 && simulation.getRandom().nextDouble() < rate;
   }
 
-  private long drawArrivalTime() {
-    return simulation.getNanoTime() + minDelay.toNanos() + simulation.drawDelayNanos(jitter);
+  private long drawArrivalTime(String source) {
+    return Math.max(simulation.getNanoTime(), releaseTimes.getOrDefault(source, 0L))
+        + minDelay.toNanos()
+        + simulation.drawDelayNanos(jitter);
   }
 
   /** One side of a connection. */
@@ -238,12 +250,12 @@ public final class SimulatedNetwork {
     }
 
     long drawOrderedArrivalTime() {
-      lastArrivalTime = Math.max(lastArrivalTime, drawArrivalTime());
+      lastArrivalTime = Math.max(lastArrivalTime, drawArrivalTime(process.getHost()));
       return lastArrivalTime;
     }
 
     private long drawLateArrivalTime(int delayFactor) {
-      return Math.max(acceptTime, drawArrivalTime())
+      return Math.max(acceptTime, drawArrivalTime(process.getHost()))
           + simulation.drawDelayNanos(minDelay.plus(jitter).multipliedBy(delayFactor));
     }
 

@@ -1,5 +1,6 @@
 package io.bordermine.simulation;
 
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +18,7 @@ public final class SimulatedNode {
   private final Simulation simulation;
   private final String host;
   private final SimulatedDisk disk;
+  private final SimulatedDisk sharedMemory;
   private @Nullable SimulatedProcess process;
   private Duration clockSkew = Duration.ZERO;
   private Duration maxWorkerDelay = Duration.ofMillis(10);
@@ -25,6 +27,7 @@ public final class SimulatedNode {
     this.simulation = simulation;
     this.host = host;
     disk = new SimulatedDisk(simulation.getRandom());
+    sharedMemory = new SimulatedDisk(simulation.getRandom());
   }
 
   public String getHost() {
@@ -33,6 +36,12 @@ public final class SimulatedNode {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  /** Returns files that outlive a process, but not a power loss. */
+  public Disk mountSharedMemory() {
+    SimulatedProcess owner = process;
+    return sharedMemory.mount(() -> owner != null && owner.isRunning());
   }
 
   /** Starts a new process. The runtimes of earlier processes stay inert. */
@@ -71,6 +80,7 @@ public final class SimulatedNode {
   public void losePower() {
     stopProcess();
     disk.losePower();
+    sharedMemory.wipe();
   }
 
   private @Nullable SimulatedProcess stopProcess() {

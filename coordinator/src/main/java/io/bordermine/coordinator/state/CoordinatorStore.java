@@ -37,6 +37,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   private final EventLoop loop;
   private final StateLog log;
   private final ValueReplicator checkpointReplicator;
+  private final ValueFiles checkpointFiles;
   private final CheckpointStore checkpoints;
   private final List<SiteNodes> initialSites;
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -57,7 +58,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
     this.initialSites = List.copyOf(initialSites);
     Predicate<String> shouldCopyFrom =
         peerId -> log.getLeaderId().filter(List.of(id, peerId)::contains).isPresent();
-    var checkpointFiles =
+    checkpointFiles =
         new ValueFiles(runtime.disk(), "checkpoint", CheckpointStore.MAX_UNSYNCED_BYTES);
     checkpointReplicator = new ValueReplicator(runtime, id, checkpointFiles, peers, shouldCopyFrom);
     checkpoints = new CheckpointStore(runtime, checkpointFiles, checkpointReplicator);
@@ -218,6 +219,10 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  ValueFiles getCheckpointFiles() {
+    return checkpointFiles;
   }
 
   ClusterState getState() {

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
-import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
+import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;
@@ -35,54 +35,93 @@ final class ClusterScenario {
   private final List<AnswerStream> streams = new ArrayList<>();
   private int firstItem;
 
-  ClusterScenario(long seed) {
+  ClusterScenario(long seed, boolean spares) {
     SplittableRandom draw = new SplittableRandom(~seed);
-    EngineSettings engine =
-        new EngineSettings(
-            draw.nextBoolean(),
-            100_000,
-            400_000,
-            draw.nextInt(4) == 0 ? 100 : 100_000,
-            draw.nextDouble(0.3, 0.9));
-    long borderBytes = draw.nextBoolean() ? 1 << 24 : 1L << draw.nextInt(8, 20);
     cluster =
         new SimulatedCluster(
             seed,
-            new SimulatedCluster.Shape(
-                draw.nextInt(1, 6),
-                draw.nextInt(3),
-                draw.nextBoolean() ? 1 : 3,
-                borderBytes,
-                engine));
+            SimulatedCluster.Shape.drawRandom(
+                draw, spares ? draw.nextInt(2, 4) : draw.nextInt(1, 6)),
+            spares);
     client = new RecordingClient(cluster);
     faults = new FaultInjector(cluster);
     random = cluster.simulation.getRandom();
   }
 
   /** Checks safety throughout and liveness after healing, and returns what was checked. */
-  CheckReport.Totals run() {
-    double faultRate = random.nextInt(4) == 0 ? 0 : random.nextDouble(0.2);
+  CheckReport.Totals runQueries() {
+    double faultRate = drawFaultRate();
     for (int step = 0; step < STEP_COUNT; step++) {
-      if (random.nextDouble() < faultRate) {
-        faults.injectFault();
-      }
-      switch (random.nextInt(20)) {
-        case 0, 1, 2, 3, 4, 5 -> insertBatch();
-        case 6, 7, 8, 9 -> expireBatch();
-        case 10, 11, 12, 13, 14, 15 -> sendQuery();
-        case 16 -> faults.healAll();
-        default -> faults.healOneMachine();
-      }
-      cluster.simulation.runFor(
-          Duration.ofMillis(random.nextInt(random.nextInt(10) == 0 ? 4000 : 100)));
+      runStep(faultRate);
     }
+    checkRecovery();
+    return checkStreams();
+  }
+
+  /** Does the same while an administrator changes the membership and restores a site. */
+  CheckReport.Totals runAdministration() {
+    var administrator = new RandomAdministrator(cluster, client, faults);
+    Site site = cluster.sites.getFirst();
+    runCommands(administrator);
+    SimulatedDisk.Snapshot backup = administrator.takeBackup(site);
+    long backupSequence = site.replica().getIngestion().getLog().getIndex().getTail().sequence();
+    runCommands(administrator);
+    administrator.restoreBackup(site, backup, backupSequence);
+    for (int stepCount = random.nextInt(20); stepCount > 0; stepCount--) {
+      runStep(0);
+      if (random.nextInt(10) == 0) {
+        faults.changeLeader();
+      }
+    }
+    administrator.acceptRestoredSite(site);
+    client.history.recordRestoreAcceptance();
+    // Until the replica has copied the restored log, the site has only one disk.
+    cluster.waitUntilHealthy();
+    runCommands(administrator);
+    return checkStreams();
+  }
+
+  private void runCommands(RandomAdministrator administrator) {
+    double faultRate = drawFaultRate();
+    for (int step = 0; step < STEP_COUNT / 3; step++) {
+      runStep(faultRate);
+      if (random.nextInt(10) == 0) {
+        administrator.sendCommand();
+        cluster.simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+      }
+    }
+    faults.healAll();
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    administrator.completeMembership();
+    checkRecovery();
+  }
+
+  private double drawFaultRate() {
+    return random.nextInt(4) == 0 ? 0 : random.nextDouble(0.2);
+  }
+
+  private void runStep(double faultRate) {
+    if (random.nextDouble() < faultRate) {
+      faults.injectFault();
+    }
+    switch (random.nextInt(20)) {
+      case 0, 1, 2, 3, 4, 5 -> insertBatch();
+      case 6, 7, 8, 9 -> expireBatch();
+      case 10, 11, 12, 13, 14, 15 -> sendQuery();
+      case 16 -> faults.healAll();
+      default -> faults.healOneMachine();
+    }
+    cluster.simulation.runFor(
+        Duration.ofMillis(random.nextInt(random.nextInt(10) == 0 ? 4000 : 100)));
+  }
+
+  private void checkRecovery() {
     faults.healAll();
     cluster.waitUntilRecovered();
     cluster.simulation.runFor(Duration.ofSeconds(30));
     IntStream.range(0, cluster.sites.size()).forEach(site -> client.insertBatch(site, "tea jam"));
     checkQuiescentSets();
     client.queryCounts("0.1");
-    return checkStreams();
   }
 
   /** Does the same with watches alone, and a window large enough for drift steps above 1. */

@@ -7,7 +7,6 @@ import io.bordermine.workload.history.CheckReport;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -16,29 +15,33 @@ import org.junit.jupiter.api.Test;
 class ClusterSimulationTest {
   @Test
   void everyPromiseHoldsUnderRandomFaults() {
-    runSeeds(ClusterScenario::run);
+    runSeeds(false, ClusterScenario::runQueries);
+  }
+
+  @Test
+  void everyPromiseHoldsThroughRetirementsReplacementsAndARestore() {
+    runSeeds(true, ClusterScenario::runAdministration);
   }
 
   @Test
   void watchesReachTheOraclesSetUnderRandomFaults() {
     AtomicLong summaryCount = new AtomicLong();
-    runSeeds(scenario -> {
-      CheckReport.Totals totals = scenario.runWatches();
-      summaryCount.addAndGet(scenario.countDriftSummaries());
-      return totals;
-    });
+    runSeeds(
+        false,
+        scenario -> {
+          CheckReport.Totals totals = scenario.runWatches();
+          summaryCount.addAndGet(scenario.countDriftSummaries());
+          return totals;
+        });
     System.out.printf("%d drift summaries%n", summaryCount.get());
     assertTrue(summaryCount.get() > 0);
   }
 
-  private static void runSeeds(Function<ClusterScenario, CheckReport.Totals> runner) {
-    long firstSeed = Long.getLong("firstSeed", 0);
-    long seedCount = Long.getLong("seedCount", 200);
+  private static void runSeeds(
+      boolean spares, Function<ClusterScenario, CheckReport.Totals> runner) {
     List<CheckReport.Totals> totals =
-        LongStream.range(firstSeed, firstSeed + seedCount)
-            .parallel()
-            .mapToObj(seed -> runSeed(seed, runner))
-            .toList();
+        SeededRuns.runSeeds(200, seed -> runner.apply(new ClusterScenario(seed, spares)));
+    int seedCount = totals.size();
     long exactCount = totals.stream().mapToLong(CheckReport.Totals::exactAnswers).sum();
     System.out.printf(
         "%d seeds: checked %d exact and %d approximate answers%n",
@@ -51,22 +54,10 @@ class ClusterSimulationTest {
   @Test
   void equalSeedsGiveEqualRuns() {
     for (long seed = 0; seed < 5; seed++) {
-      ClusterScenario first = new ClusterScenario(seed);
-      ClusterScenario second = new ClusterScenario(seed);
-      assertEquals(first.run(), second.run());
+      ClusterScenario first = new ClusterScenario(seed, false);
+      ClusterScenario second = new ClusterScenario(seed, false);
+      assertEquals(first.runQueries(), second.runQueries());
       assertEquals(first.getEventCount(), second.getEventCount());
-    }
-  }
-
-  private static CheckReport.Totals runSeed(
-      long seed, Function<ClusterScenario, CheckReport.Totals> runner) {
-    try {
-      return runner.apply(new ClusterScenario(seed));
-    } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError(
-          "repeat with: mvn test -pl system-tests -am -Dtest=ClusterSimulationTest -DseedCount=1 -DfirstSeed="
-              + seed,
-          e);
     }
   }
 }

@@ -1,20 +1,26 @@
 package io.bordermine.systemtests.simulation;
 
+import com.google.protobuf.ByteString;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Draws faults. They overlap freely, except that only one copy of a site has lost data at a time.
+ * Draws faults. They overlap freely, except that at any time only one copy of a site and one of the
+ * coordinators have lost data, a machine has only one corrupt state file, and only one clock is
+ * wrong.
  */
 final class FaultInjector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
@@ -25,6 +31,8 @@ final class FaultInjector {
   private final List<SimulatedNode> machines;
   private final Map<String, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
   private final Map<String, Copy> damagedCopies = new HashMap<>();
+  private final List<ByteString> corruptContents = new ArrayList<>();
+  private @Nullable Coordinator damagedCoordinator;
 
   FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -39,7 +47,13 @@ final class FaultInjector {
 
   void injectFault() {
     SimulatedNode machine = chooseElement(machines);
-    switch (random.nextInt(14)) {
+    int faultIndex = random.nextInt(19);
+    LOGGER.info(
+        "Fault {} for {} at {} ms",
+        faultIndex,
+        machine.getHost(),
+        cluster.simulation.getNanoTime() / 1_000_000);
+    switch (faultIndex) {
       case 0 -> machine.crash();
       case 1 -> machine.losePower();
       case 2 -> {
@@ -56,6 +70,11 @@ final class FaultInjector {
       case 9 ->
           machines.forEach(node -> snapshots.put(node.getHost(), node.getDisk().takeSnapshot()));
       case 10, 11 -> failCoordinator();
+      case 12 -> corruptStateFile(machine);
+      case 13 -> setWrongClock(random.nextBoolean() ? machine : cluster.getLeader().machine);
+      case 14 -> delayMessages(machine);
+      case 15 -> changeLeader();
+      case 16 -> damageCopyAndStateFiles(chooseElement(cluster.sites));
       default -> damageCopy(chooseElement(cluster.sites));
     }
   }
@@ -72,26 +91,102 @@ final class FaultInjector {
     machines.forEach(this::healMachine);
   }
 
-  private void healMachine(SimulatedNode machine) {
+  void healMachine(SimulatedNode machine) {
     machine.getDisk().cancelFault();
     machine.getDisk().setFull(false);
     machine.setMaxWorkerDelay(Duration.ofMillis(10));
+    machine.setClockSkew(Duration.ZERO);
     machine.resume();
     cluster.startIfStopped(machine);
   }
 
-  private void failCoordinator() {
-    if (cluster.consensus != null) {
-      cluster.consensus.electLeader();
+  /** Ends the leader's term. Its messages may arrive after those of its successor. */
+  void changeLeader() {
+    SimulatedNode leader = cluster.getLeader().machine;
+    LOGGER.info("Ending the term of {}", leader.getHost());
+    if (random.nextBoolean()) {
+      delayMessages(leader);
+    }
+    if (cluster.raft != null && random.nextBoolean()) {
+      cluster.raft.startElection(chooseElement(cluster.coordinators).machine.getHost());
     } else {
-      replaceDisk(cluster.getLeader().machine);
+      cluster.simulation.runFor(Duration.ofMillis(random.nextInt(300)));
+      stopMachine(leader);
+      healMachine(leader);
     }
   }
 
-  private void damageCopy(Site site) {
+  /** No later fault restores a disk to a state from before this call. */
+  void discardSnapshots() {
+    snapshots.clear();
+  }
+
+  void stopMachine(SimulatedNode machine) {
+    if (random.nextBoolean()) {
+      machine.crash();
+    } else {
+      machine.losePower();
+    }
+  }
+
+  private void delayMessages(SimulatedNode machine) {
+    network.delayMessages(machine.getHost(), Duration.ofMillis(random.nextInt(9000)));
+  }
+
+  private void setWrongClock(SimulatedNode machine) {
+    machines.forEach(node -> node.setClockSkew(Duration.ZERO));
+    long maxSeconds = 1L << random.nextInt(4, 30);
+    machine.setClockSkew(Duration.ofSeconds(random.nextLong(-maxSeconds, maxSeconds)));
+  }
+
+  private void failCoordinator() {
+    if (cluster.raft != null && random.nextBoolean()) {
+      changeLeader();
+      return;
+    }
+    if (damagedCoordinator == null
+        || cluster.coordinators.stream().allMatch(Coordinator::isCaughtUp)) {
+      damagedCoordinator = chooseElement(cluster.coordinators);
+    }
+    replaceDisk(damagedCoordinator.machine);
+  }
+
+  /** Restarts {@code machine} with one flipped bit in a file that is not a log. */
+  private void corruptStateFile(SimulatedNode machine) {
+    machine.crash();
+    SimulatedDisk disk = machine.getDisk();
+    Map<String, byte[]> files = disk.takeSnapshot().files();
+    files
+        .entrySet()
+        .removeIf(file -> file.getKey().endsWith(".log") || file.getValue().length == 0);
+    if (!files.isEmpty()
+        && files.values().stream()
+            .map(ByteString::copyFrom)
+            .noneMatch(content -> corruptContents.stream().anyMatch(content::startsWith))) {
+      Map.Entry<String, byte[]> file = chooseElement(List.copyOf(files.entrySet()));
+      LOGGER.info("Corrupting file {} of {}", file.getKey(), machine.getHost());
+      disk.corruptFile(file.getKey(), random.nextInt(file.getValue().length));
+      corruptContents.add(ByteString.copyFrom(disk.takeSnapshot().files().get(file.getKey())));
+    }
+    healMachine(machine);
+  }
+
+  private void damageCopyAndStateFiles(Site site) {
+    List<Copy> copies = site.getCopies();
+    damageCopy(site);
+    copies.forEach(copy -> corruptStateFile(copy.machine));
+  }
+
+  /** Returns the one copy of {@code site} that may lose its data now. */
+  Copy selectDamagedCopy(Site site) {
     Copy damaged = damagedCopies.get(site.id());
     Copy copy = damaged != null && !site.isHealthy() ? damaged : chooseElement(site.getCopies());
     damagedCopies.put(site.id(), copy);
+    return copy;
+  }
+
+  private void damageCopy(Site site) {
+    Copy copy = selectDamagedCopy(site);
     if (random.nextInt(3) == 0) {
       LOGGER.info("Corrupting a file of {}", copy.machine.getHost());
       copy.machine.crash();

@@ -9,13 +9,13 @@ import io.bordermine.core.Threshold;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import io.bordermine.workload.history.CheckReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -28,19 +28,10 @@ class ManySitesFaultsTest {
 
   @Test
   void everyPromiseHoldsWhenNodesFailDuringColdQueries() {
-    long firstSeed = Long.getLong("firstSeed", 0);
-    LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 3))
-        .parallel()
-        .forEach(seed -> {
-          try {
-            runSeed(seed);
-          } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("repeat with -DseedCount=1 -DfirstSeed=" + seed, e);
-          }
-        });
+    SeededRuns.runSeeds(3, ManySitesFaultsTest::runSeed).forEach(System.out::println);
   }
 
-  private static void runSeed(long seed) {
+  private static CheckReport.Totals runSeed(long seed) {
     RandomGenerator random = new SplittableRandom(~seed);
     var cluster =
         new SimulatedCluster(
@@ -89,8 +80,8 @@ class ManySitesFaultsTest {
     for (AnswerStream stream : streams) {
       assertTrue(stream.error == null || stream.error.getCode() != ErrorCode.INTERNAL);
     }
-    System.out.printf("seed %d: %s%n", seed, client.checkHistory());
     assertTrue(cluster.sumCounter("bordermine.cross.site.replies", "task", "sample") > 0);
+    return client.checkHistory();
   }
 
   private static List<List<String>> createBaskets(

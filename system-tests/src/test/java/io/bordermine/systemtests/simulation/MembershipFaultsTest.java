@@ -8,11 +8,9 @@ import io.bordermine.core.Threshold;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
-import io.bordermine.workload.history.History;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -22,34 +20,22 @@ import org.junit.jupiter.api.Test;
 class MembershipFaultsTest {
   @Test
   void everyPromiseHoldsWhileTheMembershipChanges() {
-    long firstSeed = Long.getLong("firstSeed", 0);
-    long seedCount = Long.getLong("seedCount", 100);
-    long epochCount =
-        LongStream.range(firstSeed, firstSeed + seedCount)
-            .parallel()
-            .map(MembershipFaultsTest::runSeed)
-            .sum();
-    System.out.printf("%d seeds: %d epochs%n", seedCount, epochCount);
-    assertTrue(epochCount >= seedCount);
-  }
-
-  private static long runSeed(long seed) {
-    SimulatedCluster cluster =
-        new SimulatedCluster(seed, Shape.createFlat(2).withAggregators((int) (seed % 3)), true);
-    try {
-      return runScenario(cluster);
-    } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError(
-          cluster.sites
-              + "; repeat with: mvn test -pl system-tests -am -Dtest=MembershipFaultsTest -DseedCount=1 -DfirstSeed="
-              + seed,
-          e);
-    }
+    List<Long> epochCounts =
+        SeededRuns.runSeeds(
+            100,
+            seed ->
+                runScenario(
+                    new SimulatedCluster(
+                        seed, Shape.createFlat(2).withAggregators((int) (seed % 3)), true)));
+    long epochCount = epochCounts.stream().mapToLong(Long::longValue).sum();
+    System.out.printf("%d seeds: %d epochs%n", epochCounts.size(), epochCount);
+    assertTrue(epochCount >= epochCounts.size());
   }
 
   private static long runScenario(SimulatedCluster cluster) {
     Site transientSite = cluster.createSite();
     RecordingClient client = new RecordingClient(cluster);
+    client.history.startAbsence(transientSite);
     FaultInjector faults = new FaultInjector(cluster);
     faults.healAll();
     Simulation simulation = cluster.simulation;
@@ -90,15 +76,14 @@ class MembershipFaultsTest {
     simulation.waitFor(
         cluster.getLeader().getMembership().addSite(transientSite.toSiteNodes()),
         SimulatedCluster.TIMEOUT);
-    History history = new History();
-    history.allowAbsence(transientSite.id(), 0, simulation.getNanoTime());
+    client.history.endAbsence(transientSite);
     simulation.runFor(Duration.ofSeconds(30));
     for (int index = 0; index < cluster.sites.size(); index++) {
       client.insertBatch(index, "tea jam");
     }
     cluster.waitUntilHealthy();
     client.queryCounts("0.1");
-    client.checkHistory(history);
+    client.checkHistory();
     return cluster.sites.stream().mapToLong(site -> site.getAssignment().getEpoch()).sum();
   }
 }

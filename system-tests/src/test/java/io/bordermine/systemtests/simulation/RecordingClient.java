@@ -17,21 +17,22 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.replication.ReplicatedLog;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.RecordHeader;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;
-import io.bordermine.workload.history.History;
-import io.bordermine.workload.history.HistoryChecker;
 import io.bordermine.workload.history.Query;
 import io.bordermine.workload.history.ReceivedAnswer;
 import io.bordermine.workload.history.Write;
 import io.bordermine.workload.oracle.Itemset;
 import io.bordermine.workload.oracle.Oracle;
-import io.bordermine.workload.oracle.RecordedBatches;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -43,7 +44,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,18 +52,18 @@ import org.jspecify.annotations.Nullable;
 final class RecordingClient {
   private static final Duration MAX_SET_AGE = Duration.ofSeconds(10);
 
+  final SimulatedHistory history;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
-  private final RecordedBatches batches = new RecordedBatches();
   private final Map<String, List<List<String>>> basketsByBatchId = new HashMap<>();
-  private final List<Write> writes = new ArrayList<>();
-  private final List<Query> queries = new ArrayList<>();
+  private final Map<String, LocalDate> datesByBatchId = new HashMap<>();
   private final Map<QueryEngine, List<AnswerStream>> watchesByEngine = new HashMap<>();
   private int answerCount;
 
   RecordingClient(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.simulation = cluster.simulation;
+    history = new SimulatedHistory(cluster);
   }
 
   /** Parses baskets such as {@code 7x tea jam / rye}. */
@@ -85,7 +85,11 @@ final class RecordingClient {
   String createBatch(Site site, List<List<String>> baskets) {
     String batchId = "batch-" + basketsByBatchId.size();
     basketsByBatchId.put(batchId, baskets);
-    batches.addBatch(site.id(), batchId, baskets);
+    datesByBatchId.put(
+        batchId,
+        LocalDate.ofInstant(
+            SimulatedNode.START_TIME.plusNanos(simulation.getNanoTime()), ZoneOffset.UTC));
+    history.batches.addBatch(site.id(), batchId, baskets);
     return batchId;
   }
 
@@ -97,15 +101,15 @@ final class RecordingClient {
       builder.endBasket();
     }
     long sentNanos = simulation.getNanoTime();
-    int index = writes.size();
-    writes.add(
+    int index = history.writes.size();
+    history.writes.add(
         new Write(site.id(), batchId, insert, baskets.size(), sentNanos, Long.MAX_VALUE, null));
     IngestionService ingestion = site.primary().getIngestion();
     return (insert
             ? ingestion.insertBatch(batchId, null, EncodedBatch.of(builder.build()))
             : ingestion.expireBatch(batchId))
         .thenAccept(result ->
-            writes.set(
+            history.writes.set(
                 index,
                 new Write(
                     site.id(),
@@ -179,16 +183,25 @@ final class RecordingClient {
 
   /** Checks every write and answer so far. All sites must be healthy. */
   CheckReport.Totals checkHistory() {
-    return checkHistory(new History());
+    checkBatchDates();
+    return history.checkPromises();
   }
 
-  /** Checks them against a {@code history} that declares when sites were not members. */
-  CheckReport.Totals checkHistory(History history) {
-    writes.forEach(history::addWrite);
-    queries.forEach(history::addQuery);
-    CheckReport report = HistoryChecker.checkHistory(history, readLogs(), batches);
-    assertEquals(List.of(), report.getViolations());
-    return report.getTotals();
+  /** Checks that no wrong clock has dated a batch. */
+  private void checkBatchDates() {
+    for (Site site : cluster.sites) {
+      LogIndex index = site.replica().getIngestion().getLog().getIndex();
+      for (long sequence = 1; sequence <= index.getCommitted().sequence(); sequence++) {
+        RecordHeader header = index.getHeader(sequence);
+        // A run starts at midnight, where a clock within the tolerance may still show the previous
+        // day.
+        assertEquals(
+            (double) requireNonNull(datesByBatchId.get(header.batchId())).toEpochDay(),
+            header.epochDay(),
+            1,
+            "epochDay of " + header.batchId());
+      }
+    }
   }
 
   /**
@@ -196,7 +209,7 @@ final class RecordingClient {
    * cluster must be healthy and quiescent.
    */
   void checkFrequentSets() {
-    Map<String, List<LogEntry>> logs = readLogs();
+    Map<String, List<LogEntry>> logs = history.readLogs();
     QueryEngine engine = cluster.getLeader().getEngine();
     Map<Threshold, Integer> sizes = new HashMap<>();
     for (EngineStatus.FrequentSetStatus set : getFrequentSets()) {
@@ -216,7 +229,9 @@ final class RecordingClient {
             IntStream.range(0, table.getRowCount())
                 .mapToObj(row ->
                     new Itemset(
-                        table.getItems(row).stream().mapToInt(batches::getItemCode).toArray()))
+                        table.getItems(row).stream()
+                            .mapToInt(history.batches::getItemCode)
+                            .toArray()))
                 .collect(Collectors.toSet()),
             "watch at " + threshold);
       }
@@ -233,24 +248,8 @@ final class RecordingClient {
       basketCount += position.getBasketCount();
     }
     return Set.copyOf(
-        new Oracle(logs, batches).mineSuperset(cut, cut, threshold.getMinCount(basketCount)));
-  }
-
-  private Map<String, List<LogEntry>> readLogs() {
-    return cluster.sites.stream().collect(Collectors.toMap(Site::id, RecordingClient::readLog));
-  }
-
-  private static List<LogEntry> readLog(Site site) {
-    ReplicatedLog log = site.replica().getIngestion().getLog();
-    return LongStream.rangeClosed(1, requireNonNull(log.getState().committed()).sequence())
-        .mapToObj(log.getIndex()::getHeader)
-        .map(header ->
-            new LogEntry(
-                header.getSequence(),
-                header.isInsert() ? "insert" : "expire",
-                header.batchId(),
-                log.getOperation(header.getSequence()).basketCount()))
-        .toList();
+        new Oracle(logs, history.batches)
+            .mineSuperset(cut, cut, threshold.getMinCount(basketCount)));
   }
 
   /** What one query or watch has received. */
@@ -267,7 +266,7 @@ final class RecordingClient {
               allowLag.name().toLowerCase(Locale.ROOT),
               simulation.getNanoTime(),
               new ArrayList<>());
-      queries.add(query);
+      history.queries.add(query);
     }
 
     boolean hasEnded() {
@@ -310,6 +309,7 @@ final class RecordingClient {
               false,
               0);
       query.answers().add(new ReceivedAnswer(simulation.getNanoTime(), line, answer::itemsets));
+      history.recordMembership(line.resultId(), query.sentNanos(), answer.membership());
       answers.add(answer);
       if (answer.isExact()) {
         // Each later answer of a watch is checked as a query that was sent after this one.
@@ -319,7 +319,7 @@ final class RecordingClient {
                 query.allowLag(),
                 simulation.getNanoTime() + 1,
                 new ArrayList<>());
-        queries.add(query);
+        history.queries.add(query);
       }
     }
 

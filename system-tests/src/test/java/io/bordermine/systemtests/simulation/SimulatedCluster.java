@@ -5,8 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.coordinator.engine.MiningEngine;
-import io.bordermine.coordinator.state.ConsensusModel;
+import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.RaftModel;
 import io.bordermine.coordinator.state.SiteNodes;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;
@@ -25,7 +26,6 @@ import io.bordermine.simulation.Simulation;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SiteNode;
 import io.bordermine.site.ingestion.IngestionService;
-import io.bordermine.site.log.LogSettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -40,7 +40,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,14 +50,11 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedCluster {
   static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-  /** Small segments and little retention, so that short runs reclaim expired batches. */
-  private static final LogSettings LOG = new LogSettings(4096, 1024, 16_384);
-
   final Simulation simulation;
   final MeterRegistry meters = new SimpleMeterRegistry();
   final List<Site> sites = new ArrayList<>();
   final List<Coordinator> coordinators = new ArrayList<>();
-  final @Nullable ConsensusModel consensus;
+  final @Nullable RaftModel raft;
   private final Map<String, Runnable> starters = new LinkedHashMap<>();
   private final Shape shape;
   private final boolean spares;
@@ -66,8 +65,22 @@ final class SimulatedCluster {
       int siteCount,
       int aggregatorCount,
       int coordinatorCount,
-      long borderBytes,
-      EngineSettings engine) {
+      @Nullable Integer windowDays,
+      NodeTuning tuning) {
+    Shape(
+        int siteCount,
+        int aggregatorCount,
+        int coordinatorCount,
+        long borderBytes,
+        EngineSettings engine) {
+      this(
+          siteCount,
+          aggregatorCount,
+          coordinatorCount,
+          null,
+          SimulatedTuning.createFixed(engine, borderBytes));
+    }
+
     static Shape createFlat(int siteCount) {
       return new Shape(
           siteCount,
@@ -77,12 +90,30 @@ final class SimulatedCluster {
           EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA));
     }
 
+    /**
+     * No batch is old enough for the automatic window, so the history check rejects any expiry by
+     * it.
+     */
+    static Shape drawRandom(RandomGenerator random, int siteCount) {
+      return new Shape(
+          siteCount,
+          random.nextInt(3),
+          random.nextBoolean() ? 1 : 3,
+          random.nextBoolean() ? null : 90,
+          SimulatedTuning.drawRandom(random));
+    }
+
     Shape withAggregators(int count) {
-      return new Shape(siteCount, count, coordinatorCount, borderBytes, engine);
+      return new Shape(siteCount, count, coordinatorCount, windowDays, tuning);
+    }
+
+    Shape withThreeCoordinators() {
+      return new Shape(siteCount, aggregatorCount, 3, windowDays, tuning);
     }
 
     Shape withEngine(EngineSettings settings) {
-      return new Shape(siteCount, aggregatorCount, coordinatorCount, borderBytes, settings);
+      return new Shape(
+          siteCount, aggregatorCount, coordinatorCount, tuning.borderBytes(), settings);
     }
   }
 
@@ -139,7 +170,7 @@ final class SimulatedCluster {
     this.spares = spares;
     this.simulation = new Simulation(seed);
     this.shape = shape;
-    consensus = shape.coordinatorCount() == 1 ? null : new ConsensusModel(simulation);
+    raft = shape.coordinatorCount() == 1 ? null : new RaftModel();
     for (int index = 0; index < shape.aggregatorCount(); index++) {
       addProcess("aggregator-" + index, Role.AGGREGATOR, AggregatorServices::start);
     }
@@ -174,26 +205,44 @@ final class SimulatedCluster {
   }
 
   void waitUntilHealthy() {
-    assertTrue(
-        simulation.runUntil(() -> sites.stream().allMatch(Site::isHealthy), TIMEOUT),
-        sites::toString);
+    waitForAllCopies(Copy::isHealthy);
     simulation.runFor(Duration.ofSeconds(3));
   }
 
   /** Waits until no copy has a problem, except the one that only a successful write can clear. */
   void waitUntilRecovered() {
-    assertTrue(
-        simulation.runUntil(
-            () ->
-                sites.stream()
-                    .allMatch(site -> site.primary().isRecovered() && site.replica().isRecovered()),
-            TIMEOUT),
-        sites::toString);
+    waitForAllCopies(Copy::isRecovered);
+  }
+
+  /**
+   * A node that has only known a wrong clock takes its correction for a jump, which this confirms.
+   */
+  private void waitForAllCopies(Predicate<Copy> condition) {
+    long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();
+    while (!simulation.runUntil(() -> streamCopies().allMatch(condition), Duration.ofSeconds(30))) {
+      assertTrue(simulation.getNanoTime() < deadlineNanos, this::toString);
+      for (Copy copy :
+          streamCopies().filter(node -> node.toString().contains("clock/confirm")).toList()) {
+        var _ = copy.getIngestion().confirmClock();
+      }
+    }
+  }
+
+  private Stream<Copy> streamCopies() {
+    return sites.stream().flatMap(site -> site.getCopies().stream());
+  }
+
+  @Override
+  public String toString() {
+    return coordinators
+        + ", unhealthy sites: "
+        + sites.stream().filter(site -> !site.isHealthy()).toList();
   }
 
   Coordinator getLeader() {
+    String leaderId = raft == null ? "" : raft.findLeader().orElse("");
     return coordinators.stream()
-        .filter(coordinator -> consensus != null && consensus.isLeader(coordinator.machine))
+        .filter(coordinator -> coordinator.machine.getHost().equals(leaderId))
         .findFirst()
         .orElse(coordinators.getFirst());
   }
@@ -219,10 +268,10 @@ final class SimulatedCluster {
     starters.put(
         host,
         () -> {
-          var platform = new SimulatedPlatform(machine, machine.start(), consensus);
-          var tuning = new NodeTuning(shape.engine(), LOG, shape.borderBytes());
+          var platform = new SimulatedPlatform(machine, machine.start(), raft);
           try {
-            starter.startRole(new NodeContext(getConfiguration(), host, platform, tuning, meters));
+            starter.startRole(
+                new NodeContext(getConfiguration(), host, platform, shape.tuning(), meters));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -236,7 +285,7 @@ final class SimulatedCluster {
           ClusterConfiguration.create(
               "simulation",
               "ca.pem",
-              ClusterSettings.DEFAULT,
+              new ClusterSettings(shape.windowDays(), null, false, 1, null),
               List.copyOf(processes),
               sites.stream().map(Site::toConfiguration).toList());
     }
@@ -255,7 +304,12 @@ final class SimulatedCluster {
 
     @Override
     public String toString() {
-      return machine.isRunning() ? getIngestion().getLog().getState().toString() : "stopped";
+      CommittedLog.State state = getIngestion().getLog().getState();
+      return machine.isRunning()
+          ? "(epoch %d, sequence %d, serving=%s: %s)"
+              .formatted(
+                  state.epoch(), state.loggedSequence(), state.committed() != null, state.problem())
+          : "stopped";
     }
 
     IngestionService getIngestion() {
@@ -286,6 +340,21 @@ final class SimulatedCluster {
 
     MembershipService getMembership() {
       return requireNonNull(services).membership();
+    }
+
+    CoordinatorStore getStore() {
+      return requireNonNull(services).store();
+    }
+
+    boolean isCaughtUp() {
+      return machine.isRunning() && getStore().findProblem().isEmpty();
+    }
+
+    @Override
+    public String toString() {
+      return machine.getHost()
+          + ": "
+          + (machine.isRunning() ? requireNonNull(services).getNotReadyReason() : "stopped");
     }
 
     MiningEngine getEngine() {

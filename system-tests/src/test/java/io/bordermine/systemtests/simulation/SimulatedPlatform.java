@@ -2,20 +2,22 @@ package io.bordermine.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bordermine.coordinator.state.ConsensusModel;
 import io.bordermine.coordinator.state.CoordinatorStore;
+import io.bordermine.coordinator.state.RaftModel;
 import io.bordermine.coordinator.state.SiteNodes;
 import io.bordermine.node.Platform;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedNode;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated process, whose components share its event loop and its disk. */
-record SimulatedPlatform(
-    SimulatedNode machine, NodeRuntime runtime, @Nullable ConsensusModel consensus)
+record SimulatedPlatform(SimulatedNode machine, NodeRuntime runtime, @Nullable RaftModel raft)
     implements Platform {
   @Override
   public NodeRuntime createRuntime(String component) {
@@ -28,8 +30,14 @@ record SimulatedPlatform(
   }
 
   @Override
+  public Optional<Disk> openSharedMemory(String processId) {
+    return Optional.of(machine.mountSharedMemory());
+  }
+
+  @Override
   public CoordinatorStore openReplicatedStore(
-      NodeRuntime runtime, String id, List<NodeEndpoint> peers, List<SiteNodes> initialSites) {
-    return requireNonNull(consensus).openStore(machine, runtime, initialSites);
+      NodeRuntime runtime, String id, List<NodeEndpoint> peers, List<SiteNodes> initialSites)
+      throws IOException {
+    return requireNonNull(raft).openStore(machine, runtime, peers, initialSites);
   }
 }

@@ -1,0 +1,34 @@
+package io.bordermine.systemtests.simulation;
+
+import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.node.NodeTuning;
+import io.bordermine.site.border.BorderTuning;
+import io.bordermine.site.log.LogSettings;
+import java.util.random.RandomGenerator;
+
+/** The thresholds of simulated nodes. */
+final class SimulatedTuning {
+  /** Small segments and little retention, so that short runs reclaim expired batches. */
+  private static final LogSettings LOG = new LogSettings(4096, 1024, 16_384);
+
+  private SimulatedTuning() {}
+
+  static NodeTuning createFixed(EngineSettings engine, long borderBytes) {
+    return new NodeTuning(engine, LOG, BorderTuning.DEFAULT, borderBytes);
+  }
+
+  /** Draws thresholds that a few hundred baskets and a few minutes reach. */
+  static NodeTuning drawRandom(RandomGenerator random) {
+    return new NodeTuning(
+        new EngineSettings(
+            random.nextBoolean(),
+            100_000,
+            400_000,
+            random.nextInt(4) == 0 ? 100 : 100_000,
+            random.nextDouble(0.3, 0.9)),
+        new LogSettings(
+            1 << random.nextInt(9, 15), 1 << random.nextInt(7, 13), 1 << random.nextInt(10, 16)),
+        random.nextInt(4) == 0 ? BorderTuning.DEFAULT : BorderTuning.drawRandom(random),
+        random.nextBoolean() ? 1 << 24 : 1L << random.nextInt(8, 20));
+  }
+}
