@@ -1,6 +1,6 @@
 package io.bordermine.node;
 
-import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.node.configuration.ClusterSettings;
 import io.bordermine.site.border.BorderTuning;
 import io.bordermine.site.log.LogSettings;

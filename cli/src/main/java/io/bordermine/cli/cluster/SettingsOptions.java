@@ -1,6 +1,6 @@
 package io.bordermine.cli.cluster;
 
-import static io.bordermine.coordinator.engine.EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS;
+import static io.bordermine.coordinator.engine.context.EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS;
 
 import io.bordermine.node.configuration.ClusterSettings;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.routing.ReplySum;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;

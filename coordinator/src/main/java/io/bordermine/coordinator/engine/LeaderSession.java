@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.routing.ChildLink;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;

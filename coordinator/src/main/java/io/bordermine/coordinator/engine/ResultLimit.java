@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.math.BigDecimal;

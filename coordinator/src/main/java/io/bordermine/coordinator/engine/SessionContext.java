@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 

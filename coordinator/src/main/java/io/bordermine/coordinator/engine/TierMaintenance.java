@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.bordermine.node.configuration;
 
-import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Validation;
 import java.time.DateTimeException;
 import java.time.ZoneId;

@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
-import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.util.List;

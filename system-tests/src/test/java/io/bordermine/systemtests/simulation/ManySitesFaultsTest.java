@@ -3,7 +3,7 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
-import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;

@@ -3,8 +3,8 @@ package io.bordermine.systemtests.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.coordinator.engine.EngineSettings;
 import io.bordermine.coordinator.engine.MiningEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.RaftModel;

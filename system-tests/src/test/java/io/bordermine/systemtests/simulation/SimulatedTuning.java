@@ -1,6 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
-import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.site.border.BorderTuning;
 import io.bordermine.site.log.LogSettings;

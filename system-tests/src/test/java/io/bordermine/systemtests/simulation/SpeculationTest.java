@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
-import io.bordermine.coordinator.engine.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import java.time.Duration;
 import java.util.List;

@@ -1,0 +1,74 @@
+package io.bordermine.coordinator.engine.context;
+
+import io.bordermine.core.Threshold;
+
+/**
+ * The limits of the mining protocol.
+ *
+ * @param countAhead whether to build tiers in idle time, before a query needs them
+ * @param maxResultItemsets the largest result that a query may have
+ * @param maxTrackedItemsets the largest plan, which bounds memory on every node
+ * @param maxReportedCandidates the most candidates that a site reports in one step
+ * @param alpha the sum of the quotas as a fraction of the floor count, below 0.95
+ * @param usualThreshold the threshold of most queries, which gets a small tier of its own
+ */
+public record EngineSettings(
+    boolean countAhead,
+    int maxResultItemsets,
+    int maxTrackedItemsets,
+    int maxReportedCandidates,
+    double alpha,
+    Threshold usualThreshold,
+    EngineTuning tuning) {
+  public static final int DEFAULT_MAX_RESULT_ITEMSETS = 5_000_000;
+  public static final double DEFAULT_ALPHA = 0.75;
+  public static final String DEFAULT_USUAL_SUPPORT = "0.05%";
+
+  public EngineSettings(
+      boolean countAhead,
+      int maxResultItemsets,
+      int maxTrackedItemsets,
+      int maxReportedCandidates,
+      double alpha) {
+    this(
+        countAhead,
+        maxResultItemsets,
+        maxTrackedItemsets,
+        maxReportedCandidates,
+        alpha,
+        Threshold.parseSupport(DEFAULT_USUAL_SUPPORT),
+        EngineTuning.DEFAULT);
+  }
+
+  /** Derives the plan limit from the result limit. */
+  public static EngineSettings create(boolean countAhead, int maxResultItemsets, double alpha) {
+    return new EngineSettings(
+        countAhead,
+        maxResultItemsets,
+        Math.clamp(3L * maxResultItemsets + 1_000_000, 0, Integer.MAX_VALUE),
+        4_000_000,
+        alpha);
+  }
+
+  public EngineSettings withUsualThreshold(Threshold threshold) {
+    return new EngineSettings(
+        countAhead,
+        maxResultItemsets,
+        maxTrackedItemsets,
+        maxReportedCandidates,
+        alpha,
+        threshold,
+        tuning);
+  }
+
+  public EngineSettings withTuning(EngineTuning newTuning) {
+    return new EngineSettings(
+        countAhead,
+        maxResultItemsets,
+        maxTrackedItemsets,
+        maxReportedCandidates,
+        alpha,
+        usualThreshold,
+        newTuning);
+  }
+}

@@ -1,0 +1,55 @@
+package io.bordermine.coordinator.engine.context;
+
+import java.time.Duration;
+
+/**
+ * The engine's size and time thresholds. No value affects whether an answer is right, so the
+ * simulation draws them from its seed.
+ *
+ * @param memoryBytes the heap for the plans and sums of all tiers
+ * @param largePlanSize above this many itemsets, refreshes and results take noticeable time
+ * @param maxTierCount the most tiers of the default scope; scoped tiers may be twice as many
+ * @param minObsoleteItemsets a tier with fewer obsolete itemsets is not rebuilt
+ * @param maxDeltaCount a tier that has grown in more steps is rebuilt
+ * @param maxChunkCount a site's vector with more stored replies is compacted
+ * @param bulkChangeCount a refresh over more baskets is a bulk load, which can take seconds
+ * @param minSiteCount count-ahead stops where the threshold is this many baskets a site, because
+ *     lower quotas prune little
+ * @param activePeriod for this long after a query, the tiers follow every commit
+ * @param unusedTierLifetime a tier that only queries asked for is evicted after this time without
+ *     one
+ * @param minStepTimeout the least time that a step waits for a reachable site
+ * @param checkpointInterval the least time between two checkpoints of a tier's sums
+ */
+public record EngineTuning(
+    long memoryBytes,
+    int largePlanSize,
+    int maxTierCount,
+    int minObsoleteItemsets,
+    int maxDeltaCount,
+    int maxChunkCount,
+    int bulkChangeCount,
+    int minSiteCount,
+    Duration activePeriod,
+    Duration unusedTierLifetime,
+    Duration minStepTimeout,
+    Duration checkpointInterval) {
+  public static final EngineTuning DEFAULT = createForHeap(4L << 30);
+
+  /** Leaves the other half of the heap to replies, snapshots and downloads in progress. */
+  public static EngineTuning createForHeap(long heapBytes) {
+    return new EngineTuning(
+        heapBytes / 2,
+        200_000,
+        5,
+        1000,
+        1024,
+        32,
+        20_000,
+        12,
+        Duration.ofMinutes(2),
+        Duration.ofHours(2),
+        Duration.ofSeconds(3),
+        Duration.ofSeconds(10));
+  }
+}
