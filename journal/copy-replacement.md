@@ -29,7 +29,7 @@ The seeds refer to the code at the time of each failure.
 
 ## When a copy is dead
 
-15 s of silence is longer than a restart and leaves half of the 30 s for the copy. Silence alone is
+For a spare that has not caught up, 15 s of silence is longer than a restart and leaves half of the 30 s for the copy. Silence alone is
 not enough: the survivor must also report that it cannot replicate. Otherwise a lost uplink or a dead
 aggregator would replace healthy copies at many sites at once.
 
@@ -54,9 +54,20 @@ alternative omits a site silently. For the same reason a node must be in the fil
 
 ## Measurement
 
-One site of 7.5 million baskets with a spare, three coordinators, loopback, one run on a loaded
-machine: a write sent at the kill of the primary was acknowledged after 18.7 s, of which 15 s is the
-silence timeout.
+One site of 7.5 million baskets in 12,960 batches (154 MB, loaded by `IngestionBenchmark`) with a spare, three
+coordinators, loopback, load average 14 to 52 on 32 cores. A client sends one batch to all three nodes every 50 ms
+from the signal on, with a 1 s timeout. The time is that to the first 200.
+
+| Design | SIGKILL | SIGSTOP |
+|---|---|---|
+| Empty spare, 15 s of silence (one run) | 18.7 s | |
+| Following spare, 3 s of silence (8 runs each, primary and replica in turn) | 2.8 to 3.5 s | 2.7 to 3.6 s |
+
+The changes were not timed alone. By their parts: the timeout gains 12 s. Following, with checks every 100 ms while
+a change is expected, gains the other 3 s; the frozen epoch, in which the survivor verifies all payloads, now takes
+0.4 to 0.6 s. The short timeout is affordable only with a following spare, because a needless replacement then
+copies nothing. It needs a replication heartbeat of 1 s instead of 2 s. A client that waits on a paused primary
+adds its own timeout.
 
 ## Faults before the new replica has caught up
 
@@ -67,7 +78,64 @@ nobody asked, and in seed 1012 a second replacement then made that node delete i
 
 | Change | What it prevents by itself |
 |---|---|
-| Spares offer their payloads to the primary every 5 s | Corruption of the survivor after the assignment |
+| Spares offer their payloads to the copies | Corruption of the survivor after the assignment |
 | The copies read all payloads before the frozen epoch, and a corrupt survivor blocks the replacement | Earlier corruption, where the replaced node is down or is removed from the site |
 | A node that joins as replica keeps a log that holds the survivor's committed record | Replace A by S and S by A before S has caught up, then lose the survivor: every copy was empty |
 | A rollback selects any spare that holds that record, by chain hash, and not the last replaced node by id | A cancelled second replacement forgot the id, and the site stayed down with its data on a spare (seeds 1396 and 1940) |
+
+## No role change deletes a log
+
+A node deleted its log when it joined as a replica, and inferred "joins" from its stored assignment. One flipped bit
+in that file made the only intact copy delete itself.
+
+| Option | Result |
+|---|---|
+| Treat a corrupt assignment as "does not join" | Not built: a missing file reads as epoch 0, and deletes the same log. |
+| Keep the whole log, and let reconciliation decide | A former primary's uncommitted record would overwrite acknowledged ones on a survivor with an earlier corrupt record (`SpareTest`). |
+| Keep the log, but hide its uncommitted end while it lacks the assignment's minimum record (chosen) | Needs no stored role. The minimum is now compared by chain hash, because an outdated log can be long enough. |
+
+The deletion also served a restored site, whose spares hold another history with higher generations. Generations
+now start at `epoch << 32`, and a node renames its segments when a *serving* copy lacks their committed record.
+
+A follower first stored no commit marker for its last group. After a restart it took that group for uncommitted,
+and overwrote it instead of archiving it. It now writes the marker after each group.
+
+## Which copy to replace
+
+The leader tested whether the survivor's display string was empty, and acted only on a silent peer. Heartbeats now
+carry a `CopyHealth`.
+
+For a cut link, "keep the primary" picks the wrong node when the primary is the isolated one, and replaces forever
+when the site's whole network is down. The spare therefore follows whichever copy it reaches, and only that copy can
+be the survivor. The replaced copy must have served, so a spare that never caught up starts no second replacement.
+A full disk is replaced only by a spare that has caught up, which a full spare cannot.
+
+## Where safety forbids progress
+
+P and R are the copies and S is the spare.
+
+**P does not return from a power cut.** These histories leave R, S and the leader in the same state:
+
+1. All three lose power at time t.
+2. S and the uplink fail at t. P and R acknowledge more writes. P stops, and R returns with its disk of time t.
+
+An automatic replacement would lose writes that P still holds. A spare that confirms each write would tell them apart only
+if the leader recorded its removal, so a dead spare with a dead uplink would stop writes. That was not built. Instead,
+`replace-node` declares P's disk lost, which makes history 2 a loss of two disks. The command still refuses if the leader
+or a spare has seen more than R holds.
+
+**R restarts without an uplink while S is down.** P cannot confirm the epoch alone: it may have been cut off and
+replaced by S, and R's disk may predate that. P and R would then acknowledge a second history. So every node must
+answer (`EpochConfirmation`, and its counterexample in `SpareTest`).
+
+**Both copies restart without an uplink.** Both disks may come from a backup, and only a coordinator knows the
+published position.
+
+## A restored site and delayed messages
+
+A probe finds a lost published position only after the copies have reconciled, and a retrying client is faster.
+The assignment, which a restarted copy waits for anyway, now carries that position.
+
+A restore discards the position, so a former leader's delayed probe stopped the restored site. Probes and published
+positions now count only for their epoch. Its other messages are harmless: a lower epoch's assignment is ignored,
+and an old clock reading can only delay an expiry.

@@ -19,8 +19,8 @@ const STATES = ["healthy", "degraded", "slow", "unreachable"];
 /** @param {Site} site */
 function summarizeSite(site) {
   const copyProblems = site.copies
-    .filter((copy) => copy.problem || !copy.serving)
-    .map((copy) => `${copy.node}: ${copy.problem || "not serving"}`);
+    .filter((copy) => copy.problem)
+    .map((copy) => `${copy.node}: ${copy.problem}`);
   const state = site.health === "healthy" && copyProblems.length > 0 ? "degraded" : site.health;
   const problem = site.blockingReason || copyProblems.join("; ");
   const position = `${formatCount(site.basketCount)} baskets, sequence ${site.latestSequence}`;

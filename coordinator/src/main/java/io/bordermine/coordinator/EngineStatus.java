@@ -4,6 +4,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import java.util.List;
 
@@ -79,7 +80,12 @@ public record EngineStatus(
 
     /** Returns, for display, why the copy cannot serve or cannot accept writes, or "". */
     public String problem() {
-      return connected ? report.getProblem() : "not connected";
+      if (!connected) {
+        return "not connected";
+      }
+      return serving || report.getHealth() != CopyHealth.REPLICATING
+          ? report.getProblem()
+          : "not serving: epoch %d, last heartbeat %d ms ago".formatted(epoch(), silenceMillis);
     }
   }
 }

@@ -106,9 +106,8 @@ public final class StatusCommand implements Runnable {
     List<String> problems = new ArrayList<>();
     for (JsonNode copy : site.path("copies")) {
       String problem = copy.path("problem").asString("");
-      if (!problem.isEmpty() || !copy.path("serving").asBoolean()) {
-        problems.add(
-            copy.path("node").asString() + ": " + (problem.isEmpty() ? "not serving" : problem));
+      if (!problem.isEmpty()) {
+        problems.add(copy.path("node").asString() + ": " + problem);
       }
     }
     problems.removeIf(blockingReason::contains);

@@ -39,7 +39,7 @@ public final class NodeProcess {
     PidFile.acquireLock(dataDirectory.resolve("lock"));
     DirectoryIdentity.claimDirectory(
         dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
-    NativeLibraries.loadZstandard(dataDirectory);
+    NativeLibraries.selectDirectory(dataDirectory.resolve("native"));
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::haltProcess);
     HeapGrowthMonitor.startIfEnabled();
 

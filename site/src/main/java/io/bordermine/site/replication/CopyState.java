@@ -66,12 +66,13 @@ final class CopyState {
     return followedNode;
   }
 
+  /** Records that this node is a spare that has caught up with {@code node}, unless that is "". */
   void setFollowedNode(String node) {
     if (!node.equals(followedNode)) {
       followedNode = node;
       notifyListeners();
     }
-    publishState();
+    setStage(CopyHealth.SPARE, node.isEmpty() ? "the spare has not caught up with a copy" : "");
   }
 
   /** Records what the role is doing. {@code problem} says why that permits no write. */

@@ -36,6 +36,7 @@ final class LogFollower implements Cancellable {
     this.assignment = assignment;
     peers = new PeerConnections(copy, PeerConnections.FOLLOW);
     transfers = copy.createTransfer();
+    copy.state().setFollowedNode("");
     // The replica has less work than the primary.
     openSession(assignment.getReplica());
   }

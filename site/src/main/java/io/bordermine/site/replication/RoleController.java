@@ -190,7 +190,6 @@ final class RoleController {
               .formatted(moved.get().getId(), moved.get().getHost(), moved.get().getNodePort());
       copy.state().setStage(CopyHealth.STOPPED, problem);
     } else if (settings.isSpareIn(stored)) {
-      copy.state().setStage(CopyHealth.SPARE, "spare");
       role = new LogFollower(copy, stored);
     } else {
       List<Cancellable> parts = List.of(new LogFeed(copy), startReplication());

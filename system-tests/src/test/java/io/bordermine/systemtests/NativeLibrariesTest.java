@@ -1,0 +1,38 @@
+package io.bordermine.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.cli.cluster.LocalCluster;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.RequestBody;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NativeLibrariesTest {
+  /** A missing directory fails like one that is mounted noexec, and needs no privilege. */
+  @Test
+  void siteAcceptsWritesWithAnUnusableTemporaryDirectory(@TempDir Path directory) throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
+        BordermineClient client = cluster.createClient()) {
+      cluster.killProcess("site-000-primary");
+      List<String> command =
+          LocalCluster.createJavaCommand("-Djava.io.tmpdir=" + directory.resolve("missing"));
+      command.addAll(
+          List.of("node", "--cluster=" + cluster.getClusterFile(), "--id=site-000-primary"));
+      Process primary =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("logs/restarted.log").toFile())
+              .start();
+      try {
+        RequestBody body = RequestBody.ofText("1 2\n".getBytes(UTF_8));
+        assertEquals(1, client.insertBatch("site-000", "first", null, body).sequence());
+      } finally {
+        primary.destroyForcibly().waitFor();
+      }
+    }
+  }
+}
