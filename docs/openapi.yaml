@@ -223,12 +223,16 @@ paths:
     put:
       tags: [site]
       summary: Insert a batch
-      parameters: [{name: date, in: query, schema: {type: string, format: date}}]
+      parameters:
+        - {name: date, in: query, schema: {type: string, format: date}}
+        - {name: replace, in: query, schema: {type: boolean, default: false}}
       requestBody:
         description: One basket a line, optionally compressed with gzip
         content:
           text/plain: {schema: {type: string}}
-          application/x-ndjson: {schema: {type: array, items: {type: string}}}
+          application/x-ndjson:
+            schema:
+              oneOf: [{type: array, items: {type: string}}, {$ref: "#/components/schemas/Receipt"}]
       responses:
         "200":
           description: The operation is durable on both copies
@@ -241,6 +245,29 @@ paths:
         "200":
           description: The operation is durable on both copies
           content: {application/json: {schema: {$ref: "#/components/schemas/WriteReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      tags: [site]
+      summary: Read the last operation of a batch
+      responses:
+        "200":
+          description: One line
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LogEntry"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/batches:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      tags: [site]
+      summary: List the unexpired batches, or the expired ones
+      parameters:
+        - {name: fromDate, in: query, schema: {type: string, format: date}}
+        - {name: toDate, in: query, schema: {type: string, format: date}}
+        - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
+        - {name: expired, in: query, schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: One batch a line
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LogEntry"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/log:
     parameters: [{$ref: "#/components/parameters/site"}]
@@ -550,6 +577,14 @@ components:
         sequence: {type: integer, format: int64}
         basketCount: {type: integer, format: int64}
         duplicate: {type: boolean}
+        skippedCount: {type: integer, description: Only for a batch with receipt ids}
+        replacedCount: {type: integer, description: Only for a batch with receipt ids}
+    Receipt:
+      type: object
+      required: [id, items]
+      properties:
+        id: {oneOf: [{type: string}, {type: integer}]}
+        items: {type: array, items: {type: string}}
     LogEntry:
       type: object
       required: [sequence, type, batchId, basketCount]
@@ -559,6 +594,9 @@ components:
         batchId: {type: string}
         basketCount: {type: integer, format: int64}
         date: {type: string, format: date}
+        requestCount: {type: integer, description: Only for an unexpired batch and not in the log}
+        contentHash: {type: string}
+        receiptHash: {type: string}
     ClockReply: {type: object, properties: {time: {type: string, format: date-time}}}
     Endpoints:
       type: array

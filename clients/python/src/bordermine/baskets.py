@@ -3,8 +3,10 @@
 import datetime
 import json
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Hashable, Iterable, Sequence
+from functools import lru_cache
 from typing import Any
+from zoneinfo import ZoneInfo
 
 import pandas as pd
 
@@ -12,6 +14,10 @@ from bordermine.errors import create_input_error
 
 # Batch ids depend on this size: changing it makes a repeated ingestion conflict.
 _BATCH_BYTES = 4 << 20
+_MAX_BODY_BYTES = 20 << 20
+_MAX_ID_BYTES = 255
+# Joins several basket columns, as the ``ingest`` command does.
+_ID_SEPARATOR = "\x1f"
 
 Baskets = Iterable[Iterable[Any]]
 
@@ -37,16 +43,28 @@ def format_items(basket: Iterable[Any]) -> list[str]:
     return sorted(set(map(format_value, basket)) - {""})
 
 
-def encode_batches(baskets: Baskets) -> Iterator[bytes]:
-    """Yield at least one NDJSON request body. A basket without items is skipped."""
-    body = bytearray()
-    for basket in baskets:
+def encode_batches(baskets: Iterable[tuple[str | None, Iterable[Any]]]) -> list[bytes]:
+    """Return at least one NDJSON request body for pairs of an optional receipt id and a basket.
+
+    A basket without items is skipped.
+    """
+    batches: list[list[str]] = [[]]
+    size = body_size = 0
+    for receipt_id, basket in baskets:
         if items := format_items(basket):
-            if len(body) >= _BATCH_BYTES:
-                yield bytes(body)
-                body.clear()
-            body += json.dumps(items, separators=(",", ":")).encode() + b"\n"
-    yield bytes(body)
+            if size >= _BATCH_BYTES or body_size >= _MAX_BODY_BYTES:
+                batches.append([])
+                size = body_size = 0
+            line = json.dumps(items, separators=(",", ":"))
+            # Without the id, so that batches end where those of release 0.1.0 did.
+            size += len(line) + 1
+            if receipt_id is not None:
+                if len(receipt_id.encode()) > _MAX_ID_BYTES:
+                    raise create_input_error(f"a basket id exceeds {_MAX_ID_BYTES} bytes")
+                line = f'{{"id":{json.dumps(receipt_id)},"items":{line}}}'
+            body_size += len(line) + 1
+            batches[-1].append(line + "\n")
+    return ["".join(lines).encode() for lines in batches]
 
 
 def decode_one_hot(frame: pd.DataFrame) -> Baskets:
@@ -66,18 +84,21 @@ def decode_one_hot(frame: pd.DataFrame) -> Baskets:
 
 def group_receipt_lines(
     frame: pd.DataFrame,
-    basket_column: str,
+    basket_columns: Sequence[str],
     item_column: str,
     sites: Iterable[str],
     dates: Iterable[datetime.date | None],
-) -> dict[tuple[str, datetime.date | None], Baskets]:
-    """Return the baskets of each site and date, in an order that is independent of row order."""
+) -> dict[tuple[str, datetime.date | None], list[tuple[str, list[str]]]]:
+    """Return the ids and items of the receipts of each site and date, sorted by id."""
     groups: dict[tuple[str, datetime.date | None], dict[str, list[str]]] = defaultdict(dict)
-    basket_ids = read_text_column(frame, basket_column, required=True)
+    if not basket_columns:
+        raise create_input_error("basket_column must name at least one column")
+    id_columns = [read_text_column(frame, name, required=True) for name in basket_columns]
+    basket_ids = map(_ID_SEPARATOR.join, zip(*id_columns, strict=True))
     items = read_text_column(frame, item_column, required=False)
     for site, date, basket_id, item in zip(sites, dates, basket_ids, items, strict=False):
         groups[site, date].setdefault(basket_id, []).append(item)
-    return {key: [group[name] for name in sorted(group)] for key, group in groups.items()}
+    return {key: sorted(group.items()) for key, group in groups.items()}
 
 
 def read_text_column(frame: pd.DataFrame, name: str, *, required: bool) -> list[str]:
@@ -90,15 +111,54 @@ def read_text_column(frame: pd.DataFrame, name: str, *, required: bool) -> list[
     return cells
 
 
-def read_date_column(frame: pd.DataFrame, name: str) -> list[datetime.date]:
-    """Accept dates, timestamps and ISO 8601 text only, because 01/02/2024 is ambiguous."""
-    timestamps = pd.to_datetime(_get_column(frame, name), format="ISO8601", errors="coerce")
-    if timestamps.isna().any():
+def select_purchases(frame: pd.DataFrame, quantity_column: str) -> pd.DataFrame:
+    """Return the rows with a positive quantity."""
+    quantities = pd.to_numeric(_get_column(frame, quantity_column), errors="coerce")
+    if quantities.isna().any():
         raise create_input_error(
-            f"column {name!r} has no ISO 8601 date at index {timestamps.isna().idxmax()};"
-            " convert it with pandas.to_datetime(column, format=...)"
+            f"column {quantity_column!r} has no number at index {quantities.isna().idxmax()}"
         )
-    return list(timestamps.dt.date)
+    return frame[quantities > 0]
+
+
+def read_date_column(frame: pd.DataFrame, name: str, time_zone: str | None) -> list[datetime.date]:
+    """Accept dates, timestamps and ISO 8601 text only, because 01/02/2024 is ambiguous.
+
+    A timestamp has the date that it shows, unless it has an offset and ``time_zone`` is given.
+    """
+    try:
+        zone = ZoneInfo(time_zone) if time_zone else None
+    except (KeyError, ValueError, OSError):
+        raise create_input_error(f"time_zone {time_zone!r} is not an IANA time zone") from None
+    dates: list[datetime.date] = []
+    # Cell by cell: pandas refuses a column whose offset changes, as with daylight saving.
+    for index, value in _get_column(frame, name).items():
+        timestamp = _parse_timestamp(value)
+        if timestamp is None:
+            raise create_input_error(
+                f"column {name!r} has no ISO 8601 date at index {index};"
+                " convert it with pandas.to_datetime(column, format=...)"
+            )
+        date = (timestamp.astimezone(zone) if zone and timestamp.tzinfo else timestamp).date()
+        dates.append(date)
+    return dates
+
+
+def _parse_timestamp(value: Any) -> datetime.datetime | None:
+    if isinstance(value, datetime.datetime):
+        return None if pd.isna(value) else value
+    text = format_value(value).strip()
+    try:
+        return datetime.datetime.fromisoformat(text)
+    except ValueError:
+        return _parse_iso_variant(text)
+
+
+@lru_cache(maxsize=4096)
+def _parse_iso_variant(text: str) -> datetime.datetime | None:
+    """Parse the other spellings that pandas takes for ISO 8601, such as 2024/3/1."""
+    timestamp = pd.to_datetime(text, format="ISO8601", errors="coerce")
+    return None if pd.isna(timestamp) else timestamp
 
 
 def _get_column(frame: pd.DataFrame, name: str) -> "pd.Series[Any]":

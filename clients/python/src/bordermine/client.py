@@ -5,8 +5,9 @@ import json
 import os
 import ssl
 import time
-from collections import deque
-from collections.abc import Generator, Iterator, Mapping, Sequence
+from collections import defaultdict, deque
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import repeat
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -24,7 +25,9 @@ from bordermine.baskets import (
     group_receipt_lines,
     read_date_column,
     read_text_column,
+    select_purchases,
 )
+from bordermine.concurrency import run_sequences
 from bordermine.errors import InvalidInputError, create_input_error
 from bordermine.records import (
     Change,
@@ -124,58 +127,48 @@ class Client:
         ``BATCH_ID.1``, ``BATCH_ID.2`` and so on.
         """
         rows = decode_one_hot(baskets) if isinstance(baskets, pd.DataFrame) else baskets
-        return [
-            self._write_operation(
-                "PUT",
-                site,
-                f"{batch_id}.{index}" if index else batch_id,
-                params={"date": f"{date:%Y-%m-%d}"} if date else None,
-                headers={"Content-Type": "application/x-ndjson"},
-                content=body,
-            )
-            for index, body in enumerate(encode_batches(rows))
-        ]
+        bodies = encode_batches(zip(repeat(None), rows))
+        return self._insert_batches({(site, date, batch_id): bodies}, replace=False)
 
     def insert_receipts(
         self,
         frame: pd.DataFrame,
         *,
         batch_id: str,
-        basket_column: str,
+        basket_column: str | Sequence[str],
         item_column: str,
         site: str | None = None,
         site_column: str | None = None,
         date_column: str | None = None,
+        quantity_column: str | None = None,
+        time_zone: str | None = None,
+        replace: bool = False,
     ) -> list[WriteReply]:
         """Insert a frame with one row per item, in any row order.
 
-        A basket is the rows with equal site, date and ``basket_column``. With ``date_column``,
-        each date is its own batch, ``BATCH_ID.YYYY-MM-DD``.
+        A receipt is the rows with equal site, date and ``basket_column``. One that is in the window
+        is skipped if it has the same items. Otherwise it is a conflict, or with ``replace`` a
+        correction. With ``date_column``, each date is its own batch, ``BATCH_ID.YYYY-MM-DD``.
         """
         if (site is None) == (site_column is None):
             raise create_input_error("pass exactly one of site and site_column")
         frame = frame.dropna(how="all")
+        if quantity_column:
+            frame = select_purchases(frame, quantity_column)
         groups = group_receipt_lines(
             frame,
-            basket_column,
+            [basket_column] if isinstance(basket_column, str) else basket_column,
             item_column,
             read_text_column(frame, site_column, required=True)
             if site_column
             else repeat(site or ""),
-            read_date_column(frame, date_column) if date_column else repeat(None),
+            read_date_column(frame, date_column, time_zone) if date_column else repeat(None),
         )
-        for group_site, _ in groups:
-            self._get_site(group_site)
-        return [
-            reply
-            for (group_site, date), baskets in groups.items()
-            for reply in self.insert_baskets(
-                baskets,
-                site=group_site,
-                batch_id=f"{batch_id}.{date}" if date else batch_id,
-                date=date,
-            )
-        ]
+        bodies = {
+            (group_site, date, f"{batch_id}.{date}" if date else batch_id): encode_batches(receipts)
+            for (group_site, date), receipts in groups.items()
+        }
+        return self._insert_batches(bodies, replace=replace)
 
     def expire_batch(self, site: str, batch_id: str) -> WriteReply:
         return self._write_operation("DELETE", site, batch_id)
@@ -288,11 +281,39 @@ class Client:
             raise InvalidInputError("NOT_FOUND", f"the cluster has no site {site!r}")
         return self._sites[site]
 
+    def _insert_batches(
+        self, bodies: Mapping[tuple[str, datetime.date | None, str], list[bytes]], *, replace: bool
+    ) -> list[WriteReply]:
+        """Send the bodies of each site, date and batch id. A site that fails stops no other."""
+        requests: dict[str, list[Callable[[], WriteReply]]] = defaultdict(list)
+        for (site, date, batch_id), parts in bodies.items():
+            self._get_site(site)
+            params = {"date": f"{date:%Y-%m-%d}"} if date else {}
+            requests[site] += (
+                partial(
+                    self._write_operation,
+                    "PUT",
+                    site,
+                    f"{batch_id}.{index}" if index else batch_id,
+                    params=params | ({"replace": "true"} if replace else {}),
+                    headers={"Content-Type": "application/x-ndjson"},
+                    content=body,
+                )
+                for index, body in enumerate(parts)
+            )
+        return run_sequences(list(requests.values()))
+
     def _write_operation(
         self, method: str, site: str, batch_id: str, **arguments: Any
     ) -> WriteReply:
         path = f"/v1/sites/{site}/batches/{quote(batch_id, safe='')}"
         reply = self._get_site(site).fetch_json(method, path, **arguments)
         return WriteReply(
-            site, batch_id, reply["sequence"], reply["basketCount"], reply["duplicate"]
+            site,
+            batch_id,
+            reply["sequence"],
+            reply["basketCount"],
+            reply["duplicate"],
+            reply.get("skippedCount", 0),
+            reply.get("replacedCount", 0),
         )

@@ -80,13 +80,18 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
 
 @dataclass(frozen=True)
 class WriteReply:
-    """The acknowledgement of one batch. ``duplicate`` means that nothing changed."""
+    """The acknowledgement of one batch. ``duplicate`` means that nothing changed.
+
+    ``basket_count`` includes the replaced receipts, but not the skipped ones.
+    """
 
     site: str
     batch_id: str
     sequence: int
     basket_count: int
     duplicate: bool
+    skipped_count: int = 0
+    replaced_count: int = 0
 
 
 @dataclass(frozen=True)

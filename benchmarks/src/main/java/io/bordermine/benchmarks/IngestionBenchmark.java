@@ -38,6 +38,9 @@ public final class IngestionBenchmark implements Callable<Integer> {
   @Option(names = "--batch-intervals", defaultValue = "1", description = "10-minute intervals.")
   private int batchIntervals;
 
+  @Option(names = "--ids", description = "Send NDJSON with receipt ids and dates.")
+  private boolean sendsIds;
+
   @Option(names = "--clients", defaultValue = "32", description = "Concurrent requests.")
   private int clientCount;
 
@@ -56,7 +59,8 @@ public final class IngestionBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    var writer = new MeasuredWriter(clusterFile, windowBaskets, batchIntervals, clientCount);
+    var writer =
+        new MeasuredWriter(clusterFile, windowBaskets, batchIntervals, clientCount, sendsIds);
     MeasuredWriter.printHeader();
     while (writer.getNextBatch() < writer.getWindowBatches()) {
       measureLoad(writer, Math.ceilDiv(writer.getWindowBatches(), LOAD_ROW_COUNT));

@@ -1,5 +1,7 @@
 package io.bordermine.benchmarks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile;
@@ -10,8 +12,10 @@ import io.bordermine.workload.generator.Chain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
@@ -21,6 +25,7 @@ import java.util.function.IntPredicate;
 final class MeasuredWriter {
   private final int batchIntervals;
   private final int clientCount;
+  private final boolean sendsIds;
   private final Chain chain;
   private final BordermineClient client;
   private final String site;
@@ -30,10 +35,12 @@ final class MeasuredWriter {
 
   private record Write(long basketCount, long latencyNanos) {}
 
-  MeasuredWriter(Path clusterFile, long windowBaskets, int batchIntervals, int clientCount)
+  MeasuredWriter(
+      Path clusterFile, long windowBaskets, int batchIntervals, int clientCount, boolean sendsIds)
       throws IOException {
     this.batchIntervals = batchIntervals;
     this.clientCount = clientCount;
+    this.sendsIds = sendsIds;
     ClusterFile cluster = ClusterFile.read(clusterFile);
     ClusterFile.SiteEntry entry = cluster.sites().getFirst();
     site = entry.id();
@@ -71,9 +78,22 @@ final class MeasuredWriter {
   }
 
   byte[] generateBody(int batch) {
-    return chain
-        .generateBatch(BatchKey.createRegular(0, batch * batchIntervals, batchIntervals))
-        .toFimiText();
+    byte[] text =
+        chain
+            .generateBatch(BatchKey.createRegular(0, batch * batchIntervals, batchIntervals))
+            .toFimiText();
+    if (!sendsIds) {
+      return text;
+    }
+    // Ascending 11-digit ids with gaps, as a chain-wide counter gives to one store.
+    var random = new SplittableRandom(batch);
+    long id = 30_000_000_000L + 100_000L * batch * batchIntervals;
+    StringBuilder json = new StringBuilder();
+    for (String line : new String(text, UTF_8).lines().toList()) {
+      id += random.nextInt(1, 30);
+      json.append("{\"id\":\"" + id + "\",\"items\":[\"" + line.replace(" ", "\",\"") + "\"]}\n");
+    }
+    return json.toString().getBytes(UTF_8);
   }
 
   void writeNextBatch() {
@@ -130,7 +150,16 @@ final class MeasuredWriter {
 
   private Write writeBatch(int batch, byte[] body) {
     long sentNanos = System.nanoTime();
-    var reply = client.insertBatch(site, "batch-" + batch, null, RequestBody.ofText(body));
+    LocalDate date =
+        sendsIds
+            ? LocalDate.EPOCH.plusDays(Duration.ofMinutes(10L * batch * batchIntervals).toDays())
+            : null;
+    var reply =
+        client.insertBatch(
+            site,
+            "batch-" + batch,
+            date,
+            sendsIds ? RequestBody.ofNdjson(body) : RequestBody.ofText(body));
     var write = new Write(reply.basketCount(), System.nanoTime() - sentNanos);
     if (batch >= getWindowBatches()) {
       client.expireBatch(site, "batch-" + (batch - getWindowBatches()));

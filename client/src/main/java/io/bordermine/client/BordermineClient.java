@@ -82,20 +82,46 @@ public final class BordermineClient implements AutoCloseable {
     return writeOperation(site, new ApiRequest("PUT", target, body));
   }
 
+  /** Like {@link #insertBatch}, but a receipt with other items replaces the one in the window. */
+  public WriteReply replaceReceipts(
+      String site, String batchId, @Nullable LocalDate date, RequestBody body) {
+    String target =
+        getBatchPath(site, batchId) + "?replace=true" + (date == null ? "" : "&date=" + date);
+    return writeOperation(site, new ApiRequest("PUT", target, body));
+  }
+
   public WriteReply expireBatch(String site, String batchId) {
     return writeOperation(site, new ApiRequest("DELETE", getBatchPath(site, batchId), null));
   }
 
   /** Returns the committed operations of {@code site} from {@code fromSequence} on. */
   public List<LogEntry> readLog(String site, long fromSequence) {
+    return readLines(
+        site, getSitePath(site) + "/log", Map.of("from", fromSequence), LogEntry.class);
+  }
+
+  /**
+   * Returns the unexpired batches that match {@code fromDate}, {@code toDate} and {@code prefix}.
+   */
+  public List<BatchEntry> listBatches(String site, Map<String, ?> filters) {
+    return readLines(site, getSitePath(site) + "/batches", filters, BatchEntry.class);
+  }
+
+  /** Returns the last operation of a batch, or throws {@code NOT_FOUND}. */
+  public BatchEntry getBatch(String site, String batchId) {
+    return readLines(site, getBatchPath(site, batchId), Map.of(), BatchEntry.class).getFirst();
+  }
+
+  private <T> List<T> readLines(
+      String site, String path, Map<String, ?> parameters, Class<T> type) {
     return callSite(
         site,
-        ApiRequest.createGet(getSitePath(site) + "/log", Map.of("from", fromSequence)),
+        ApiRequest.createGet(path, parameters),
         body -> {
-          List<LogEntry> entries = new ArrayList<>();
+          List<T> entries = new ArrayList<>();
           JsonLineReader reader = new JsonLineReader(body);
           for (JsonNode line = reader.readLine(); line != null; line = reader.readLine()) {
-            entries.add(Json.MAPPER.treeToValue(line, LogEntry.class));
+            entries.add(Json.MAPPER.treeToValue(line, type));
           }
           return entries;
         });

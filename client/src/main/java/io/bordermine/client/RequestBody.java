@@ -1,5 +1,7 @@
 package io.bordermine.client;
 
+import java.io.ByteArrayOutputStream;
+
 /** A request body with its media type. */
 public record RequestBody(String contentType, byte[] content) {
   /** One basket a line, with items separated by spaces or tabs. */
@@ -7,9 +9,18 @@ public record RequestBody(String contentType, byte[] content) {
     return new RequestBody("text/plain", content);
   }
 
-  /** One JSON array of items a line. */
+  /** One JSON array of items, or one {@link Receipt}, a line. */
   public static RequestBody ofNdjson(byte[] content) {
     return new RequestBody("application/x-ndjson", content);
+  }
+
+  public static RequestBody ofReceipts(Iterable<Receipt> receipts) {
+    var lines = new ByteArrayOutputStream();
+    for (Receipt receipt : receipts) {
+      lines.writeBytes(Json.MAPPER.writeValueAsBytes(receipt));
+      lines.write('\n');
+    }
+    return ofNdjson(lines.toByteArray());
   }
 
   public static RequestBody ofJson(Object value) {

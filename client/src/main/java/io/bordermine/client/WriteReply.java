@@ -1,4 +1,15 @@
 package io.bordermine.client;
 
-/** The acknowledgement of an insert or an expiry. {@code basketCount} is that batch's. */
-public record WriteReply(long sequence, long basketCount, boolean duplicate) {}
+/**
+ * The acknowledgement of an insert or an expiry.
+ *
+ * @param basketCount the baskets that the operation inserted or expired
+ * @param skippedCount the other baskets of the request: receipts that were in the window already
+ * @param replacedCount the inserted baskets that replaced a receipt
+ */
+public record WriteReply(
+    long sequence, long basketCount, boolean duplicate, long skippedCount, long replacedCount) {
+  public WriteReply(long sequence, long basketCount, boolean duplicate) {
+    this(sequence, basketCount, duplicate, 0, 0);
+  }
+}

@@ -12,7 +12,7 @@ public record BatchLimits(int maxItemBytes, int maxBasketItems, int maxDistinctI
   public static final BatchLimits NONE =
       new BatchLimits(Integer.MAX_VALUE, Segment.MAX_BASKET_LENGTH, Integer.MAX_VALUE);
 
-  void checkNewItem(int byteCount, int distinctItemCount) {
+  public void checkNewItem(int byteCount, int distinctItemCount) {
     checkLimit("the number of bytes in an item", byteCount, maxItemBytes);
     checkLimit("the number of distinct items in a batch", distinctItemCount, maxDistinctItems);
   }

@@ -2,6 +2,8 @@ package io.bordermine.site;
 
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.PackedNames;
+import io.bordermine.site.log.BatchContent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,13 @@ public final class TestBatches {
       builder.endBasket();
     }
     return builder.build();
+  }
+
+  /** Gives each basket the id {@code prefix} followed by its index. */
+  public static BatchContent addIds(BasketBatch batch, String prefix) {
+    String[] ids = new String[batch.getBasketCount()];
+    Arrays.setAll(ids, basket -> prefix + basket);
+    return new BatchContent(batch, PackedNames.of(ids));
   }
 
   /**

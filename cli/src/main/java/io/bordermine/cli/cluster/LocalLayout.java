@@ -24,8 +24,18 @@ import picocli.CommandLine.ParseResult;
 
 /** The options that determine the processes of a local cluster. */
 final class LocalLayout {
-  @Option(names = "--sites", paramLabel = "N", description = "Required for a new cluster.")
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "A new cluster needs this or --site-ids.")
   private int siteCount;
+
+  @Option(
+      names = "--site-ids",
+      paramLabel = "ID",
+      split = ",",
+      description = "The sites' ids, such as the values of a store column. Default: site-000, ...")
+  private List<String> siteIds = new ArrayList<>();
 
   @Option(
       names = "--base-port",
@@ -60,6 +70,10 @@ final class LocalLayout {
 
   ClusterConfiguration createConfiguration(Path directory) {
     int nodesPerSite = spares ? 3 : 2;
+    if (!siteIds.isEmpty()) {
+      checkArgument(siteCount == 0, "pass only one of --sites and --site-ids");
+      siteCount = siteIds.size();
+    }
     checkArgument(siteCount != 0, directory + " has no cluster; pass --sites N to create one");
     checkRange("--sites", siteCount, 1, 100_000);
     checkRange("--coordinators", coordinatorCount, 1, 3);
@@ -91,6 +105,7 @@ final class LocalLayout {
     Map<String, Object> actualValues =
         Map.of(
             "--sites", cluster.sites().size(),
+            "--site-ids", cluster.sites().stream().map(SiteConfiguration::id).toList(),
             "--base-port", cluster.queryUrls().getFirst().getPort(),
             "--coordinators", cluster.queryUrls().size(),
             "--aggregators", cluster.listProcesses(Role.AGGREGATOR).size(),
@@ -122,7 +137,7 @@ final class LocalLayout {
   }
 
   private SiteConfiguration createSite(int siteIndex, int nodesPerSite) {
-    String site = Chain.formatSiteId(siteIndex);
+    String site = siteIds.isEmpty() ? Chain.formatSiteId(siteIndex) : siteIds.get(siteIndex);
     List<String> processIds = new ArrayList<>();
     for (int nodeIndex = 0; nodeIndex < nodesPerSite; nodeIndex++) {
       if (siteProcessCount == null) {

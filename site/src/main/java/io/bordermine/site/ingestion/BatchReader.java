@@ -3,10 +3,9 @@ package io.bordermine.site.ingestion;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
-import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
-import io.bordermine.formats.JsonLinesParser;
+import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
 import java.io.EOFException;
 import java.io.IOException;
@@ -96,13 +95,13 @@ final class BatchReader {
     }
   }
 
-  private BasketBatch parseContent(byte[] content, String contentType) {
+  private BatchContent parseContent(byte[] content, String contentType) {
     String mediaType = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
     if (mediaType.equals("text/plain") || content.length == 0) {
-      return FimiParser.parse(content, limits);
+      return new BatchContent(FimiParser.parse(content, limits), null);
     }
     if (mediaType.equals("application/x-ndjson")) {
-      return JsonLinesParser.parse(content, limits);
+      return NdjsonParser.parse(content, limits);
     }
     throw Validation.createError(
         "Content-Type is \"" + contentType + "\", expected text/plain or application/x-ndjson");

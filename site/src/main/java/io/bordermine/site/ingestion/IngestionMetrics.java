@@ -32,6 +32,7 @@ final class IngestionMetrics {
     addGauge("log.sequence", "Last sequence on this disk", () -> index.getTail().sequence());
     addGauge("log.baskets", "Baskets in the window", () -> index.getTail().getBasketCount());
     addGauge("log.disk.bytes", "Size of all segment files", log::getDiskBytes);
+    addGauge("log.index.bytes", "Off-heap size of the log's indexes", log::getIndexBytes);
     addGauge("log.live.bytes", "Stored size of the unexpired batches", index::getLiveBytes);
     addGauge(
         "log.corrupt.batches",

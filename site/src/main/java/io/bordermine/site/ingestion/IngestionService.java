@@ -66,7 +66,14 @@ public final class IngestionService {
   /** Inserts a batch. A null {@code date} means today. */
   public CompletableFuture<WriteResult> insertBatch(
       String batchId, @Nullable LocalDate date, EncodedBatch batch) {
-    return submitWrite(new WriteRequest.Insert(batchId, batch, () -> window.resolveDate(date)));
+    return insertBatch(batchId, date, batch, false);
+  }
+
+  /** With {@code replace}, a receipt with other items replaces the one in the window. */
+  public CompletableFuture<WriteResult> insertBatch(
+      String batchId, @Nullable LocalDate date, EncodedBatch batch, boolean replace) {
+    return submitWrite(
+        new WriteRequest.Insert(batchId, batch, () -> window.resolveDate(date), replace));
   }
 
   public CompletableFuture<WriteResult> expireBatch(String batchId) {

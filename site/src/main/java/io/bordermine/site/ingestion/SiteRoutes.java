@@ -9,15 +9,16 @@ import io.bordermine.core.Validation;
 import io.bordermine.server.Access;
 import io.bordermine.server.Requests;
 import io.bordermine.server.Routes;
-import io.bordermine.site.CommittedLog;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.replication.WriteResult;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.Header;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +26,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 
 /** The HTTP endpoints of all site copies in one process. */
 public final class SiteRoutes {
@@ -35,7 +33,6 @@ public final class SiteRoutes {
   private static final String BATCH_PATH = "/v1/sites/{site}/batches/{batchId}";
   private static final String DATE_FORMAT = "YYYY-MM-DD";
   private static final int WRITE_TIMEOUT_SECONDS = 30;
-  private static final JsonFactory NDJSON = JsonFactory.builder().rootValueSeparator("").build();
 
   private final Map<String, IngestionService> sites = new ConcurrentHashMap<>();
   private final BatchReader batches;
@@ -66,9 +63,14 @@ public final class SiteRoutes {
         Access.INGESTION,
         routeToPrimary((site, context) -> {
           Requests.rejectQueryParameters(context);
-          return site.expireBatch(parseBatchId(context));
+          return site.expireBatch(parseBatchId(context)).thenApply(SiteRoutes::formatReply);
         }));
-    routes.get("/v1/sites/{site}/log", Access.INGESTION, this::streamLog);
+    routes.get("/v1/sites/{site}/log", Access.INGESTION, this::listOperations);
+    routes.get("/v1/sites/{site}/batches", Access.INGESTION, this::listLiveBatches);
+    routes.get(
+        BATCH_PATH,
+        Access.INGESTION,
+        context -> new LogListing(findSite(context), context).writeBatch(parseBatchId(context)));
     routes.post(
         "/v1/sites/{site}/clock/confirm",
         Access.ADMINISTRATOR,
@@ -98,7 +100,9 @@ public final class SiteRoutes {
   private CompletableFuture<?> insertBatch(IngestionService site, Context context)
       throws InterruptedException {
     String batchId = parseBatchId(context);
-    LocalDate date = parseDate(getSoleParameter(context, "date"));
+    checkParameterNames(context, "date", "replace");
+    LocalDate date = parseDate(context, "date");
+    boolean replace = parseFlag(context, "replace");
     EncodedBatch batch =
         batches.readBatch(
             new BatchReader.Body(
@@ -106,34 +110,44 @@ public final class SiteRoutes {
                 context.req().getContentLengthLong(),
                 requireNonNullElse(context.header(Header.CONTENT_TYPE), ""),
                 requireNonNullElse(context.header(Header.CONTENT_ENCODING), "")));
-    return site.insertBatch(batchId, date, batch);
+    return site.insertBatch(batchId, date, batch, replace).thenApply(SiteRoutes::formatReply);
   }
 
-  private void streamLog(Context context) throws IOException {
-    IngestionService site = findSite(context);
-    long from = parseFrom(requireNonNullElse(getSoleParameter(context, "from"), "1"));
-    CommittedLog.State state = site.getLog().getState();
-    if (state.committed() == null) {
-      throw new BordermineException(
-          ErrorCode.UNAVAILABLE, "site " + site.getSite() + " is not serving: " + state.problem());
+  private static Map<String, Object> formatReply(WriteResult result) {
+    Map<String, Object> reply = new LinkedHashMap<>();
+    reply.put("sequence", result.sequence());
+    reply.put("basketCount", result.basketCount());
+    reply.put("duplicate", result.duplicate());
+    if (result.receipts().hasIds()) {
+      reply.put("skippedCount", result.receipts().skippedCount());
+      reply.put("replacedCount", result.receipts().getReplacedCount());
     }
+    return reply;
+  }
 
-    JsonGenerator json =
-        NDJSON.createGenerator(
-            ObjectWriteContext.empty(), Requests.openDownload(context, "application/x-ndjson"));
-    for (long sequence = from; sequence <= state.committed().sequence(); sequence++) {
-      RecordHeader header = site.getLog().getIndex().getHeader(sequence);
-      json.writeStartObject()
-          .writeNumberProperty("sequence", sequence)
-          .writeStringProperty("type", header.isInsert() ? "insert" : "expire")
-          .writeStringProperty("batchId", header.batchId())
-          .writeNumberProperty("basketCount", header.summary().basketCount())
-          .writeStringProperty("date", LocalDate.ofEpochDay(header.epochDay()).toString())
-          .writeEndObject()
-          .writeRaw('\n');
+  private void listOperations(Context context) throws IOException {
+    IngestionService site = findSite(context);
+    checkParameterNames(context, "from");
+    long from = parseFrom(requireNonNullElse(getParameter(context, "from"), "1"));
+    new LogListing(site, context).writeOperations(from, _ -> true);
+  }
+
+  private void listLiveBatches(Context context) throws IOException {
+    IngestionService site = findSite(context);
+    checkParameterNames(context, "fromDate", "toDate", "prefix", "expired");
+    long firstDay = requireNonNullElse(parseDate(context, "fromDate"), LocalDate.MIN).toEpochDay();
+    long lastDay = requireNonNullElse(parseDate(context, "toDate"), LocalDate.MAX).toEpochDay();
+    var filter =
+        new LogListing.Filter(
+            firstDay,
+            lastDay,
+            Requests.getQueryParameters(context).getOrDefault("prefix", List.of()));
+    var listing = new LogListing(site, context);
+    if (parseFlag(context, "expired")) {
+      listing.writeOperations(1, header -> !header.isInsert() && filter.matchesBatch(header));
+    } else {
+      listing.writeLiveBatches(filter);
     }
-    // Not after a failure: a normal end would make a truncated log look complete.
-    json.close();
   }
 
   private IngestionService findSite(Context context) {
@@ -148,16 +162,22 @@ public final class SiteRoutes {
   /**
    * Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day.
    */
-  private static @Nullable String getSoleParameter(Context context, String expectedName) {
-    Map<String, List<String>> parameters = Requests.getQueryParameters(context);
-    for (String name : parameters.keySet()) {
-      if (!name.equals(expectedName)) {
-        throw createParameterError("a parameter name", name, expectedName);
-      }
-    }
-    List<String> values = parameters.getOrDefault(expectedName, List.of());
-    Validation.checkArgument(values.size() <= 1, "the parameter " + expectedName + " is repeated");
-    return values.isEmpty() ? null : values.getFirst();
+  private static void checkParameterNames(Context context, String... expectedNames) {
+    Requests.getQueryParameters(context)
+        .forEach((name, values) -> {
+          if (!Arrays.asList(expectedNames).contains(name)) {
+            throw createParameterError(
+                "a parameter name", name, String.join(" or ", expectedNames));
+          }
+          Validation.checkArgument(
+              values.size() <= 1 || name.equals("prefix"),
+              "the parameter " + name + " is repeated");
+        });
+  }
+
+  private static @Nullable String getParameter(Context context, String name) {
+    List<String> values = Requests.getQueryParameters(context).get(name);
+    return values == null ? null : values.getFirst();
   }
 
   private static String parseBatchId(Context context) {
@@ -170,16 +190,25 @@ public final class SiteRoutes {
     return batchId;
   }
 
-  private static @Nullable LocalDate parseDate(@Nullable String text) {
+  private static @Nullable LocalDate parseDate(Context context, String name) {
+    String text = getParameter(context, name);
     try {
       // The length check excludes the signed years of ISO 8601.
       if (text == null || text.length() == DATE_FORMAT.length()) {
         return text == null ? null : LocalDate.parse(text);
       }
-      throw createParameterError("date", text, DATE_FORMAT);
+      throw createParameterError(name, text, DATE_FORMAT);
     } catch (DateTimeParseException e) {
-      throw createParameterError("date", e.getParsedString(), DATE_FORMAT);
+      throw createParameterError(name, e.getParsedString(), DATE_FORMAT);
     }
+  }
+
+  private static boolean parseFlag(Context context, String name) {
+    String text = requireNonNullElse(getParameter(context, name), "false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw createParameterError(name, text, "true or false");
+    }
+    return text.equals("true");
   }
 
   private static long parseFrom(String text) {

@@ -4,6 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
 import java.io.IOException;
@@ -14,13 +16,16 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The payload of an insert: basket lengths, name lengths, names and item symbols. Integers are
- * split into byte planes, and each plane is its own Zstandard frame with its own entropy table.
+ * The payload of an insert: basket lengths, name lengths, names, item symbols and any receipt ids.
+ * Integers are split into byte planes, and each plane is its own Zstandard frame with its own
+ * entropy table.
  *
  * <p>Names are stored in order of first occurrence. Symbol 0 therefore means "the next name", and
  * symbol {@code n} repeats name {@code n - 1}. In a small batch nearly half the symbols are 0.
  */
 public final class BatchCodec {
+  private static final int MAX_ID_BYTES = 255;
+
   private static final int COUNTS_SIZE = 4 * Integer.BYTES;
   private static final int COMPRESSION_LEVEL = 1;
 
@@ -35,7 +40,17 @@ public final class BatchCodec {
 
   private BatchCodec() {}
 
-  static byte[] encodeBatch(BasketBatch batch) {
+  /** Throws {@code LIMIT_EXCEEDED} unless a receipt id of {@code byteCount} bytes can be stored. */
+  public static void checkIdSize(int byteCount) {
+    if (byteCount > MAX_ID_BYTES) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a basket id has %d bytes, but the limit is %d".formatted(byteCount, MAX_ID_BYTES));
+    }
+  }
+
+  static byte[] encodeBatch(BatchContent content) {
+    BasketBatch batch = content.baskets();
     int[] offsets = batch.offsets();
     int[] basketLengths = computeLengths(offsets);
     int[] symbols = Arrays.copyOfRange(batch.items(), offsets[0], offsets[basketLengths.length]);
@@ -51,6 +66,9 @@ public final class BatchCodec {
       addIntegers(computeLengths(names.getOffsets()), compressor, parts);
       addFrame(names.getBytes(), compressor, parts);
       addIntegers(symbols, compressor, parts);
+      if (content.ids() != null) {
+        addIds(content.ids(), compressor, parts);
+      }
     } finally {
       COMPRESSORS.releaseContext(compressor);
     }
@@ -101,7 +119,7 @@ public final class BatchCodec {
   }
 
   /** Decodes a payload, or throws if it is malformed. */
-  public static BasketBatch decodeBatch(byte[] payload) throws IOException {
+  static BatchContent decodeBatch(byte[] payload) throws IOException {
     ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
     try {
       ByteBuffer input = ByteBuffer.wrap(payload);
@@ -125,12 +143,54 @@ public final class BatchCodec {
         items[index] = symbol - 1 + (nextCode & firstOccurrenceMask);
       }
       checkFormat(nextCode == nameCount, "name count");
-      return new BasketBatch(names, offsets, items);
+      return new BatchContent(
+          new BasketBatch(names, offsets, items),
+          input.hasRemaining() ? readIds(input, basketCount, decompressor) : null);
     } catch (ZstdException | BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IOException("malformed batch payload of " + payload.length + " bytes", e);
     } finally {
       DECOMPRESSORS.releaseContext(decompressor);
     }
+  }
+
+  /** Front coding: an id shares most of its bytes with the previous one. */
+  private static void addIds(PackedNames ids, ZstdCompressCtx compressor, List<byte[]> parts) {
+    byte[] bytes = ids.getBytes();
+    int[] offsets = ids.getOffsets();
+    byte[] lengths = new byte[2 * ids.size()];
+    ByteBuffer suffixes = ByteBuffer.allocate(offsets[ids.size()]);
+    for (int basket = 0, previous = 0; basket < ids.size(); previous = offsets[basket++]) {
+      int start = offsets[basket];
+      int length = offsets[basket + 1] - start;
+      checkIdSize(length);
+      int mismatch = Arrays.mismatch(bytes, previous, start, bytes, start, start + length);
+      int prefixLength = mismatch < 0 ? length : mismatch;
+      lengths[2 * basket] = (byte) prefixLength;
+      lengths[2 * basket + 1] = (byte) (length - prefixLength);
+      suffixes.put(bytes, start + prefixLength, length - prefixLength);
+    }
+    addFrame(lengths, compressor, parts);
+    addFrame(Arrays.copyOf(suffixes.array(), suffixes.position()), compressor, parts);
+  }
+
+  private static PackedNames readIds(ByteBuffer input, int count, ZstdDecompressCtx decompressor)
+      throws IOException {
+    byte[] lengths = readFrame(input, 2 * count, decompressor);
+    int[] offsets = new int[count + 1];
+    int suffixByteCount = 0;
+    for (int basket = 0; basket < count; basket++) {
+      int suffixLength = lengths[2 * basket + 1] & 0xFF;
+      offsets[basket + 1] = offsets[basket] + (lengths[2 * basket] & 0xFF) + suffixLength;
+      suffixByteCount += suffixLength;
+    }
+    ByteBuffer suffixes = ByteBuffer.wrap(readFrame(input, suffixByteCount, decompressor));
+    byte[] bytes = new byte[offsets[count]];
+    for (int basket = 0, previous = 0; basket < count; previous = offsets[basket++]) {
+      int prefixLength = lengths[2 * basket] & 0xFF;
+      System.arraycopy(bytes, previous, bytes, offsets[basket], prefixLength);
+      suffixes.get(bytes, offsets[basket] + prefixLength, lengths[2 * basket + 1] & 0xFF);
+    }
+    return new PackedNames(bytes, offsets);
   }
 
   private static void addIntegers(int[] values, ZstdCompressCtx compressor, List<byte[]> parts) {

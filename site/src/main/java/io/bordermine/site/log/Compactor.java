@@ -19,7 +19,8 @@ final class Compactor {
   private static final class Usage {
     final long segment;
     final int size;
-    final List<IndexEntry> entries = new ArrayList<>();
+    long firstSequence = Long.MAX_VALUE;
+    long lastSequence;
     long retainedSize = SegmentFormat.FILE_HEADER_SIZE;
 
     Usage(long segment, int size) {
@@ -95,10 +96,13 @@ final class Compactor {
     files
         .getSealedSizes()
         .forEach((segment, size) -> usages.put(segment, new Usage(segment, size)));
-    for (IndexEntry entry : index.getEntries()) {
-      Usage usage = usages.get(entry.segment());
-      if (usage != null) {
-        usage.entries.add(entry);
+    long lastSequence = index.getTail().sequence();
+    for (long sequence = 1; sequence <= lastSequence; sequence++) {
+      IndexEntry entry = index.findEntry(sequence);
+      Usage usage = entry == null ? null : usages.get(entry.segment());
+      if (entry != null && usage != null) {
+        usage.firstSequence = Math.min(usage.firstSequence, sequence);
+        usage.lastSequence = sequence;
         usage.retainedSize += entry.size();
         if (entry.hasPayload() && index.isExpiredAt(entry.getSequence(), reclaimSequence)) {
           usage.retainedSize -= entry.header().summary().payloadSize();
@@ -109,7 +113,15 @@ final class Compactor {
   }
 
   private void rewriteSegments(List<Usage> usages, long reclaimSequence) throws IOException {
-    List<IndexEntry> entries = usages.stream().flatMap(usage -> usage.entries.stream()).toList();
+    List<IndexEntry> entries = new ArrayList<>();
+    for (Usage usage : usages) {
+      for (long sequence = usage.firstSequence; sequence <= usage.lastSequence; sequence++) {
+        IndexEntry entry = index.findEntry(sequence);
+        if (entry != null && entry.segment() == usage.segment) {
+          entries.add(entry);
+        }
+      }
+    }
     List<LogRecord> records = new ArrayList<>();
     for (IndexEntry entry : entries) {
       long sequence = entry.getSequence();

@@ -1,10 +1,13 @@
 package io.bordermine.site.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.core.SitePosition;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import io.bordermine.site.log.ReceiptSummary.Removal;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,29 +15,30 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The headers of all durable records, in memory. Methods are thread-safe and do no I/O. */
+/** The headers of all durable records, off the heap. Methods are thread-safe and do no I/O. */
 public final class LogIndex {
-  /** The unbroken hash chain from sequence 1. */
-  private final List<IndexEntry> chain = new ArrayList<>();
+  /**
+   * The unbroken hash chain up to {@link #tail}, and recovered records beyond a gap, which join the
+   * chain when the gap is filled.
+   */
+  private EntryTable entries = new EntryTable();
 
-  /** Recovered records beyond a gap. They join the chain when the gap is filled. */
-  private final Map<Long, IndexEntry> detached = new HashMap<>();
+  private NativeHashTable insertsByBatchId = new NativeHashTable(1);
+  private LiveBatches liveBatches = new LiveBatches();
 
-  private final Object2LongOpenHashMap<String> insertByBatchId = new Object2LongOpenHashMap<>();
-  private final Long2LongOpenHashMap expiryByInsert = new Long2LongOpenHashMap();
-  private final NavigableSet<RecordHeader> liveInsertsByDate =
-      new TreeSet<>(
-          Comparator.comparingInt(RecordHeader::epochDay)
-              .thenComparingLong(RecordHeader::getSequence));
+  /** For each batch with replaced receipts, the basket indexes that each revision removes. */
+  private final Map<Long, List<IntList>> revisions = new HashMap<>();
+
   private final NavigableSet<Long> missingPayloads = new TreeSet<>();
   private long liveBytes;
+  private SitePosition tail = SitePosition.ORIGIN;
   private RecordId committed = RecordId.ORIGIN;
 
   LogIndex() {}
 
   /** Returns the position after the last record of the chain. */
   public synchronized SitePosition getTail() {
-    return getPosition(chain.size());
+    return tail;
   }
 
   public synchronized SitePosition getPosition(long sequence) {
@@ -46,9 +50,8 @@ public final class LogIndex {
   }
 
   public synchronized boolean containsRecord(RecordId id) {
-    return id.sequence() >= 0
-        && id.sequence() <= chain.size()
-        && getPosition(id.sequence()).chainHash() == id.chainHash();
+    return id.equals(RecordId.ORIGIN)
+        || (isInChain(id.sequence()) && entries.getChainHash(id.sequence()) == id.chainHash());
   }
 
   /**
@@ -72,27 +75,53 @@ public final class LogIndex {
   }
 
   public synchronized @Nullable RecordHeader findInsert(String batchId) {
-    long sequence = insertByBatchId.getLong(batchId);
-    return sequence == 0 ? null : getHeader(sequence);
+    long hash = hashBatchId(batchId);
+    for (long slot = insertsByBatchId.findSlot(hash);
+        slot != NativeHashTable.ABSENT;
+        slot = insertsByBatchId.findNextSlot(hash, slot)) {
+      RecordHeader insert = getHeader(insertsByBatchId.getValue(slot, 0));
+      if (insert.batchId().equals(batchId)) {
+        return insert;
+      }
+    }
+    return null;
   }
 
   public synchronized @Nullable RecordHeader findExpiry(long insertSequence) {
-    long sequence = expiryByInsert.get(insertSequence);
+    long sequence = getExpirySequence(insertSequence);
     return sequence == 0 ? null : getHeader(sequence);
   }
 
   public synchronized boolean isExpiredAt(long insertSequence, long sequence) {
-    RecordHeader expiry = findExpiry(insertSequence);
-    return expiry != null && expiry.getSequence() <= sequence;
+    long expirySequence = getExpirySequence(insertSequence);
+    return expirySequence != 0 && expirySequence <= sequence;
   }
 
   /** Returns up to {@code limit} unexpired batches dated before {@code epochDay}, oldest first. */
   public synchronized List<String> findBatchIdsBefore(long epochDay, int limit) {
-    return liveInsertsByDate.stream()
-        .takeWhile(insert -> insert.epochDay() < epochDay)
-        .limit(limit)
-        .map(RecordHeader::batchId)
+    return Arrays.stream(liveBatches.findSequences(Long.MIN_VALUE, epochDay - 1, limit))
+        .mapToObj(sequence -> getHeader(sequence).batchId())
         .toList();
+  }
+
+  /** Returns the insert sequences of the unexpired batches in an inclusive range of epoch days. */
+  public synchronized long[] findLiveInserts(long firstDay, long lastDay) {
+    return liveBatches.findSequences(firstDay, lastDay, Integer.MAX_VALUE);
+  }
+
+  /** Returns the basket indexes that each later insert has removed from a batch, in log order. */
+  public synchronized List<IntList> getRevisions(long insertSequence) {
+    return List.copyOf(revisions.getOrDefault(insertSequence, List.of()));
+  }
+
+  /** Returns the number of baskets of {@code insert} that have not been replaced. */
+  public int countRemainingBaskets(RecordHeader insert) {
+    return insert.summary().basketCount()
+        - getRevisions(insert.getSequence()).stream().mapToInt(List::size).sum();
+  }
+
+  public synchronized long getOffHeapBytes() {
+    return entries.getByteSize() + insertsByBatchId.getByteSize();
   }
 
   /** Returns the sequences of the unexpired inserts that have no intact payload. */
@@ -101,7 +130,7 @@ public final class LogIndex {
   }
 
   public synchronized boolean hasPayload(long sequence) {
-    return sequence >= 1 && sequence <= chain.size() && getEntry(sequence).hasPayload();
+    return isInChain(sequence) && getEntry(sequence).hasPayload();
   }
 
   /** Returns the payload size of all unexpired batches. */
@@ -111,89 +140,127 @@ public final class LogIndex {
 
   /** Drops the records above {@code sequence}. Their frames remain until they are superseded. */
   public synchronized void truncateChain(long sequence) {
-    while (chain.size() > sequence) {
-      IndexEntry entry = chain.removeLast();
+    while (tail.sequence() > sequence) {
+      IndexEntry entry = getEntry(tail.sequence());
       RecordHeader header = entry.header();
       if (header.isInsert()) {
-        insertByBatchId.removeLong(header.batchId());
-        removeLiveInsert(entry);
+        removeInsert(header);
+        setLive(entry, false);
+        for (Removal removal : header.summary().receipts().removals()) {
+          requireNonNull(revisions.get(removal.insertSequence())).removeLast();
+        }
       } else {
-        expiryByInsert.remove(header.insertSequence());
-        addLiveInsert(getEntry(header.insertSequence()));
+        entries.setExpirySequence(header.insertSequence(), 0);
+        setLive(getEntry(header.insertSequence()), true);
       }
+      entries.removeEntry(tail.sequence());
+      tail = getPosition(tail.sequence() - 1);
     }
   }
 
   synchronized IndexEntry getEntry(long sequence) {
-    return chain.get(Math.toIntExact(sequence - 1));
+    return entries.getEntry(sequence);
   }
 
-  synchronized List<IndexEntry> getEntries() {
-    return new ArrayList<>(chain);
+  /** Returns the entry of {@code sequence}, or null if the chain lacks it. */
+  synchronized @Nullable IndexEntry findEntry(long sequence) {
+    return isInChain(sequence) ? entries.getEntry(sequence) : null;
   }
 
   /** Replaces the content with the result of a recovery. */
-  synchronized void resetEntries(Map<Long, IndexEntry> entries, RecordId recoveredCommitted) {
-    truncateChain(0);
-    detached.clear();
-    detached.putAll(entries);
+  synchronized void resetEntries(EntryTable recovered, RecordId recoveredCommitted) {
+    entries.releasePagesBefore(Long.MAX_VALUE);
+    entries = recovered;
+    insertsByBatchId.release();
+    insertsByBatchId = new NativeHashTable(1);
+    liveBatches = new LiveBatches();
+    revisions.clear();
+    missingPayloads.clear();
+    liveBytes = 0;
+    tail = SitePosition.ORIGIN;
     committed = recoveredCommitted;
     addEntries(List.of());
   }
 
   /** Adds entries that link to the chain. An entry with a new hash replaces the chain's suffix. */
-  synchronized void addEntries(List<IndexEntry> entries) {
-    for (IndexEntry entry : entries) {
+  synchronized void addEntries(List<IndexEntry> additions) {
+    for (IndexEntry entry : additions) {
       if (containsRecord(entry.header().getId())) {
         replaceEntry(getEntry(entry.getSequence()), entry);
       } else {
         truncateChain(entry.getSequence() - 1);
+        entries.putEntry(entry);
         extendChain(entry);
       }
     }
-    IndexEntry next;
-    while ((next = detached.get(chain.size() + 1L)) != null
-        && containsRecord(next.header().getPreviousId())) {
+    while (entries.containsEntry(tail.sequence() + 1)) {
+      IndexEntry next = getEntry(tail.sequence() + 1);
+      if (next.header().previousHash() != tail.chainHash()) {
+        break;
+      }
       extendChain(next);
     }
   }
 
   /** Updates a record's location, unless it has changed since {@code expected} was read. */
   synchronized void replaceEntry(IndexEntry expected, IndexEntry replacement) {
-    long sequence = expected.getSequence();
-    if (sequence <= chain.size() && getEntry(sequence).hasSameFrame(expected)) {
-      chain.set((int) sequence - 1, replacement);
-      if (liveInsertsByDate.contains(expected.header())) {
-        removeLiveInsert(expected);
-        addLiveInsert(replacement);
+    IndexEntry current = findEntry(expected.getSequence());
+    if (current != null && current.hasSameFrame(expected)) {
+      entries.setLocation(replacement);
+      if (current.header().isInsert() && findExpiry(current.getSequence()) == null) {
+        setLive(current, false);
+        setLive(replacement, true);
       }
     }
   }
 
+  private long getExpirySequence(long insertSequence) {
+    return isInChain(insertSequence) ? entries.getExpirySequence(insertSequence) : 0;
+  }
+
+  private boolean isInChain(long sequence) {
+    return sequence >= 1 && sequence <= tail.sequence();
+  }
+
   private void extendChain(IndexEntry entry) {
     RecordHeader header = entry.header();
-    chain.add(entry);
-    detached.remove(header.getSequence());
+    tail = header.position();
     if (header.isInsert()) {
-      insertByBatchId.put(header.batchId(), header.getSequence());
-      addLiveInsert(entry);
+      long slot = insertsByBatchId.addSlot(hashBatchId(header.batchId()));
+      insertsByBatchId.setValue(slot, 0, header.getSequence());
+      setLive(entry, true);
+      for (Removal removal : header.summary().receipts().removals()) {
+        revisions
+            .computeIfAbsent(removal.insertSequence(), _ -> new ArrayList<>())
+            .add(removal.basketIndexes());
+      }
     } else {
-      expiryByInsert.put(header.insertSequence(), header.getSequence());
-      removeLiveInsert(getEntry(header.insertSequence()));
+      entries.setExpirySequence(header.insertSequence(), header.getSequence());
+      setLive(getEntry(header.insertSequence()), false);
     }
   }
 
-  private void addLiveInsert(IndexEntry insert) {
-    liveInsertsByDate.add(insert.header());
-    liveBytes += insert.header().summary().payloadSize();
-    if (!insert.hasPayload()) {
+  private void removeInsert(RecordHeader insert) {
+    long hash = hashBatchId(insert.batchId());
+    long slot = insertsByBatchId.findSlot(hash);
+    while (insertsByBatchId.getValue(slot, 0) != insert.getSequence()) {
+      slot = insertsByBatchId.findNextSlot(hash, slot);
+    }
+    insertsByBatchId.removeSlot(slot);
+    revisions.remove(insert.getSequence());
+  }
+
+  private void setLive(IndexEntry insert, boolean live) {
+    liveBatches.setLive(insert.header(), live);
+    liveBytes += (live ? 1L : -1L) * insert.header().summary().payloadSize();
+    if (live && !insert.hasPayload()) {
       missingPayloads.add(insert.getSequence());
+    } else {
+      missingPayloads.remove(insert.getSequence());
     }
   }
 
-  private void removeLiveInsert(IndexEntry insert) {
-    liveInsertsByDate.remove(insert.header());
-    liveBytes -= insert.header().summary().payloadSize();
-    missingPayloads.remove(insert.getSequence());
+  private static long hashBatchId(String batchId) {
+    return Checksums.computeHash(batchId.getBytes(UTF_8)) | Long.MIN_VALUE;
   }
 }

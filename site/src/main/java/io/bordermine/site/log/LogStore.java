@@ -3,11 +3,14 @@ package io.bordermine.site.log;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.GenerationFiles.Generation;
 import io.bordermine.site.log.SegmentFormat.Frame;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log on one disk. Methods block. The caller serializes recovery, appends, generations,
@@ -33,35 +36,47 @@ public final class LogStore implements Closeable {
   /** Syncs and verifies every segment, and builds the index. It needs no free disk space. */
   public void recoverIndex() throws IOException {
     disk.syncDirectory();
-    Map<Long, IndexEntry> entries = new HashMap<>();
-    Map<Long, Frame> frames = new HashMap<>();
+    EntryTable entries = new EntryTable();
+    LongSet corruptSequences = new LongOpenHashSet();
     Generation stored = generationFiles.readGeneration();
     generation = stored.number();
     RecordId committed = stored.committed();
     for (long segment : files.listSegments()) {
       for (Frame frame : files.scanSegment(segment)) {
-        long sequence = frame.header().getSequence();
-        if (frames.merge(sequence, frame, LogStore::selectFrame).equals(frame)) {
-          entries.put(sequence, IndexEntry.of(segment, frame));
-        }
+        recoverFrame(segment, frame, entries, corruptSequences);
         if (frame.committed().sequence() > committed.sequence()) {
           committed = frame.committed();
         }
       }
     }
     // A committed record awaits repair. Any other may be torn, and must not count as durable.
-    for (Frame frame : frames.values()) {
-      long sequence = frame.header().getSequence();
-      if (frame.payload() == SegmentFormat.Payload.CORRUPT && sequence > committed.sequence()) {
-        entries.remove(sequence);
+    for (long sequence : corruptSequences) {
+      if (sequence > committed.sequence()) {
+        entries.removeEntry(sequence);
       }
     }
     index.resetEntries(entries, committed);
   }
 
-  private static Frame selectFrame(Frame earlier, Frame later) {
-    boolean sameRecord = earlier.header().equals(later.header());
-    return sameRecord && earlier.payload().compareTo(later.payload()) > 0 ? earlier : later;
+  /** A later frame supersedes an earlier one, unless it is a worse copy of the same record. */
+  private static void recoverFrame(
+      long segment, Frame frame, EntryTable entries, LongSet corruptSequences) {
+    long sequence = frame.header().getSequence();
+    boolean corrupt = frame.payload() == SegmentFormat.Payload.CORRUPT;
+    IndexEntry entry = IndexEntry.of(segment, frame);
+    if (!entry.hasPayload() && entries.containsEntry(sequence)) {
+      IndexEntry earlier = entries.getEntry(sequence);
+      if (earlier.header().equals(frame.header())
+          && (earlier.hasPayload() || (corrupt && !corruptSequences.contains(sequence)))) {
+        return;
+      }
+    }
+    entries.putEntry(entry);
+    if (corrupt) {
+      corruptSequences.add(sequence);
+    } else {
+      corruptSequences.remove(sequence);
+    }
   }
 
   public LogIndex getIndex() {
@@ -95,6 +110,19 @@ public final class LogStore implements Closeable {
     return new LogRecord(index.getHeader(sequence), files.readPayload(sequence));
   }
 
+  /** Reads what {@code revisionCount} revisions leave of a batch, or null if it has no payload. */
+  public @Nullable BatchContent readContent(long insertSequence, int revisionCount)
+      throws IOException {
+    List<IntList> revisions = index.getRevisions(insertSequence);
+    byte[] payload = files.readPayload(insertSequence);
+    BitSet removedIndexes = new BitSet();
+    revisions.stream()
+        .limit(revisionCount)
+        .flatMapToInt(IntList::intStream)
+        .forEach(removedIndexes::set);
+    return payload == null ? null : BatchCodec.decodeBatch(payload).removeBaskets(removedIndexes);
+  }
+
   /** Reads every payload, so that the index lists all that are corrupt. */
   public void verifyPayloads() throws IOException {
     for (long sequence = 1; sequence <= index.getTail().sequence(); sequence++) {
@@ -125,7 +153,7 @@ public final class LogStore implements Closeable {
       files.archiveSegments();
       generationFiles.writeGeneration(Generation.NONE);
       generation = 0;
-      index.resetEntries(Map.of(), RecordId.ORIGIN);
+      index.resetEntries(new EntryTable(), RecordId.ORIGIN);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.SitePosition;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /**
@@ -24,6 +25,9 @@ public record RecordHeader(
     String batchId) {
   private static final int FIXED_SIZE = 8 * Long.BYTES + 4 * Integer.BYTES;
 
+  /** Separates the batch id, whose UTF-8 cannot contain it, from a {@link ReceiptSummary}. */
+  private static final byte RECEIPTS_MARKER = (byte) 0xFF;
+
   /**
    * What the primary adds to an operation.
    *
@@ -36,9 +40,16 @@ public record RecordHeader(
     return createHeader(previous, previous.sequence() + 1, stamp, epochDay, summary, batchId);
   }
 
-  /** Returns the header that expires this insert. */
-  public RecordHeader createExpiry(SitePosition previous, Stamp expiryStamp) {
-    return createHeader(previous, insertSequence, expiryStamp, epochDay, summary, batchId);
+  /** Returns the header that expires this insert, which has {@code basketCount} baskets left. */
+  public RecordHeader createExpiry(SitePosition previous, Stamp expiryStamp, int basketCount) {
+    var expired =
+        new BatchSummary(
+            basketCount,
+            summary.contentHash(),
+            summary.payloadSize(),
+            summary.payloadCrc(),
+            ReceiptSummary.NONE);
+    return createHeader(previous, insertSequence, expiryStamp, epochDay, expired, batchId);
   }
 
   private static RecordHeader createHeader(
@@ -51,7 +62,9 @@ public record RecordHeader(
     long sequence = previous.sequence() + 1;
     boolean isInsert = insertSequence == sequence;
     long inserted = previous.insertedBaskets() + (isInsert ? summary.basketCount() : 0);
-    long expired = previous.expiredBaskets() + (isInsert ? 0 : summary.basketCount());
+    long expired =
+        previous.expiredBaskets()
+            + (isInsert ? summary.receipts().getReplacedCount() : summary.basketCount());
     var position = new SitePosition(sequence, 0, inserted, expired);
     return new RecordHeader(
             position, previous.chainHash(), insertSequence, stamp, epochDay, summary, batchId)
@@ -85,7 +98,10 @@ public record RecordHeader(
 
   public byte[] toBytes() {
     byte[] id = batchId.getBytes(UTF_8);
-    return ByteBuffer.allocate(FIXED_SIZE + id.length)
+    ReceiptSummary receipts = summary.receipts();
+    int size = FIXED_SIZE + id.length + (receipts.hasIds() ? 1 + receipts.getEncodedSize() : 0);
+    ByteBuffer output = ByteBuffer.allocate(size);
+    output
         .putLong(position.sequence())
         .putLong(position.insertedBaskets())
         .putLong(position.expiredBaskets())
@@ -98,29 +114,49 @@ public record RecordHeader(
         .putLong(summary.contentHash())
         .putInt(summary.payloadSize())
         .putInt(summary.payloadCrc())
-        .put(id)
-        .array();
+        .put(id);
+    if (receipts.hasIds()) {
+      receipts.writeTo(output.put(RECEIPTS_MARKER));
+    }
+    return output.array();
   }
 
   static RecordHeader parseFrom(byte[] bytes, int offset, int length) throws IOException {
-    if (length < FIXED_SIZE) {
-      throw new IOException("record header has " + length + " bytes, minimum " + FIXED_SIZE);
+    RecordHeader header;
+    try {
+      header = parseVerified(ByteBuffer.wrap(bytes, offset, length), 0);
+    } catch (BufferUnderflowException e) {
+      throw new IOException("record header of " + length + " bytes is truncated", e);
     }
-    ByteBuffer input = ByteBuffer.wrap(bytes, offset, length);
-    var header =
-        new RecordHeader(
-            new SitePosition(input.getLong(), 0, input.getLong(), input.getLong()),
-            input.getLong(),
-            input.getLong(),
-            new Stamp(input.getLong(), input.getLong()),
-            input.getInt(),
-            new BatchSummary(input.getInt(), input.getLong(), input.getInt(), input.getInt()),
-            new String(bytes, offset + FIXED_SIZE, length - FIXED_SIZE, UTF_8));
     if (header.insertSequence < 1
         || header.insertSequence > header.getSequence()
         || header.summary.payloadSize() < 0) {
       throw new IOException("malformed record header at sequence " + header.getSequence());
     }
     return header.withChainHash();
+  }
+
+  /** Reads all of the heap buffer {@code input} as a header whose {@code chainHash} is known. */
+  static RecordHeader parseVerified(ByteBuffer input, long chainHash) {
+    var position = new SitePosition(input.getLong(), chainHash, input.getLong(), input.getLong());
+    long previousHash = input.getLong();
+    long insertSequence = input.getLong();
+    var stamp = new Stamp(input.getLong(), input.getLong());
+    int epochDay = input.getInt();
+    int basketCount = input.getInt();
+    long contentHash = input.getLong();
+    int payloadSize = input.getInt();
+    int payloadCrc = input.getInt();
+    int idStart = input.position();
+    int idEnd = idStart;
+    while (input.hasRemaining() && input.get() != RECEIPTS_MARKER) {
+      idEnd++;
+    }
+    var receipts = input.hasRemaining() ? ReceiptSummary.parseFrom(input) : ReceiptSummary.NONE;
+    var summary = new BatchSummary(basketCount, contentHash, payloadSize, payloadCrc, receipts);
+    String batchId =
+        new String(input.array(), input.arrayOffset() + idStart, idEnd - idStart, UTF_8);
+    return new RecordHeader(
+        position, previousHash, insertSequence, stamp, epochDay, summary, batchId);
   }
 }

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The bytes of a segment file: a file header, then frames. See docs/storage-formats.md. */
 final class SegmentFormat {
-  private static final int VERSION = 1;
+  /** Version 1 is a subset without receipt ids. */
+  private static final int VERSION = 2;
+
   static final int FILE_HEADER_SIZE = 20;
   private static final int FILE_MAGIC = 0x424D4C47; // "BMLG"
 
@@ -27,7 +29,6 @@ final class SegmentFormat {
    */
   record Frame(RecordHeader header, RecordId committed, int offset, int size, Payload payload) {}
 
-  /** In ascending order of preference among the frames of one record. */
   enum Payload {
     CORRUPT,
     ABSENT,
@@ -66,7 +67,9 @@ final class SegmentFormat {
       int start = output.position();
       output.putInt(FRAME_MAGIC).putInt(0).putShort((short) header.length);
       output.putLong(committed.sequence()).putLong(committed.chainHash());
-      output.put((byte) (payload == null ? 0 : 1)).put(header);
+      output
+          .put((byte) (header.length >>> Short.SIZE << 1 | (payload == null ? 0 : 1)))
+          .put(header);
       output.putInt(start + Integer.BYTES, computeFrameCrc(bytes, start, header.length));
       if (payload != null) {
         output.put(payload);
@@ -105,8 +108,8 @@ final class SegmentFormat {
       return;
     }
     int version = input.getInt();
-    if (version != VERSION) {
-      throw new IOException(name + " has format version " + version + ", expected " + VERSION);
+    if (version < 1 || version > VERSION) {
+      throw new IOException(name + " has format version " + version + ", expected 1 to " + VERSION);
     }
     if (input.getLong() != siteHash) {
       throw new IOException(name + " belongs to a site other than " + site);
@@ -122,7 +125,9 @@ final class SegmentFormat {
     int crc = input.getInt();
     int headerSize = Short.toUnsignedInt(input.getShort());
     RecordId committed = new RecordId(input.getLong(), input.getLong());
-    boolean hasPayload = input.get() != 0;
+    int flags = Byte.toUnsignedInt(input.get());
+    boolean hasPayload = (flags & 1) != 0;
+    headerSize |= flags >>> 1 << Short.SIZE;
     if (headerSize > input.remaining() || crc != computeFrameCrc(bytes, offset, headerSize)) {
       return null;
     }

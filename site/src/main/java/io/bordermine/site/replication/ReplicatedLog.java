@@ -7,15 +7,17 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SiteSettings;
-import io.bordermine.site.log.BatchCodec;
+import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
+import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,11 @@ public final class ReplicatedLog implements CommittedLog {
 
   public LogIndex getIndex() {
     return index;
+  }
+
+  /** Returns the off-heap size of the indexes of records, batch ids and receipts. */
+  public long getIndexBytes() {
+    return index.getOffHeapBytes() + writes.getReceiptIndexBytes();
   }
 
   public long getDiskBytes() {
@@ -135,15 +142,27 @@ public final class ReplicatedLog implements CommittedLog {
   @Override
   public Operation getOperation(long sequence) {
     RecordHeader header = index.getHeader(sequence);
-    return new Operation(
-        header.position(), header.insertSequence(), header.summary().basketCount());
+    List<Revision> revisions = new ArrayList<>();
+    for (ReceiptSummary.Removal removal : header.summary().receipts().removals()) {
+      long revised = removal.insertSequence();
+      int earlierCount = index.getRevisions(revised).indexOf(removal.basketIndexes());
+      revisions.add(
+          new Revision(
+              CommittedLog.createBatchKey(revised, earlierCount),
+              CommittedLog.createBatchKey(revised, earlierCount + 1)));
+    }
+    int revisionCount = header.isInsert() ? 0 : index.getRevisions(header.insertSequence()).size();
+    long batchKey = CommittedLog.createBatchKey(header.insertSequence(), revisionCount);
+    return new Operation(header.position(), batchKey, header.summary().basketCount(), revisions);
   }
 
   @Override
-  public @Nullable BasketBatch readBatch(long insertSequence) throws IOException {
-    byte[] payload = copy.store().readRecord(insertSequence).payload();
-    if (payload != null) {
-      return BatchCodec.decodeBatch(payload);
+  public @Nullable BasketBatch readBatch(long batchKey) throws IOException {
+    long insertSequence = CommittedLog.getInsertSequence(batchKey);
+    BatchContent content =
+        copy.store().readContent(insertSequence, CommittedLog.getRevisionCount(batchKey));
+    if (content != null) {
+      return content.baskets();
     }
     if (index.isExpiredAt(insertSequence, index.getCommitted().sequence())) {
       return null;

@@ -2,27 +2,25 @@ package io.bordermine.site.replication;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.core.SitePosition;
 import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.LogRecord;
+import io.bordermine.site.log.ReceiptIndex;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.replication.CopyState.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Checks writes for duplicates, assigns sequences, appends in groups and acknowledges. */
+/** Checks writes for duplicates, appends them in groups and acknowledges. */
 final class WriteQueue {
   static final int MAX_PENDING_WRITES = 1024;
   private static final long MAX_PENDING_BYTES = 128L << 20;
 
   private final Copy copy;
   private final LogIndex index;
+  private final ReceiptIndex receipts;
 
   /** Every write that has no reply yet. */
   private final List<Write> pending = new ArrayList<>();
@@ -54,13 +52,18 @@ final class WriteQueue {
     }
 
     long getSize() {
-      return request instanceof WriteRequest.Insert insert ? insert.batch().payload().length : 0;
+      return request instanceof WriteRequest.Insert insert ? insert.batch().getHeapBytes() : 0;
     }
   }
 
   WriteQueue(Copy copy) {
     this.copy = copy;
     index = copy.getIndex();
+    receipts = new ReceiptIndex(copy.store());
+  }
+
+  long getReceiptIndexBytes() {
+    return receipts.getOffHeapBytes();
   }
 
   void addWrite(WriteRequest request, CompletableFuture<WriteResult> future) {
@@ -130,13 +133,17 @@ final class WriteQueue {
     if (write.request instanceof WriteRequest.Insert insert
         && !insert.batch().summary().hasSameContent(record.summary())) {
       String message =
-          "batch %s was inserted at sequence %d with other content"
+          "batch %s was inserted at sequence %d with other content; use a new batch id"
               .formatted(record.batchId(), record.getSequence());
       write.future.completeExceptionally(
           new BordermineException(ErrorCode.BATCH_CONFLICT, message));
     } else {
       write.future.complete(
-          new WriteResult(record.getSequence(), record.summary().basketCount(), write.duplicate));
+          new WriteResult(
+              record.getSequence(),
+              record.summary().basketCount(),
+              write.duplicate,
+              record.summary().receipts()));
     }
     return true;
   }
@@ -145,7 +152,7 @@ final class WriteQueue {
     if (appending || unsequenced.isEmpty()) {
       return;
     }
-    List<LogRecord> group = sequenceGroup();
+    WriteGroup group = collectGroup();
     pending.removeIf(this::completeIfConfirmed);
     if (group.isEmpty()) {
       runForwarder();
@@ -153,9 +160,10 @@ final class WriteQueue {
     }
     appending = true;
     copy.queue()
-        .submitAction(
-            () -> copy.store().appendRecords(group),
-            () -> {
+        .submitTask(
+            group::appendRecords,
+            callbacks -> {
+              callbacks.forEach(Runnable::run);
               appending = false;
               runForwarder();
               copy.state().setProblem(Source.DISK, "");
@@ -174,15 +182,9 @@ final class WriteQueue {
     }
   }
 
-  /** A group ends before a repeated batch id, so every check sees its batch in the index. */
-  private List<LogRecord> sequenceGroup() {
-    List<LogRecord> group = new ArrayList<>();
-    Set<String> batchIds = new HashSet<>();
-    SitePosition tail = index.getTail();
-    long size = 0;
-    while (!unsequenced.isEmpty()
-        && size < copy.settings().log().groupBytes()
-        && !batchIds.contains(unsequenced.element().request.batchId())) {
+  private WriteGroup collectGroup() {
+    WriteGroup group = new WriteGroup(copy, receipts);
+    while (!unsequenced.isEmpty() && group.canAdd(unsequenced.element().request)) {
       Write write = unsequenced.remove();
       write.record = findRepeatedRecord(write.request);
       write.duplicate = write.record != null;
@@ -190,12 +192,8 @@ final class WriteQueue {
         continue;
       }
       try {
-        LogRecord record = createRecord(write.request, tail);
-        write.record = record.header();
-        tail = record.header().position();
-        size += record.getPayloadSize();
-        group.add(record);
-        batchIds.add(write.request.batchId());
+        group.addWrite(
+            write.request, record -> write.record = record, refusal -> write.refusal = refusal);
       } catch (BordermineException e) {
         write.refusal = e;
       }
@@ -208,24 +206,6 @@ final class WriteQueue {
     return insert == null || request instanceof WriteRequest.Insert
         ? insert
         : index.findExpiry(insert.getSequence());
-  }
-
-  private LogRecord createRecord(WriteRequest request, SitePosition tail) {
-    var stamp =
-        new RecordHeader.Stamp(
-            copy.runtime().loop().currentTimeMillis(), copy.runtime().random().nextLong());
-    if (request instanceof WriteRequest.Insert(var batchId, var batch, var epochDay)) {
-      return new LogRecord(
-          RecordHeader.createInsert(tail, stamp, batchId, epochDay.getAsInt(), batch.summary()),
-          batch.payload());
-    }
-    RecordHeader insert = index.findInsert(request.batchId());
-    if (insert == null) {
-      throw new BordermineException(
-          ErrorCode.NOT_FOUND,
-          "site " + copy.settings().getSite() + " has no batch " + request.batchId());
-    }
-    return new LogRecord(insert.createExpiry(tail, stamp), null);
   }
 
   private void failPendingWrites(ErrorCode code) {

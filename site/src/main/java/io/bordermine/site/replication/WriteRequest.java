@@ -12,8 +12,10 @@ public sealed interface WriteRequest {
    *
    * @param epochDay returns the batch's date or throws to refuse the batch; it is called on the
    *     event loop, after the duplicate check
+   * @param replace whether a receipt with other items replaces the one in the window
    */
-  record Insert(String batchId, EncodedBatch batch, IntSupplier epochDay) implements WriteRequest {}
+  record Insert(String batchId, EncodedBatch batch, IntSupplier epochDay, boolean replace)
+      implements WriteRequest {}
 
   /** The expiry of a batch. */
   record Expiry(String batchId) implements WriteRequest {}

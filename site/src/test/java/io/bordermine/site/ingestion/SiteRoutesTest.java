@@ -140,6 +140,40 @@ class SiteRoutesTest {
   }
 
   @Test
+  void skipsRefusesAndReplacesReceipts() throws Exception {
+    String first = "{\"id\":\"1001\",\"items\":[\"a\",\"b\"]}\n";
+    String changed = "{\"items\": [\"a\"], \"id\": 1001}\n[\"c\"]\n";
+    assertReply(
+        200,
+        "\"basketCount\":1,\"duplicate\":false,\"skippedCount\":1",
+        putJson("a?date=2027-01-01", first + first));
+    assertReply(
+        200,
+        "\"basketCount\":0,\"duplicate\":false,\"skippedCount\":1",
+        putJson("b?date=2027-01-01", first));
+    assertReply(200, "\"skippedCount\":0", putJson("c?date=2027-01-02", first));
+    assertReply(
+        409,
+        "other content",
+        putJson("a?date=2027-01-01", (first + first).replace("1001", "1002")));
+    assertReply(409, "'1001'", putJson("d?date=2027-01-01", changed));
+    assertReply(409, "baskets 1 and 2", putJson("d?date=2027-01-03", first + changed));
+    assertReply(
+        200,
+        "{\"sequence\":4,\"basketCount\":2,\"duplicate\":false,\"skippedCount\":0,\"replacedCount\":1}",
+        putJson("d?date=2027-01-01&replace=true", changed));
+    assertReply(200, "\"basketCount\":0", sendRequest(primary, "DELETE", "/batches/a"));
+
+    assertReply(200, "\"type\":\"expire\"", sendRequest(replica, "GET", "/batches/a"));
+    assertReply(404, "no batch e", sendRequest(replica, "GET", "/batches/e"));
+    assertEquals(
+        2, sendRequest(replica, "GET", "/batches?toDate=2027-01-01").body().lines().count());
+    assertEquals(
+        1, sendRequest(replica, "GET", "/batches?prefix=a&prefix=c").body().lines().count());
+    assertEquals(1, sendRequest(replica, "GET", "/batches?expired=true").body().lines().count());
+  }
+
+  @Test
   void refusesBadInputAndLogsNothing() throws Exception {
     assertReply(
         400, "line 2", putBatch("a", new byte[] {'1', '\n', -1}, "Content-Type", "text/plain"));
@@ -193,6 +227,10 @@ class SiteRoutesTest {
 
   private HttpResponse<String> putText(String target, String text) throws Exception {
     return putBatch(target, text.getBytes(UTF_8), "Content-Type", "text/plain; charset=UTF-8");
+  }
+
+  private HttpResponse<String> putJson(String target, String text) throws Exception {
+    return putBatch(target, text.getBytes(UTF_8), "Content-Type", "application/x-ndjson");
   }
 
   private HttpResponse<String> putGzip(byte[] body) throws Exception {

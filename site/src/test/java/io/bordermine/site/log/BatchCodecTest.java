@@ -75,9 +75,12 @@ class BatchCodecTest {
     int refusedCount = 0;
     int iterationCount = 20_000;
     for (int iteration = 0; iteration < iterationCount; iteration++) {
-      byte[] payload = BatchCodec.encodeBatch(TestBatches.createBatch("batch-" + iteration));
+      byte[] payload =
+          BatchCodec.encodeBatch(
+              TestBatches.addIds(TestBatches.createBatch("batch-" + iteration), "r-"));
       try {
-        BasketBatch batch = BatchCodec.decodeBatch(TestBatches.mutateBytes(payload, random));
+        BasketBatch batch =
+            BatchCodec.decodeBatch(TestBatches.mutateBytes(payload, random)).baskets();
         assertEquals(batch.getBasketCount(), TestBatches.toBaskets(batch).size());
       } catch (IOException e) {
         refusedCount++;
@@ -92,7 +95,7 @@ class BatchCodecTest {
 
   private static void assertRoundTrip(BasketBatch batch) throws IOException {
     EncodedBatch encoded = EncodedBatch.of(batch);
-    BasketBatch decoded = BatchCodec.decodeBatch(encoded.payload());
+    BasketBatch decoded = BatchCodec.decodeBatch(encoded.payload()).baskets();
     assertEquals(TestBatches.toBaskets(batch), TestBatches.toBaskets(decoded));
     assertEquals(encoded.summary(), EncodedBatch.of(decoded).summary());
   }

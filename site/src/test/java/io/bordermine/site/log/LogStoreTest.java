@@ -61,9 +61,9 @@ class LogStoreTest {
         assertThrows(IOException.class, otherSite::recoverIndex).getMessage());
 
     byte[] bytes = readFirstSegment();
-    ByteBuffer.wrap(bytes).putInt(4, 2).putInt(16, Checksums.computeCrc(bytes, 0, 16));
+    ByteBuffer.wrap(bytes).putInt(4, 3).putInt(16, Checksums.computeCrc(bytes, 0, 16));
     assertEquals(
-        FIRST_SEGMENT + " has format version 2, expected 1",
+        FIRST_SEGMENT + " has format version 3, expected 1 to 2",
         assertThrows(IOException.class, () -> openSegment(bytes)).getMessage());
   }
 
@@ -179,7 +179,10 @@ class LogStoreTest {
       appendInsert(store, "batch-" + batch);
       RecordHeader oldest = index.findInsert("batch-" + (batch - windowSize));
       if (oldest != null) {
-        commitRecord(store, new LogRecord(oldest.createExpiry(index.getTail(), STAMP), null));
+        commitRecord(
+            store,
+            new LogRecord(
+                oldest.createExpiry(index.getTail(), STAMP, oldest.summary().basketCount()), null));
       }
     }
   }

@@ -1,0 +1,25 @@
+package io.bordermine.client;
+
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last operation of one batch. Only an unexpired batch has a request count and hashes.
+ *
+ * @param basketCount the baskets that were neither skipped nor replaced later
+ * @param requestCount the baskets of the request, which the hashes cover
+ * @param receiptHash null unless the request had receipt ids
+ */
+public record BatchEntry(
+    long sequence,
+    String type,
+    String batchId,
+    LocalDate date,
+    int basketCount,
+    int requestCount,
+    @Nullable String contentHash,
+    @Nullable String receiptHash) {
+  public boolean isExpired() {
+    return type.equals("expire");
+  }
+}

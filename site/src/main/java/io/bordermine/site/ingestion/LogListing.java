@@ -1,0 +1,113 @@
+package io.bordermine.site.ingestion;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.server.Requests;
+import io.bordermine.site.CommittedLog;
+import io.bordermine.site.log.BatchSummary;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.RecordHeader;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Predicate;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Writes committed operations and batches of one copy as JSON lines. */
+final class LogListing {
+  private static final JsonFactory NDJSON = JsonFactory.builder().rootValueSeparator("").build();
+
+  private final LogIndex index;
+  private final long committedSequence;
+  private final Context context;
+
+  LogListing(IngestionService site, Context context) {
+    CommittedLog.State state = site.getLog().getState();
+    if (state.committed() == null) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "site " + site.getSite() + " is not serving: " + state.problem());
+    }
+    index = site.getLog().getIndex();
+    committedSequence = state.committed().sequence();
+    this.context = context;
+  }
+
+  void writeOperations(long firstSequence, Predicate<RecordHeader> filter) throws IOException {
+    JsonGenerator json = startReply();
+    for (long sequence = firstSequence; sequence <= committedSequence; sequence++) {
+      RecordHeader header = index.getHeader(sequence);
+      if (filter.test(header)) {
+        startLine(json, header, header.summary().basketCount()).writeEndObject().writeRaw('\n');
+      }
+    }
+    // Not after a failure: a normal end would make a truncated list look complete.
+    json.close();
+  }
+
+  /** Selects the batches of an inclusive range of days whose id has one of any {@code prefixes}. */
+  record Filter(long firstDay, long lastDay, List<String> prefixes) {
+    boolean matchesBatch(RecordHeader header) {
+      return header.epochDay() >= firstDay
+          && header.epochDay() <= lastDay
+          && (prefixes.isEmpty() || prefixes.stream().anyMatch(header.batchId()::startsWith));
+    }
+  }
+
+  void writeLiveBatches(Filter filter) throws IOException {
+    JsonGenerator json = startReply();
+    for (long sequence : index.findLiveInserts(filter.firstDay, filter.lastDay)) {
+      RecordHeader insert = sequence <= committedSequence ? index.getHeader(sequence) : null;
+      if (insert != null && filter.matchesBatch(insert)) {
+        writeLiveBatch(json, insert);
+      }
+    }
+    json.close();
+  }
+
+  /** Writes the last operation of one batch. */
+  void writeBatch(String batchId) throws IOException {
+    RecordHeader insert = index.findInsert(batchId);
+    if (insert == null || insert.getSequence() > committedSequence) {
+      throw new BordermineException(ErrorCode.NOT_FOUND, "the site has no batch " + batchId);
+    }
+    JsonGenerator json = startReply();
+    RecordHeader expiry = index.findExpiry(insert.getSequence());
+    if (expiry == null || expiry.getSequence() > committedSequence) {
+      writeLiveBatch(json, insert);
+    } else {
+      startLine(json, expiry, expiry.summary().basketCount()).writeEndObject().writeRaw('\n');
+    }
+    json.close();
+  }
+
+  private void writeLiveBatch(JsonGenerator json, RecordHeader insert) {
+    BatchSummary summary = insert.summary();
+    startLine(json, insert, index.countRemainingBaskets(insert))
+        .writeNumberProperty(
+            "requestCount", summary.basketCount() + summary.receipts().skippedCount())
+        .writeStringProperty("contentHash", HexFormat.of().toHexDigits(summary.contentHash()));
+    if (summary.receipts().hasIds()) {
+      json.writeStringProperty(
+          "receiptHash", HexFormat.of().toHexDigits(summary.receipts().hash()));
+    }
+    json.writeEndObject().writeRaw('\n');
+  }
+
+  private JsonGenerator startReply() throws IOException {
+    return NDJSON.createGenerator(
+        ObjectWriteContext.empty(), Requests.openDownload(context, "application/x-ndjson"));
+  }
+
+  private static JsonGenerator startLine(JsonGenerator json, RecordHeader header, int basketCount) {
+    return json.writeStartObject()
+        .writeNumberProperty("sequence", header.getSequence())
+        .writeStringProperty("type", header.isInsert() ? "insert" : "expire")
+        .writeStringProperty("batchId", header.batchId())
+        .writeNumberProperty("basketCount", basketCount)
+        .writeStringProperty("date", LocalDate.ofEpochDay(header.epochDay()).toString());
+  }
+}

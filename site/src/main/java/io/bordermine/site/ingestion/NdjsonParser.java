@@ -1,0 +1,128 @@
+package io.bordermine.site.ingestion;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Validation;
+import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.BatchLimits;
+import io.bordermine.site.log.BatchCodec;
+import io.bordermine.site.log.BatchContent;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Parses a request body whose lines are arrays of items or {@code {"id": ..., "items": [...]}}.
+ * Errors name the line and never quote it, because it holds a basket.
+ */
+final class NdjsonParser {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private final JsonParser parser;
+  private final BasketBatchBuilder builder;
+  private final ReceiptIds ids = new ReceiptIds();
+
+  private NdjsonParser(JsonParser parser, BatchLimits limits) {
+    this.parser = parser;
+    builder = new BasketBatchBuilder(limits);
+  }
+
+  static BatchContent parse(byte[] text, BatchLimits limits) {
+    BatchContent content = PlainNdjsonParser.tryParse(text, limits);
+    return content != null ? content : parseTokens(text, limits);
+  }
+
+  static BatchContent parseTokens(byte[] text, BatchLimits limits) {
+    long lineNumber = 0;
+    boolean insideValue = false;
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
+      NdjsonParser lines = new NdjsonParser(parser, limits);
+      while (parser.nextToken() != null) {
+        if (parser.currentTokenLocation().getLineNr() == lineNumber) {
+          throw Validation.createError("expected one JSON value a line, but found a second");
+        }
+        lineNumber = parser.currentTokenLocation().getLineNr();
+        insideValue = true;
+        lines.readBasket();
+        insideValue = false;
+      }
+      return new BatchContent(lines.builder.build(), lines.ids.build());
+    } catch (JacksonException e) {
+      long line = insideValue || e.getLocation() == null ? lineNumber : e.getLocation().getLineNr();
+      throw Validation.createError(
+          "line " + Math.max(1, line) + ": the line is not valid JSON in UTF-8");
+    } catch (BordermineException e) {
+      throw new BordermineException(e.getCode(), "line " + lineNumber + ": " + e.getMessage());
+    }
+  }
+
+  private void readBasket() {
+    int basketCount = builder.getBasketCount();
+    byte[] id = new byte[0];
+    if (parser.hasToken(JsonToken.START_OBJECT)) {
+      id = readReceipt();
+    } else {
+      readItems();
+    }
+    builder.endBasket();
+    if (builder.getBasketCount() > basketCount) {
+      ids.addId(id, 0, id.length);
+    }
+  }
+
+  /** Reads an object, and returns its id. */
+  private byte[] readReceipt() {
+    byte[] id = null;
+    boolean hasItems = false;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parser.nextToken();
+      if (name.equals("id") && id == null) {
+        id = readId();
+      } else if (name.equals("items") && !hasItems) {
+        hasItems = true;
+        readItems();
+      } else {
+        throw createFieldError();
+      }
+    }
+    if (id == null || !hasItems) {
+      throw createFieldError();
+    }
+    return id;
+  }
+
+  private static BordermineException createFieldError() {
+    return Validation.createError("expected each of the fields id and items once, and no other");
+  }
+
+  private byte[] readId() {
+    if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      throw Validation.createError("expected a JSON string or integer as the id");
+    }
+    String text = parser.getString();
+    byte[] id = text.getBytes(UTF_8);
+    if (text.isEmpty() || !new String(id, UTF_8).equals(text)) {
+      throw Validation.createError("the id is empty or is not valid Unicode");
+    }
+    BatchCodec.checkIdSize(id.length);
+    return id;
+  }
+
+  private void readItems() {
+    if (!parser.hasToken(JsonToken.START_ARRAY)) {
+      throw Validation.createError("expected a JSON array of items");
+    }
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+        throw Validation.createError("expected a JSON string for each item");
+      }
+      if (parser.getStringLength() == 0) {
+        throw Validation.createError("an item must not be an empty string");
+      }
+      builder.addItem(parser.getString());
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package io.bordermine.site.ingestion;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.BatchLimits;
+import io.bordermine.site.log.BatchCodec;
+import io.bordermine.site.log.BatchContent;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fast path of {@link NdjsonParser}, for valid bodies whose items have no escapes and whose
+ * objects start with an ASCII id. It creates no strings, and looks up items in blocks.
+ */
+final class PlainNdjsonParser {
+  private static final int BLOCK_ITEMS = 512;
+  private static final int TYPICAL_ITEM_BYTES = 8;
+  private static final int MAX_RESERVED_ITEMS = 1 << 15;
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = LOW_BITS << 7;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final byte[] ID_NAME = "\"id\":".getBytes(UTF_8);
+  private static final byte[] ITEMS_NAME = "\"items\":".getBytes(UTF_8);
+
+  private final byte[] text;
+  private final BasketBatchBuilder builder;
+  private final ReceiptIds ids = new ReceiptIds();
+  private int offset;
+
+  // The items that await their lookup, in the form of BasketBatchBuilder.findCodes.
+  private final byte[] block = new byte[BLOCK_ITEMS * 2 * TYPICAL_ITEM_BYTES];
+  private final int[] delimiters = new int[BLOCK_ITEMS + 1];
+  private final byte[] basketEnds = new byte[BLOCK_ITEMS];
+  private final int[] codes = new int[BLOCK_ITEMS];
+  private int itemCount;
+
+  private PlainNdjsonParser(byte[] text, BatchLimits limits) {
+    this.text = text;
+    builder =
+        new BasketBatchBuilder(
+            limits, Math.min(text.length / TYPICAL_ITEM_BYTES, MAX_RESERVED_ITEMS));
+  }
+
+  /** Returns null if {@code text} needs the general parser, which also reports all errors. */
+  static @Nullable BatchContent tryParse(byte[] text, BatchLimits limits) {
+    PlainNdjsonParser parser = new PlainNdjsonParser(text, limits);
+    try {
+      while (parser.offset < text.length) {
+        if (!parser.readLine()) {
+          return null;
+        }
+      }
+      parser.flushBlock();
+      return new BatchContent(parser.builder.build(), parser.ids.build());
+    } catch (BordermineException e) {
+      return null;
+    }
+  }
+
+  private boolean readLine() {
+    boolean valid;
+    if (skipToken('{')) {
+      valid =
+          skipName(ID_NAME)
+              && readId()
+              && skipToken(',')
+              && skipName(ITEMS_NAME)
+              && readItems()
+              && skipToken('}');
+    } else {
+      ids.addId(text, 0, 0);
+      valid = readItems();
+    }
+    return valid
+        && (skipToken('\n') || (skipToken('\r') && skipToken('\n')) || offset == text.length);
+  }
+
+  private boolean readId() {
+    if (!skipToken('"')) {
+      return false;
+    }
+    int start = offset;
+    // A byte outside ASCII is negative.
+    while (offset < text.length
+        && text[offset] >= ' '
+        && text[offset] != '"'
+        && text[offset] != '\\') {
+      offset++;
+    }
+    BatchCodec.checkIdSize(offset - start);
+    ids.addId(text, start, offset - start);
+    return offset > start && skipToken('"');
+  }
+
+  private boolean readItems() {
+    boolean continued = skipToken('[');
+    while (continued) {
+      if (!skipToken('"') || !copyItem()) {
+        return false;
+      }
+      continued = skipToken(',');
+      basketEnds[itemCount++] = (byte) (continued ? 0 : 1);
+      if (itemCount == BLOCK_ITEMS || delimiters[itemCount] > block.length / 2) {
+        flushBlock();
+      }
+      if (!continued) {
+        return skipToken(']');
+      }
+    }
+    return false;
+  }
+
+  /** Copies a nonempty string without escapes to the block, eight bytes at a time. */
+  private boolean copyItem() {
+    int start = delimiters[itemCount] + 1;
+    for (int end = start; end <= block.length - Long.BYTES; end += Long.BYTES) {
+      long word =
+          offset <= text.length - Long.BYTES
+              ? (long) WORDS.get(text, offset)
+              : (long) WORDS.get(Arrays.copyOfRange(text, offset, offset + Long.BYTES), 0);
+      WORDS.set(block, end, word);
+      // The lowest set bit is that of the first quote, backslash or control character.
+      long stops =
+          (((word ^ (LOW_BITS * '"')) - LOW_BITS)
+                  | ((word ^ (LOW_BITS * '\\')) - LOW_BITS)
+                  | (word - LOW_BITS * ' '))
+              & ~word
+              & HIGH_BITS;
+      int length = Long.numberOfTrailingZeros(stops) / Byte.SIZE;
+      offset += length;
+      if (stops != 0) {
+        delimiters[itemCount + 1] = end + length;
+        return end + length > start && skipToken('"');
+      }
+    }
+    return false;
+  }
+
+  private void flushBlock() {
+    builder.findCodes(block, delimiters, itemCount, codes);
+    for (int index = 0; index < itemCount; index++) {
+      index = builder.addCodes(codes, basketEnds, index, itemCount);
+      if (index < itemCount) {
+        builder.addItem(
+            block, delimiters[index] + 1, delimiters[index + 1] - delimiters[index] - 1);
+        if (basketEnds[index] == 1) {
+          builder.endBasket();
+        }
+      }
+    }
+    itemCount = 0;
+  }
+
+  private boolean skipName(byte[] name) {
+    skipSpaces();
+    int start = offset;
+    offset = Math.min(text.length, start + name.length);
+    return Arrays.equals(text, start, offset, name, 0, name.length);
+  }
+
+  /** Skips spaces, and then {@code token} if it follows. */
+  private boolean skipToken(char token) {
+    if (offset < text.length && text[offset] == ' ') {
+      skipSpaces();
+    }
+    if (offset < text.length && text[offset] == token) {
+      offset++;
+      return true;
+    }
+    return false;
+  }
+
+  private void skipSpaces() {
+    while (offset < text.length && text[offset] == ' ') {
+      offset++;
+    }
+  }
+}

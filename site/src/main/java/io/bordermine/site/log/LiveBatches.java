@@ -1,0 +1,37 @@
+package io.bordermine.site.log;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The insert sequences of the unexpired batches by date, as bitmaps. Not thread-safe. */
+final class LiveBatches {
+  private static final int BLOCK_SEQUENCES = 1024;
+
+  private final NavigableMap<Block, BitSet> bitmaps =
+      new TreeMap<>(
+          Comparator.comparingLong(Block::epochDay).thenComparingLong(Block::firstSequence));
+
+  private record Block(long epochDay, long firstSequence) {}
+
+  void setLive(RecordHeader insert, boolean live) {
+    int bit = (int) (insert.getSequence() % BLOCK_SEQUENCES);
+    var block = new Block(insert.epochDay(), insert.getSequence() - bit);
+    BitSet bitmap = bitmaps.computeIfAbsent(block, _ -> new BitSet());
+    bitmap.set(bit, live);
+    if (bitmap.isEmpty()) {
+      bitmaps.remove(block);
+    }
+  }
+
+  /** Returns up to {@code limit} sequences of an inclusive range of days, by date and sequence. */
+  long[] findSequences(long firstDay, long lastDay, int limit) {
+    return bitmaps.tailMap(new Block(firstDay, 0)).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().epochDay <= lastDay)
+        .flatMapToLong(
+            entry -> entry.getValue().stream().mapToLong(bit -> entry.getKey().firstSequence + bit))
+        .limit(limit)
+        .toArray();
+  }
+}

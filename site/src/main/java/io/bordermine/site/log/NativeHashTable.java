@@ -1,0 +1,123 @@
+package io.bordermine.site.log;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * An off-heap multimap with linear probing, from a uniformly distributed, nonzero hash to a fixed
+ * number of values. A slot is valid until the next addition or removal. Not thread-safe.
+ */
+final class NativeHashTable {
+  static final long ABSENT = -1;
+
+  private static final int MIN_CAPACITY = 64;
+
+  /** The words of a slot: its hash, or 0 if it is free, and its values. */
+  private final int slotWords;
+
+  private NativeBlock block;
+  private long mask = MIN_CAPACITY - 1;
+  private long size;
+
+  NativeHashTable(int valueCount) {
+    slotWords = 1 + valueCount;
+    block = new NativeBlock(getByteSize());
+  }
+
+  long size() {
+    return size;
+  }
+
+  long getByteSize() {
+    return (mask + 1) * slotWords * Long.BYTES;
+  }
+
+  /** Returns the first slot with {@code hash}, or {@link #ABSENT}. */
+  long findSlot(long hash) {
+    return findNextSlot(hash, hash - 1);
+  }
+
+  long findNextSlot(long hash, long previousSlot) {
+    for (long slot = (previousSlot + 1) & mask; getHash(slot) != 0; slot = (slot + 1) & mask) {
+      if (getHash(slot) == hash) {
+        return slot;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** Returns a new slot, whose values the caller must set. */
+  long addSlot(long hash) {
+    if (++size > mask - mask / 4) {
+      resizeTable(2 * (mask + 1));
+    }
+    long slot = findFreeSlot(hash);
+    setHash(slot, hash);
+    return slot;
+  }
+
+  /** Shifts later entries back, so that no tombstones accumulate. */
+  void removeSlot(long slot) {
+    long free = slot;
+    for (long next = (free + 1) & mask; getHash(next) != 0; next = (next + 1) & mask) {
+      if (((next - getHash(next)) & mask) >= ((next - free) & mask)) {
+        copySlot(block.getMemory(), next, free);
+        free = next;
+      }
+    }
+    setHash(free, 0);
+    if (--size < mask / 8 && mask >= MIN_CAPACITY) {
+      resizeTable((mask + 1) / 2);
+    }
+  }
+
+  long getValue(long slot, int valueIndex) {
+    return block.getMemory().getAtIndex(JAVA_LONG, slot * slotWords + 1 + valueIndex);
+  }
+
+  void setValue(long slot, int valueIndex, long value) {
+    block.getMemory().setAtIndex(JAVA_LONG, slot * slotWords + 1 + valueIndex, value);
+  }
+
+  void release() {
+    block.release();
+  }
+
+  private long getHash(long slot) {
+    return block.getMemory().getAtIndex(JAVA_LONG, slot * slotWords);
+  }
+
+  private void setHash(long slot, long hash) {
+    block.getMemory().setAtIndex(JAVA_LONG, slot * slotWords, hash);
+  }
+
+  private long findFreeSlot(long hash) {
+    long slot = hash & mask;
+    while (getHash(slot) != 0) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private void copySlot(MemorySegment source, long sourceSlot, long targetSlot) {
+    for (int word = 0; word < slotWords; word++) {
+      long value = source.getAtIndex(JAVA_LONG, sourceSlot * slotWords + word);
+      block.getMemory().setAtIndex(JAVA_LONG, targetSlot * slotWords + word, value);
+    }
+  }
+
+  private void resizeTable(long capacity) {
+    NativeBlock previous = block;
+    long previousCapacity = mask + 1;
+    block = new NativeBlock(capacity * slotWords * Long.BYTES);
+    mask = capacity - 1;
+    for (long slot = 0; slot < previousCapacity; slot++) {
+      long hash = previous.getMemory().getAtIndex(JAVA_LONG, slot * slotWords);
+      if (hash != 0) {
+        copySlot(previous.getMemory(), slot, findFreeSlot(hash));
+      }
+    }
+    previous.release();
+  }
+}
