@@ -32,7 +32,12 @@ would continue. That state cannot be told from the loss above.
 
 `possiblyStale` is the second line. An entry disappears only if both of its holders lose it before
 either has caught up, and every majority includes one of them. A leader is therefore possibly stale
-unless both it and a voter have applied, since their start, an entry from a leader that was not.
+unless both it and a voter have applied, since their start, an entry from a leader that was not, or
+have [proved their disks current](uncertain-sites.md).
+
+Restarts in turn beside a *silent* coordinator deadlocked at first. B recovered from C at once and was
+ready, but needed its own 30 s to find A dead before it took C's promise. C's restart in that time
+waited for A for ever. B now adopts C's verdict, and is ready only when it holds the promise.
 
 ## Transport
 
@@ -40,7 +45,27 @@ The gate must see every vote and append, and Ratis' gRPC transport was not the s
 that. `RaftTransport` implements Ratis' RPC interface on the node port. It saves a port, a second TLS
 configuration and the gRPC module, and lets tests cut links.
 
+## Detecting a dead leader
+
+Ratis sleeps for a whole timeout between checks and sends a heartbeat every half timeout. With 0.7 to
+1 s, it took up to 2 s to notice a dead leader, yet a pause of 0.35 s could depose a live one. Its
+heartbeats also wait behind entries, so a 3 MB catalog at 10 Mbit/s caused 26 elections.
+
+The 100 ms peer polls have their own connections, so they now restart the follower's timer and trigger
+Ratis' heartbeats. Followers that both miss the leader for 1.1 s start the election themselves. Ratis'
+own timeout rose to 1.4 to 1.7 s, so that it does not compete.
+
+That alone still lost the leader when large entries were sent without flow control: they filled the
+link's queue in front of the polls. They are bulk messages now. Documents are also split into entries
+of 128 KiB, because publications would otherwise wait for the whole transfer.
+
+The polls carry each coordinator's number of reachable sites. A leader that merely stepped down when it
+lost its sites could be elected again, and would also step down when the sites are really off. It
+transfers leadership to a follower that reaches more instead.
+
 ## What Ratis 3.3.0 did not do as assumed
+
+`RatisContractTest` checks most of these against a bare server.
 
 | Assumption | Finding | Change |
 |---|---|---|
@@ -49,6 +74,7 @@ configuration and the gRPC module, and lets tests cut links.
 | Refreshing a follower's response time only keeps the leader up | From the source: heartbeats are timed by the same field | Refresh it only while an append is in flight |
 | A log that is truncated at a corrupt entry can be extended | Not if it ends before the snapshot: "gap between entries 1024 and 977", for ever | Delete the segments and start from the snapshot |
 | The leader notices that a follower's log has shrunk | From the source: only when it has a new entry to send | Log an empty entry for a follower that has not caught up |
+| A candidate that cannot persist its term tries again | It stays a candidate for ever | Restart a server that is a candidate for 4 s without requesting a vote |
 | One intact disk elects a leader | From the source: votes from empty logs are ignored | Clear that field of the vote; the fence covers the case |
 
 ## Measurements

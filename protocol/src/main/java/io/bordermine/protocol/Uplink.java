@@ -192,7 +192,11 @@ public final class Uplink {
         reject(e.toString());
         return;
       }
-      if (message.hasSharedTask()) {
+      if (message.getLeaderLost()) {
+        if (parents.addresses().size() > 1) {
+          connection.close();
+        }
+      } else if (message.hasSharedTask()) {
         sharedTasks.put(message.getSharedTask().getSharedTaskId(), message.getSharedTask());
       } else if (message.hasRequest()
           && message.getRequest().getTaskCase() == Request.TaskCase.TASK_NOT_SET) {

@@ -31,6 +31,9 @@ public final class Aggregator {
   /** A copy that has been silent for longer is left out, so the coordinator sees its silence. */
   private static final Duration MAX_RELAYED_SILENCE = Uplink.HEARTBEAT_INTERVAL.plusMillis(500);
 
+  /** A leader announces its plans every 5 s, and an election takes under 3 s. */
+  private static final int MAX_LEADER_SILENCE_SECONDS = 8;
+
   private final NodeRuntime runtime;
   private final ChildRegistry children;
   private final Uplink uplink;
@@ -39,6 +42,9 @@ public final class Aggregator {
   private final Map<Long, PlanFetch> planFetches = new RecentMap<>(4 * CACHED_PLAN_COUNT);
   private final Heartbeat.Builder changedCopies = Heartbeat.newBuilder();
   private Uplink.@Nullable Link leader;
+
+  /** Counted in checks, so that a pause of this process is not silence. */
+  private int leaderSilenceSeconds;
 
   private static final class PlanFetch {
     /** The known plan versions of each child that waits. */
@@ -61,7 +67,17 @@ public final class Aggregator {
           children.setListener(new ChildListener());
           children.start();
           uplink.start();
+          checkLeader();
         });
+  }
+
+  /** Sends the children on to another aggregator while this one may be cut off from the leader. */
+  private void checkLeader() {
+    // Every third check, so that the children reconnect slowly while no aggregator has a leader.
+    if (++leaderSilenceSeconds > MAX_LEADER_SILENCE_SECONDS && leaderSilenceSeconds % 3 == 0) {
+      children.broadcast(DownstreamMessage.newBuilder().setLeaderLost(true).build());
+    }
+    runtime.loop().schedule(Duration.ofSeconds(1), this::checkLeader);
   }
 
   private static CopyStatus createStatus(SiteCopy copy) {
@@ -71,6 +87,7 @@ public final class Aggregator {
   private final class ParentListener implements Uplink.Listener {
     @Override
     public void onMessage(Uplink.Link link, DownstreamMessage message) {
+      leaderSilenceSeconds = 0;
       switch (message.getBodyCase()) {
         case REQUEST -> {
           leader = link;

@@ -88,11 +88,7 @@ final class CheckpointStore {
   }
 
   private void executeWrite(PendingWrite write) throws IOException {
-    var header =
-        ValueHeader.newBuilder()
-            .setKey(write.key)
-            .setVersion(files.createVersion(write.term))
-            .build();
+    ValueHeader header = files.createHeader(write.key, write.term);
     if (write.value.isPresent()) {
       var input = new ByteArrayInputStream(write.value.get());
       files.writeValue(header, () -> input.readNBytes(ValueFiles.CHUNK_BYTES));

@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.state;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
@@ -28,12 +27,12 @@ final class ClusterState {
           new Members(new Membership(0, List.of()), List.of(), Map.of(), List.of()),
           new SitePosition[0],
           Set.of(),
-          new byte[0]);
+          DocumentSet.EMPTY);
 
   private final Members members;
   private final SitePosition[] positions;
   private final Set<String> uncertainSites;
-  private final byte[] catalog;
+  private final DocumentSet documents;
 
   /** The part that a publish does not change. {@code indexes} refers to {@code sites}. */
   private record Members(
@@ -43,11 +42,14 @@ final class ClusterState {
       List<MembershipEvent> events) {}
 
   private ClusterState(
-      Members members, SitePosition[] positions, Set<String> uncertainSites, byte[] catalog) {
+      Members members,
+      SitePosition[] positions,
+      Set<String> uncertainSites,
+      DocumentSet documents) {
     this.members = members;
     this.positions = positions;
     this.uncertainSites = uncertainSites;
-    this.catalog = catalog;
+    this.documents = documents;
   }
 
   boolean isInitialized() {
@@ -99,8 +101,8 @@ final class ClusterState {
     return members.events;
   }
 
-  byte[] getCatalog() {
-    return catalog;
+  DocumentSet getDocuments() {
+    return documents;
   }
 
   /** Returns the sites, retired or not, that may have been published at a higher position. */
@@ -151,7 +153,7 @@ final class ClusterState {
             .addAllEvents(members.events)
             .addAllSites(members.sites)
             .addAllUncertainSites(uncertainSites)
-            .setCatalog(UnsafeByteOperations.unsafeWrap(catalog));
+            .setDocuments(documents.toSnapshot());
     for (int index = 0; index < positions.length; index++) {
       snapshot.addSiteIndexes(index).addPositions(Positions.encode(positions[index]));
     }
@@ -172,10 +174,7 @@ final class ClusterState {
     nextUncertainSites.addAll(change.getUncertainSitesList());
     change.getConfirmedSitesList().forEach(nextUncertainSites::remove);
     return new ClusterState(
-        nextMembers,
-        nextPositions,
-        nextUncertainSites,
-        change.hasCatalog() ? change.getCatalog().toByteArray() : catalog);
+        nextMembers, nextPositions, nextUncertainSites, documents.applyChange(change));
   }
 
   private SitePosition getRetainedPosition(SiteRecord site) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state store of one coordinator, alone or in a group of three. Thread-safe. */
 public final class CoordinatorStore implements ClusterStateStore, CatalogStore, AutoCloseable {
-  public static final int MAX_CATALOG_BYTES = 4 << 20;
+  public static final int MAX_CATALOG_BYTES = DocumentStore.MAX_DOCUMENT_BYTES;
   private static final String NOT_LEADER = "this coordinator is not the leader";
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -39,10 +40,14 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   private final ValueReplicator checkpointReplicator;
   private final ValueFiles checkpointFiles;
   private final CheckpointStore checkpoints;
+  private final ValueReplicator attachmentReplicator;
+  private final DocumentService documents;
   private final List<SiteNodes> initialSites;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private volatile @Nullable LeaderTerm leaderTerm;
   private boolean membershipComplete;
+  private ByteString catalogContent = ByteString.EMPTY;
+  private byte[] catalogBytes = {};
 
   private record Subscription(Executor executor, Listener listener) {}
 
@@ -62,6 +67,14 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
         new ValueFiles(runtime.disk(), "checkpoint", CheckpointStore.MAX_UNSYNCED_BYTES);
     checkpointReplicator = new ValueReplicator(runtime, id, checkpointFiles, peers, shouldCopyFrom);
     checkpoints = new CheckpointStore(runtime, checkpointFiles, checkpointReplicator);
+    var attachmentFiles = new ValueFiles(runtime.disk(), "attachment", 0);
+    attachmentReplicator = new ValueReplicator(runtime, id, attachmentFiles, peers, shouldCopyFrom);
+    documents =
+        new DocumentService(
+            runtime,
+            log,
+            this::requireTerm,
+            new AttachmentStore(runtime, attachmentFiles, attachmentReplicator));
     log.start(new RoleHandler());
   }
 
@@ -180,21 +193,26 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   /** Durably replaces the item catalog. Fails with {@code UNAVAILABLE} on a follower. */
   @Override
   public CompletableFuture<Void> saveCatalog(byte[] catalog) {
-    if (catalog.length > MAX_CATALOG_BYTES) {
-      return CompletableFuture.failedFuture(
-          new BordermineException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "the compressed catalog has %d bytes; the limit is %d"
-                  .formatted(catalog.length, MAX_CATALOG_BYTES)));
-    }
-    ByteString content = ByteString.copyFrom(catalog);
-    return submitCommand(_ -> StateChange.newBuilder().setCatalog(content));
+    return documents.saveDocument(DocumentStore.CATALOG_NAME, catalog).thenAccept(_ -> {});
   }
 
   /** Returns the catalog, as the same instance until it changes; empty if there is none. */
   @Override
-  public byte[] getCatalog() {
-    return log.getState().getCatalog();
+  public synchronized byte[] getCatalog() {
+    ByteString content =
+        documents
+            .findDocument(DocumentStore.CATALOG_NAME)
+            .map(DocumentStore.Document::content)
+            .orElse(ByteString.EMPTY);
+    if (!content.equals(catalogContent)) {
+      catalogBytes = content.toByteArray();
+    }
+    catalogContent = content;
+    return catalogBytes;
+  }
+
+  public DocumentStore getDocuments() {
+    return documents;
   }
 
   /** Returns the id of the coordinator that was last known to lead, which may be this one. */
@@ -214,6 +232,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   @Override
   public void close() {
     checkpointReplicator.close();
+    attachmentReplicator.close();
     log.close();
   }
 
@@ -242,6 +261,14 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   CompletableFuture<Void> changeMembership(Function<MembershipEditor, StateChange.Builder> edit) {
     return submitCommand(
         state -> edit.apply(new MembershipEditor(state, loop.currentTimeMillis())));
+  }
+
+  private LeaderTerm requireTerm() {
+    LeaderTerm current = leaderTerm;
+    if (current == null || !isMembershipComplete()) {
+      throw new BordermineException(ErrorCode.UNAVAILABLE, NOT_LEADER);
+    }
+    return current;
   }
 
   private CompletableFuture<Void> runAsLeader(
@@ -295,6 +322,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
           new LeaderTerm(loop, log, term, possiblyStale, () -> announceLeadership(subscriptions));
       announceLeadership(subscriptions);
       initializeMembership();
+      documents.deleteUnusedAttachments(leaderTerm);
     }
 
     @Override

@@ -71,8 +71,16 @@ final class LeaderTerm {
 
   void submitCommand(
       Function<ClusterState, StateChange.Builder> createChange, CompletableFuture<Void> result) {
+    if (ended) {
+      failRequest(result, "this coordinator's leadership in term " + term + " has ended");
+      return;
+    }
     commands.add(new Command(createChange, result));
     appendNextChange();
+  }
+
+  boolean hasEnded() {
+    return ended;
   }
 
   void end() {

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The state log of a single coordinator: a file with a snapshot and the publications after it.
- * Sites can restore a lost publication but not membership or catalog, so those are written as
+ * Sites can restore a lost publication but not membership or documents, so those are written as
  * snapshots, to two files.
  */
 final class LocalStateLog implements StateLog {
@@ -92,8 +92,12 @@ final class LocalStateLog implements StateLog {
 
   @Override
   public CompletableFuture<Void> appendChange(StateChange change) {
-    boolean irreplaceable = change.getEventsCount() > 0 || change.hasCatalog();
+    boolean irreplaceable =
+        change.getEventsCount() > 0
+            || change.getDocuments().getSavedCount() + change.getDocuments().getDeletedNamesCount()
+                > 0;
     if (!irreplaceable
+        && !change.hasDocuments()
         && change.getPositionsCount()
                 + change.getUncertainSitesCount()
                 + change.getConfirmedSitesCount()

@@ -117,12 +117,12 @@ final class RaftNode implements Closeable {
   }
 
   /** An unreadable term must not cost the log, which has checksums of its own. */
-  private static boolean isTermFileValid(Path termFile) throws IOException {
+  static boolean isTermFileValid(Path termFile) throws IOException {
     return Files.readString(termFile, StandardCharsets.ISO_8859_1)
         .matches("(#[ -~]*\n)*term=[0-9]{1,9}\nvotedFor=[\\w-]*\n");
   }
 
-  private static void writeTerm(Path termFile, long term) throws IOException {
+  static void writeTerm(Path termFile, long term) throws IOException {
     FileDisk.replaceFile(termFile, "term=" + term + "\nvotedFor=\n");
   }
 

@@ -91,14 +91,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   /** Restarts the election timer of {@code server} by an append that changes nothing else. */
   void recordLeaderContact(RaftServer server, String leaderId, long term) throws IOException {
     if (gate.allowsPeer(leaderId) && gate.allowsLeader(term)) {
-      var _ =
-          server.appendEntriesAsync(
-              AppendEntriesRequestProto.newBuilder()
-                  .setServerRequest(createRequestHeader(leaderId))
-                  .setLeaderTerm(term)
-                  .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
-                  .build());
+      var _ = server.appendEntriesAsync(createEmptyAppend(leaderId, term));
     }
+  }
+
+  static AppendEntriesRequestProto createEmptyAppend(String leaderId, long term) {
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(createRequestHeader(leaderId))
+        .setLeaderTerm(term)
+        .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+        .build();
   }
 
   static RaftRpcRequestProto.Builder createRequestHeader(String senderId) {

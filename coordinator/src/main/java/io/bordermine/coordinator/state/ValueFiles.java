@@ -85,9 +85,10 @@ final class ValueFiles {
     return prefix;
   }
 
-  synchronized long createVersion(long term) {
+  /** Returns a header that is newer than all known ones, and than those of earlier terms. */
+  synchronized ValueHeader createHeader(String key, long term) {
     highestVersion = Math.max(highestVersion + 1, term << COUNTER_BITS);
-    return highestVersion;
+    return ValueHeader.newBuilder().setKey(key).setVersion(highestVersion).build();
   }
 
   /** Returns whether {@code header} is newer than the local value or deletion of its key. */

@@ -123,9 +123,12 @@ final class ValueReplicator implements AutoCloseable {
         task -> threads.newThread(task).start());
   }
 
-  /** Returns whether a peer has reported a durable value of {@code key}. Does not block. */
-  boolean isOnPeer(String key) {
-    return sources.stream().anyMatch(source -> source.findValue(key).isPresent());
+  /**
+   * Returns whether the local value of {@code key} is on a majority of the disks. Does not block.
+   */
+  boolean isOnMajority(String key) {
+    return sources.isEmpty()
+        || sources.stream().anyMatch(source -> source.findValue(key).isPresent());
   }
 
   /**

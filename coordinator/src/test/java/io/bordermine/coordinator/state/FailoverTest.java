@@ -3,6 +3,7 @@ package io.bordermine.coordinator.state;
 import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.ClusterStateStore.LeaderState;
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,7 +82,13 @@ class FailoverTest {
       long term = leader.findState().orElseThrow().term();
       byte[] catalog = new byte[3 << 20];
       new Random(1).nextBytes(catalog);
-      leader.getStore().saveCatalog(catalog).join();
+      CompletableFuture<Void> save = leader.getStore().saveCatalog(catalog);
+      int publicationCount = 0;
+      for (; !save.isDone(); publicationCount++) {
+        group.publishNextCut();
+      }
+      save.join();
+      assertTrue(publicationCount > 10, "publicationCount " + publicationCount);
       waitUntil(() ->
           group.members.stream()
               .allMatch(member -> Arrays.equals(catalog, member.getStore().getCatalog())));

@@ -1,0 +1,108 @@
+package io.bordermine.coordinator.state;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.NodeRuntime;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The immutable attachments of documents, in files outside the state log. Thread-safe. */
+final class AttachmentStore {
+  private static final Duration MIN_COPY_TIMEOUT = Duration.ofMinutes(1);
+
+  /** About 1 Mbit/s. */
+  private static final Duration COPY_TIMEOUT_PER_CHUNK = Duration.ofSeconds(8);
+
+  private final NodeRuntime runtime;
+  private final ValueFiles files;
+  private final ValueReplicator replicator;
+  private final SerialQueue writer;
+
+  AttachmentStore(NodeRuntime runtime, ValueFiles files, ValueReplicator replicator) {
+    this.runtime = runtime;
+    this.files = files;
+    this.replicator = replicator;
+    writer = new SerialQueue(runtime.diskExecutor());
+  }
+
+  /** Completes when a majority of the coordinators has synced {@code content}. */
+  CompletableFuture<Void> saveAttachment(LeaderTerm term, String key, InputStream content) {
+    var chunkCount = new AtomicLong();
+    Tasks.IoTask<byte[]> readChunk =
+        () -> {
+          chunkCount.incrementAndGet();
+          return content.readNBytes(ValueFiles.CHUNK_BYTES);
+        };
+    return submitWrite(() -> files.writeValue(files.createHeader(key, term.getTerm()), readChunk))
+        .thenCompose(_ ->
+            Tasks.waitUntil(
+                runtime.loop(),
+                () -> replicator.isOnMajority(key) || term.hasEnded(),
+                COPY_TIMEOUT_PER_CHUNK.multipliedBy(chunkCount.get()).plus(MIN_COPY_TIMEOUT)))
+        .thenRun(() -> {
+          if (!replicator.isOnMajority(key)) {
+            throw new BordermineException(
+                ErrorCode.UNAVAILABLE, "no other coordinator has copied attachment " + key);
+          }
+        });
+  }
+
+  CompletableFuture<List<String>> listKeys() {
+    return CompletableFuture.supplyAsync(files::listKeys, runtime.diskExecutor());
+  }
+
+  CompletableFuture<Void> deleteAttachment(LeaderTerm term, String key) {
+    return submitWrite(() -> files.deleteValue(files.createHeader(key, term.getTerm())));
+  }
+
+  private CompletableFuture<Void> submitWrite(Tasks.IoAction write) {
+    return writer.submitOperation(() -> Tasks.runAsync(Runnable::run, write));
+  }
+
+  CompletableFuture<InputStream> openAttachment(String key) {
+    return CompletableFuture.completedFuture(key)
+        .thenComposeAsync(replicator::fetchIfAbsent, runtime.diskExecutor())
+        .thenCompose(_ -> Tasks.supplyAsync(runtime.diskExecutor(), () -> files.openValue(key)))
+        .thenApply(reader ->
+            new ChunkStream(
+                reader.orElseThrow(() ->
+                    new BordermineException(
+                        ErrorCode.UNAVAILABLE, "no reachable coordinator has attachment " + key))));
+  }
+
+  private static final class ChunkStream extends InputStream {
+    private final ValueFiles.ChunkReader reader;
+    private InputStream chunk = nullInputStream();
+
+    ChunkStream(ValueFiles.ChunkReader reader) {
+      this.reader = reader;
+    }
+
+    private InputStream getUnreadChunk() throws IOException {
+      if (chunk.available() == 0) {
+        chunk = new ByteArrayInputStream(reader.readChunk());
+      }
+      return chunk;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return getUnreadChunk().read();
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      return length == 0 ? 0 : getUnreadChunk().read(target, offset, length);
+    }
+
+    @Override
+    public void close() throws IOException {
+      reader.close();
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.bordermine.coordinator.state;
+
+import com.google.protobuf.ByteString;
+import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.state.wire.DocumentChange;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.coordinator.state.wire.StoredDocument;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.NodeRuntime;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Turns changes of documents into log entries, and deletes attachments that lost their document.
+ */
+final class DocumentService implements DocumentStore {
+  /** Publications pass between the entries of a document, after 0.1 s at 10 Mbit/s. */
+  private static final int MAX_ENTRY_BYTES = 128 << 10;
+
+  private final NodeRuntime runtime;
+  private final StateLog log;
+  private final Supplier<LeaderTerm> requireTerm;
+  private final AttachmentStore attachments;
+
+  /** The state has room for the staged content of one document. */
+  private final SerialQueue changes;
+
+  /** The attachments whose documents may still be logged. */
+  private final Set<String> unfinishedKeys = ConcurrentHashMap.newKeySet();
+
+  /** {@code requireTerm} returns the current leadership, and throws on a follower. */
+  DocumentService(
+      NodeRuntime runtime,
+      StateLog log,
+      Supplier<LeaderTerm> requireTerm,
+      AttachmentStore attachments) {
+    this.runtime = runtime;
+    this.log = log;
+    this.requireTerm = requireTerm;
+    this.attachments = attachments;
+    changes = new SerialQueue(runtime.loop());
+  }
+
+  @Override
+  public Optional<Document> findDocument(String name) {
+    return getDocuments().findDocument(name).map(DocumentService::toDocument);
+  }
+
+  @Override
+  public List<Document> listDocuments(String prefix) {
+    return getDocuments().byName().tailMap(prefix).values().stream()
+        .takeWhile(document -> document.getName().startsWith(prefix))
+        .map(DocumentService::toDocument)
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Document> saveDocument(String name, byte[] content) {
+    var document =
+        StoredDocument.newBuilder().setName(name).setContent(ByteString.copyFrom(content));
+    return runAsLeader(term -> logDocument(term, document));
+  }
+
+  @Override
+  public CompletableFuture<Document> saveDocument(
+      String name, byte[] content, InputStream attachment) {
+    var document =
+        StoredDocument.newBuilder().setName(name).setContent(ByteString.copyFrom(content));
+    return runAsLeader(term -> {
+      String key = new UUID(runtime.random().nextLong(), runtime.random().nextLong()).toString();
+      checkLimits(document.setAttachmentKey(key).build());
+      unfinishedKeys.add(key);
+      return attachments
+          .saveAttachment(term, key, attachment)
+          .thenCompose(_ -> logDocument(term, document))
+          .whenComplete((_, _) -> unfinishedKeys.remove(key));
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteDocument(String name) {
+    return runAsLeader(term ->
+        changes.submitOperation(
+            () -> logChange(term, DocumentChange.newBuilder().addDeletedNames(name))));
+  }
+
+  @Override
+  public CompletableFuture<InputStream> openAttachment(Document document) {
+    return attachments.openAttachment(document.attachmentKey());
+  }
+
+  private <T> CompletableFuture<T> runAsLeader(Function<LeaderTerm, CompletableFuture<T>> change) {
+    return CompletableFuture.supplyAsync(requireTerm, runtime.loop())
+        .thenCompose(
+            term -> change.apply(term).whenComplete((_, _) -> deleteUnusedAttachments(term)));
+  }
+
+  private CompletableFuture<Document> logDocument(LeaderTerm term, StoredDocument.Builder builder) {
+    return changes.submitOperation(() -> {
+      checkLimits(builder.build());
+      ByteString content = builder.getContent();
+      CompletableFuture<Void> staging = CompletableFuture.completedFuture(null);
+      int lastOffset = (content.size() - 1) / MAX_ENTRY_BYTES * MAX_ENTRY_BYTES;
+      for (int offset = 0; offset < lastOffset; offset += MAX_ENTRY_BYTES) {
+        var part =
+            DocumentChange.newBuilder()
+                .setStagedOffset(offset)
+                .setStagedContent(content.substring(offset, offset + MAX_ENTRY_BYTES));
+        staging = staging.thenCompose(_ -> logChange(term, part));
+      }
+      Supplier<StateChange.Builder> createLastChange =
+          () -> {
+            builder.setVersion(getDocuments().lastVersion() + 1);
+            return StateChange.newBuilder()
+                .setDocuments(
+                    DocumentChange.newBuilder()
+                        .setStagedOffset(lastOffset)
+                        .addSaved(builder.clone().setContent(content.substring(lastOffset)))
+                        .setLastVersion(builder.getVersion()));
+          };
+      return staging
+          .thenCompose(_ -> submitCommand(term, createLastChange))
+          .thenApply(_ -> toDocument(builder.build()));
+    });
+  }
+
+  private void checkLimits(StoredDocument document) {
+    checkLimit(
+        "document " + document.getName() + " has",
+        document.getContent().size(),
+        MAX_DOCUMENT_BYTES);
+    long otherBytes =
+        getDocuments().byName().values().stream()
+            .filter(other -> !other.getName().equals(document.getName()))
+            .mapToLong(StoredDocument::getSerializedSize)
+            .sum();
+    checkLimit(
+        "all documents together would have",
+        otherBytes + document.getSerializedSize(),
+        MAX_TOTAL_BYTES);
+  }
+
+  private static void checkLimit(String subject, long byteCount, long limit) {
+    if (byteCount > limit) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s %d stored bytes; the limit is %d".formatted(subject, byteCount, limit));
+    }
+  }
+
+  /**
+   * Runs after each change and election, which also repeats a failed run. Its empty entry shows
+   * that no earlier entry is undecided, and that no listed attachment belongs to a later leader.
+   */
+  void deleteUnusedAttachments(LeaderTerm term) {
+    var _ =
+        attachments
+            .listKeys()
+            .thenApply(keys ->
+                selectUnusedKeys(keys.stream().filter(key -> !unfinishedKeys.contains(key))))
+            .thenCompose(keys ->
+                keys.isEmpty()
+                    ? CompletableFuture.completedFuture(keys)
+                    : submitCommand(term, StateChange::newBuilder)
+                        .thenApply(_ -> selectUnusedKeys(keys.stream())))
+            .thenAccept(keys ->
+                keys.forEach(key -> {
+                  var _ = attachments.deleteAttachment(term, key);
+                }));
+  }
+
+  private List<String> selectUnusedKeys(Stream<String> keys) {
+    ClusterState state = log.getState();
+    Set<String> usedKeys =
+        state.getDocuments().byName().values().stream()
+            .map(StoredDocument::getAttachmentKey)
+            .collect(Collectors.toSet());
+    // The state is empty while a failed Raft server restarts.
+    return keys.filter(key -> state.isInitialized() && !usedKeys.contains(key)).toList();
+  }
+
+  private CompletableFuture<Void> logChange(LeaderTerm term, DocumentChange.Builder change) {
+    return submitCommand(term, () -> StateChange.newBuilder().setDocuments(change));
+  }
+
+  private CompletableFuture<Void> submitCommand(
+      LeaderTerm term, Supplier<StateChange.Builder> createChange) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    runtime.loop().execute(() -> term.submitCommand(_ -> createChange.get(), result));
+    return result;
+  }
+
+  private DocumentSet getDocuments() {
+    return log.getState().getDocuments();
+  }
+
+  private static Document toDocument(StoredDocument stored) {
+    return new Document(
+        stored.getName(), stored.getVersion(), stored.getContent(), stored.getAttachmentKey());
+  }
+}

@@ -1,0 +1,154 @@
+package io.bordermine.coordinator.state;
+
+import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.DocumentStore.Document;
+import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DocumentStoreTest {
+  @TempDir Path directory;
+
+  private static byte[] createBytes(int length) {
+    byte[] bytes = new byte[length];
+    new Random(length).nextBytes(bytes);
+    return bytes;
+  }
+
+  @Test
+  void versionsRiseAcrossDeletionsAndRestarts() throws IOException {
+    var fixture = new SingleStoreFixture(1, 1);
+    long expectedVersion = 0;
+    for (int length : new int[] {0, 1, 128 << 10, (128 << 10) + 1, 1_000_000}) {
+      Document saved =
+          fixture.waitFor(
+              fixture.store.getDocuments().saveDocument("group/a", createBytes(length)));
+      assertEquals(++expectedVersion, saved.version());
+      fixture.node.losePower();
+      fixture.restartStore();
+      assertEquals(List.of(saved), fixture.store.getDocuments().listDocuments("group/"));
+      assertEquals(List.of(), fixture.store.getDocuments().listDocuments("catalog"));
+      assertArrayEquals(createBytes(length), saved.content().toByteArray());
+      fixture.waitFor(fixture.store.getDocuments().deleteDocument("group/a"));
+      fixture.restartStore();
+      assertEquals(Optional.empty(), fixture.store.getDocuments().findDocument("group/a"));
+    }
+  }
+
+  @Test
+  void catalogFieldOfTheFirstFormatBecomesADocument() throws IOException {
+    var fixture = new SingleStoreFixture(1, 1);
+    fixture.waitFor(
+        fixture.store.changeMembership(editor ->
+            editor
+                .addSite(StoreFixtures.createSite("new"))
+                .setCatalog(ByteString.copyFrom(createBytes(9)))));
+    fixture.restartStore();
+    assertArrayEquals(createBytes(9), fixture.store.getCatalog());
+    assertEquals(
+        2,
+        fixture
+            .waitFor(fixture.store.getDocuments().saveDocument("catalog", createBytes(1)))
+            .version());
+  }
+
+  @Test
+  void documentsAboveTheLimitsAreRefused() throws IOException {
+    var fixture = new SingleStoreFixture(1, 1);
+    DocumentStore documents = fixture.store.getDocuments();
+    for (String name : List.of("a", "b", "c", "c")) {
+      fixture.waitFor(documents.saveDocument(name, new byte[DocumentStore.MAX_DOCUMENT_BYTES]));
+    }
+    Map.of("a", 1, "d", 0)
+        .forEach((name, excess) -> {
+          var save =
+              documents.saveDocument(name, new byte[DocumentStore.MAX_DOCUMENT_BYTES + excess]);
+          String failure =
+              assertThrows(CompletionException.class, () -> fixture.waitFor(save)).toString();
+          assertTrue(failure.contains("the limit is"), failure);
+        });
+  }
+
+  @Test
+  void documentAndAttachmentChangeTogetherDespitePowerLoss() throws IOException {
+    for (int seed = 0; seed < 200; seed++) {
+      var fixture = new SingleStoreFixture(seed, 1);
+      IntFunction<CompletableFuture<Document>> saveResult =
+          length ->
+              fixture
+                  .store
+                  .getDocuments()
+                  .saveDocument(
+                      "result", createBytes(length), new ByteArrayInputStream(createBytes(length)));
+      fixture.waitFor(saveResult.apply(10));
+      fixture.node.getDisk().scheduleFault(seed % 30, fixture.node::losePower);
+      CompletableFuture<Document> save = saveResult.apply(20);
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      fixture.node.losePower();
+      fixture.restartStore();
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      Document document = fixture.store.getDocuments().findDocument("result").orElseThrow();
+      assertEquals(save.exceptionally(_ -> document).getNow(document), document, "seed " + seed);
+      try (InputStream input =
+          fixture.waitFor(fixture.store.getDocuments().openAttachment(document))) {
+        assertArrayEquals(document.content().toByteArray(), input.readAllBytes(), "seed " + seed);
+      }
+      assertEquals(
+          1,
+          fixture.node.getDisk().mount().listFiles().stream()
+              .filter(name -> name.startsWith("attachment-"))
+              .count());
+    }
+  }
+
+  @Test
+  void confirmedAttachmentSurvivesTheImmediateLossOfTheLeader() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      byte[] attachment = createBytes(64 * ValueFiles.CHUNK_BYTES);
+      Member leader = group.waitForLeader();
+      Document saved =
+          leader
+              .getStore()
+              .getDocuments()
+              .saveDocument("result", createBytes(9), new ByteArrayInputStream(attachment))
+              .join();
+      leader.isolated = true;
+      leader.stop();
+      leader.wipeDisk();
+      DocumentStore successor = group.waitForLeader().getStore().getDocuments();
+      assertEquals(Optional.of(saved), successor.findDocument("result"));
+      try (InputStream input = successor.openAttachment(saved).join()) {
+        assertArrayEquals(attachment, input.readAllBytes());
+      }
+      leader.isolated = false;
+      leader.start();
+      waitUntil(
+          () -> group.members.stream().allMatch(member -> member.countFiles("attachment-") == 1));
+      successor.deleteDocument("result").join();
+      waitUntil(
+          () -> group.members.stream().allMatch(member -> member.countFiles("attachment-") == 0));
+    }
+  }
+}

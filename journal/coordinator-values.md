@@ -1,0 +1,29 @@
+# Checkpoints and attachments outside the Raft log
+
+## Problem
+
+The engine keeps gigabytes of per-site vectors that cannot be recomputed while their site is off, and a
+saved result can have hundreds of megabytes. In the Raft log they would delay publications and be
+repeated in every snapshot. The former single checkpoint file was copied whole after each change.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The leader pushes each save | Needs a queue for each follower, and a second mechanism for catching up |
+| Followers mirror the leader's directory | A new leader that lags, or has an empty disk, would delete the only copies |
+| Leader and followers pull each other's newer versions | One mechanism, no queue, and the best surviving value wins |
+
+A version starts with the term, so a deposed leader's late saves lose. Deletions are kept in memory
+only. A file for each would grow without bound beside a dead follower, and a key that reappears is
+deleted again by its owner.
+
+The first draft took two round trips and two syncs for each value, which cannot sustain 500 small saves
+a second. Requests now name up to 256 keys, and new keys under 64 KiB are not synced: a torn file reads
+as absent.
+
+An attachment is synced on two disks before the entry that names it is logged. It is deleted only by a
+leader that has committed an entry after listing it, since an earlier entry with an unknown outcome, or
+a later leader, might still refer to it.
