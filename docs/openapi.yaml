@@ -190,6 +190,15 @@ paths:
           description: The new membership
           content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/membership/confirm-cut:
+    post:
+      tags: [coordinator]
+      summary: Accept the stored cut without waiting for absent sites (administrator)
+      responses:
+        "200":
+          description: The membership
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/membership/sites/{site}/restore:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:

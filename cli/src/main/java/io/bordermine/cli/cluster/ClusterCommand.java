@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       MembershipCommands.RetireSite.class,
       MembershipCommands.ReplaceNode.class,
       MembershipCommands.RestoreSite.class,
+      MembershipCommands.ConfirmCut.class,
       CredentialCommands.IssueToken.class,
       CredentialCommands.RenewCertificate.class,
       CredentialCommands.Revoke.class,

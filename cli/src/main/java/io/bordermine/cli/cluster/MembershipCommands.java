@@ -146,4 +146,19 @@ final class MembershipCommands {
       return 0;
     }
   }
+
+  @Command(
+      name = "confirm-cut",
+      description =
+          "Lets restarted coordinators answer before every site has reported. If a coordinator's disk was lost or restored, the cut of an absent site can go backwards.")
+  static final class ConfirmCut implements Runnable {
+    @Mixin private ConnectionOptions connection;
+
+    @Override
+    public void run() {
+      connection.callCoordinator(
+          new ApiRequest("POST", "/v1/membership/confirm-cut", RequestBody.ofJson(Map.of())));
+      System.out.println("The stored cut is confirmed.");
+    }
+  }
 }

@@ -55,6 +55,10 @@ public record MembershipApi(
 
   public void registerRoutes(Routes routes) {
     routes.get("/v1/membership", Access.ANALYST, createHandler(_ -> membership.readMembership()));
+    routes.post(
+        "/v1/membership/confirm-cut",
+        Access.ADMINISTRATOR,
+        createHandler(_ -> membership.confirmCut()));
     routes.put(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::addSite));
     routes.delete(
         SITE_PATH,

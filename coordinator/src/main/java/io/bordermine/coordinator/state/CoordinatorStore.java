@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.apache.ratis.server.leader.LeaderState;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final EventLoop loop;
+  private final RandomGenerator random;
   private final StateLog log;
   private final ValueReplicator checkpointReplicator;
   private final ValueFiles checkpointFiles;
@@ -45,6 +47,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   private final List<SiteNodes> initialSites;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private volatile @Nullable LeaderTerm leaderTerm;
+  private volatile long leadershipId;
   private boolean membershipComplete;
   private ByteString catalogContent = ByteString.EMPTY;
   private byte[] catalogBytes = {};
@@ -59,6 +62,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
       List<SiteNodes> initialSites)
       throws IOException {
     this.loop = runtime.loop();
+    this.random = runtime.random();
     this.log = log;
     this.initialSites = List.copyOf(initialSites);
     Predicate<String> shouldCopyFrom =
@@ -183,11 +187,23 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
                 .distinct()
                 .filter(site -> state.findSite(site).isPresent())
                 .count());
+    if (!state.getUncertainSites().isEmpty()) {
+      loop.execute(() -> confirmFirstStart(copies));
+    }
+  }
+
+  private void confirmFirstStart(List<CopyStatus> copies) {
+    LeaderTerm current = leaderTerm;
+    if (current != null && FirstStart.isProven(log.getState(), leadershipId, copies)) {
+      current.submitCommand(CoordinatorStore::createConfirmation, new CompletableFuture<>());
+    }
   }
 
   @Override
   public Optional<SiteAssignment> findAssignment(String site) {
-    return log.getState().findAssignment(site);
+    return log.getState()
+        .findAssignment(site)
+        .map(assignment -> assignment.toBuilder().setLeadershipId(leadershipId).build());
   }
 
   /** Durably replaces the item catalog. Fails with {@code UNAVAILABLE} on a follower. */
@@ -254,8 +270,11 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   }
 
   CompletableFuture<Void> confirmCut() {
-    return submitCommand(
-        state -> StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList()));
+    return submitCommand(CoordinatorStore::createConfirmation);
+  }
+
+  private static StateChange.Builder createConfirmation(ClusterState state) {
+    return StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList());
   }
 
   CompletableFuture<Void> changeMembership(Function<MembershipEditor, StateChange.Builder> edit) {
@@ -318,6 +337,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   private final class RoleHandler implements StateLog.RoleListener {
     @Override
     public void onLeading(long term, boolean possiblyStale) {
+      leadershipId = random.nextLong() | 1;
       leaderTerm =
           new LeaderTerm(loop, log, term, possiblyStale, () -> announceLeadership(subscriptions));
       announceLeadership(subscriptions);

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 final class RoleController {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FIRST_LEADERSHIP_REPORT_DURATION = Duration.ofHours(1);
 
   private final Copy copy;
   private final SiteSettings settings;
@@ -37,6 +38,8 @@ final class RoleController {
 
   private long coordinatorEpoch = Long.MAX_VALUE;
   private long inquiryId;
+  private volatile boolean startedEmpty;
+  private long firstLeadershipId;
   private Cancellable role = () -> {};
   private Phase phase = Phase.UPDATING_DISK;
 
@@ -61,6 +64,7 @@ final class RoleController {
         "recover the log",
         () -> {
           copy.store().recoverIndex();
+          startedEmpty = !hasHistory();
           return file.readAssignment(settings.initialAssignment());
         });
   }
@@ -78,6 +82,12 @@ final class RoleController {
       copy.state().notifyListeners();
     }
     if (inquiryId == 0) {
+      if (announced.getEpoch() < 0) {
+        firstLeadershipId = message.getLeadershipId();
+        copy.runtime()
+            .loop()
+            .schedule(FIRST_LEADERSHIP_REPORT_DURATION, () -> firstLeadershipId = 0);
+      }
       adoptAssignment(message);
     }
   }
@@ -90,7 +100,7 @@ final class RoleController {
             && published.sequence() > publishedRecord.sequence())) {
       publishedRecord = published;
     }
-    SiteAssignment assignment = message.toBuilder().clearPublished().build();
+    SiteAssignment assignment = message.toBuilder().clearPublished().clearLeadershipId().build();
     if (supersedesAssignment(assignment, announced)) {
       announced = assignment;
       if (settings.isSpareIn(getAssignment())) {
@@ -129,13 +139,16 @@ final class RoleController {
             .build());
   }
 
+  private boolean hasHistory() {
+    return copy.store().getGeneration() > 0 || copy.getIndex().getTail().sequence() > 0;
+  }
+
   void describeAssignment(CopyStatus.Builder status) {
     status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
-    boolean hasHistory =
-        copy.store().getGeneration() > 0 || copy.getIndex().getTail().sequence() > 0;
+    status.setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
     if (!status.hasCommitted()
         && phase != Phase.UPDATING_DISK
-        && hasHistory
+        && hasHistory()
         && copy.getIndex().isComplete()) {
       status.setStoredSequence(copy.getIndex().getCommitted().sequence());
     }

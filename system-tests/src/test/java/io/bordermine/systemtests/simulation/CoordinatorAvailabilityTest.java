@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,19 @@ class CoordinatorAvailabilityTest extends SimulatedClusterTest {
     cluster.simulation.getNetwork().cutLink("aggregator-0", "coordinator-0");
     runSeconds(30);
     assertEquals(Map.of("tea", 4L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void firstStartDoesNotWaitForAnAbsentSite() {
+    startCluster(3);
+    List<SimulatedNode> machines = new ArrayList<>(List.of(cluster.getLeader().machine));
+    cluster.sites.forEach(site -> site.nodes().forEach(copy -> machines.add(copy.machine)));
+    machines.forEach(SimulatedNode::losePower);
+    machines.forEach(machine -> machine.getDisk().wipe());
+    runSeconds(10);
+    machines.subList(0, machines.size() - 2).forEach(cluster::startIfStopped);
+    runSeconds(10);
+    assertEquals(Optional.empty(), cluster.getLeader().getEngine().findProblem());
   }
 
   @Test
