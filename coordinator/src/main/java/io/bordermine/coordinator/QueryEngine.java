@@ -28,19 +28,15 @@ public interface QueryEngine {
    * Delivers an answer now, and another one whenever the set of frequent itemsets may have changed,
    * until it is cancelled or fails. Each is exact or, while a site is unreachable, converged.
    */
-  default Cancellable watchThreshold(
-      Threshold threshold, AllowLag allowLag, Scope scope, Listener listener) {
-    return watchThreshold(threshold, listener);
-  }
+  Cancellable watchThreshold(
+      Threshold threshold, AllowLag allowLag, Scope scope, Listener listener);
 
   default Cancellable watchThreshold(Threshold threshold, Listener listener) {
     return watchThreshold(threshold, AllowLag.SLOW, Scope.ALL, listener);
   }
 
   /** Counts arbitrary itemsets at each site. */
-  default CompletableFuture<ItemsetCounts> countItemsets(CountRequest request) {
-    return countItemsets(request.itemsets(), request.timeout());
-  }
+  CompletableFuture<ItemsetCounts> countItemsets(CountRequest request);
 
   default CompletableFuture<ItemsetCounts> countItemsets(
       List<List<String>> itemsets, Duration timeout) {

@@ -16,6 +16,11 @@ public record SitePosition(
     return insertedBaskets - expiredBaskets;
   }
 
+  /** Returns the number of baskets inserted or expired after {@code earlier}. */
+  public long countChangesSince(SitePosition earlier) {
+    return insertedBaskets - earlier.insertedBaskets + expiredBaskets - earlier.expiredBaskets;
+  }
+
   /** Returns the position with the higher sequence, and {@code first} on a tie. */
   public static SitePosition max(SitePosition first, SitePosition second) {
     return second.sequence > first.sequence ? second : first;

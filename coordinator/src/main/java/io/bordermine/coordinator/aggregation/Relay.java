@@ -31,7 +31,7 @@ final class Relay {
   /** How long replies wait for others, so that a slow site does not delay its group. */
   private static final Duration FLUSH_DELAY = Duration.ofMillis(20);
 
-  private static final Duration EXPANSION_FLUSH_DELAY = Duration.ofSeconds(1);
+  private static final int MIN_BULK_REPLY_BYTES = 256 << 10;
 
   private final NodeRuntime runtime;
   private final ChildRegistry children;
@@ -86,13 +86,11 @@ final class Relay {
       return;
     }
     bufferedReplies.put(reply.getRanges(0).getSite(), reply);
-    if (request.hasSample()) {
-      // Each sample has its own plan, so samples do not add up.
+    if (request.hasSample() || request.hasAdvance() || request.hasForecast()) {
+      // The coordinator keeps these apart for each site.
       flush();
     } else if (bufferedReplies.size() == 1 && !pendingSites.isEmpty()) {
-      runtime
-          .loop()
-          .schedule(request.hasExpand() ? EXPANSION_FLUSH_DELAY : FLUSH_DELAY, this::flush);
+      runtime.loop().schedule(FLUSH_DELAY, this::flush);
     }
     finishIfComplete();
   }
@@ -124,10 +122,7 @@ final class Relay {
       replies.forEach(this::sendReply);
       return;
     }
-    Executor executor =
-        request.hasProbe()
-            ? Runnable::run
-            : request.hasExpand() ? runtime.backgroundWorkers() : runtime.workers();
+    Executor executor = request.hasProbe() ? Runnable::run : runtime.workers();
     List<SiteRange> ranges = replies.stream().map(reply -> reply.getRanges(0)).toList();
     runtime
         .loop()
@@ -142,7 +137,7 @@ final class Relay {
 
   private void sendReply(Reply reply) {
     UpstreamMessage message = UpstreamMessage.newBuilder().setReply(reply).build();
-    if (request.hasExpand() || request.hasSample()) {
+    if (reply.getSerializedSize() >= MIN_BULK_REPLY_BYTES) {
       parent.sendBulk(message);
     } else {
       parent.send(message);

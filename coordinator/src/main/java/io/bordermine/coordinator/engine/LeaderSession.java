@@ -1,54 +1,73 @@
 package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.monitor.FrequentSetMonitor;
+import io.bordermine.coordinator.engine.policy.Demand;
+import io.bordermine.coordinator.engine.queries.ClientRequest;
+import io.bordermine.coordinator.engine.queries.Execution;
+import io.bordermine.coordinator.engine.queries.QuerySources;
+import io.bordermine.coordinator.engine.queries.ThresholdWatch;
+import io.bordermine.coordinator.engine.sites.CutPublisher;
+import io.bordermine.coordinator.engine.sites.EpochVerifier;
+import io.bordermine.coordinator.engine.sites.Prober;
+import io.bordermine.coordinator.engine.sites.RequestDispatcher;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.coordinator.engine.tiers.Tier;
+import io.bordermine.coordinator.engine.tiers.TierManager;
 import io.bordermine.coordinator.routing.ChildLink;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.core.BordermineException;
 import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.DownstreamMessage;
-import io.bordermine.protocol.wire.PlanChain;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
-/** The engine's state for one term of leadership and one membership. */
+/** Connects and drives the parts of the engine during one term of leadership. */
 final class LeaderSession implements ChildRegistry.Listener {
   private static final Duration BUSY_TICK = Duration.ofMillis(20);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(5);
 
-  /**
-   * For this long after a query, the tiers follow every commit. Each batch has to be counted once
-   * anyway, and the next query then waits only for its probe.
-   */
-  private static final Duration ACTIVE_PERIOD = Duration.ofMinutes(2);
-
   /** Without queries, unmonitored tiers catch up this often, long before batches are reclaimed. */
   private static final Duration IDLE_REFRESH_INTERVAL = Duration.ofHours(6);
 
+  /** A pass visits every site of every tier, so passes are at least this far apart. */
+  private static final long PASS_INTERVAL_NANOS_PER_SITE = 3_000;
+
+  private final EngineContext context;
   private final ChildRegistry children;
-  private final SessionContext context;
+  private final SiteDirectory directory;
+  private final RequestDispatcher dispatcher;
   private final Prober prober;
   private final CutPublisher publisher;
-  private final TierSet tiers;
-  private final TierMaintenance maintenance;
-  private final Checkpointer checkpointer;
+  private final TierManager tiers;
   private final FrequentSetMonitor monitor;
+  private final QuerySources sources;
   private final List<Execution> executions = new ArrayList<>();
+  private final List<ThresholdWatch> watches = new ArrayList<>();
   private ActivePlans announcedPlans = ActivePlans.getDefaultInstance();
   private long nextAnnouncementNanos;
   private long activeUntilNanos;
+  private long nextPassNanos;
   private boolean idleRefresh;
   private boolean advanceScheduled;
   private boolean tickScheduled;
   private boolean closed;
-  private volatile boolean cutCertain;
+  private volatile List<String> uncertainSites = List.of();
 
   LeaderSession(
       NodeRuntime runtime,
@@ -56,88 +75,91 @@ final class LeaderSession implements ChildRegistry.Listener {
       EngineMetrics metrics,
       ChildRegistry children,
       EpochVerifier epochs,
-      ClusterStateStore store,
-      ClusterStateStore.LeaderState state,
-      Set<ThresholdWatch> watches) {
-    SiteDirectory sites =
-        new SiteDirectory(runtime.loop(), children, epochs, store, state.membership());
+      ClusterStateStore store) {
     this.children = children;
-    this.context =
-        new SessionContext(
-            runtime,
-            settings,
-            metrics,
-            sites,
-            new RequestDispatcher(runtime.random()),
-            this::scheduleAdvance);
-    this.tiers = new TierSet(context);
-    this.prober =
-        new Prober(
+    context = new EngineContext(runtime, settings, metrics, this::scheduleAdvance);
+    directory = new SiteDirectory(runtime.loop(), children, epochs, store);
+    dispatcher = new RequestDispatcher(context);
+    prober = new Prober(context, directory, dispatcher);
+    publisher = new CutPublisher(directory, prober, store);
+    tiers =
+        new TierManager(
             context,
-            sites.toPositions(state.published()),
-            site -> tiers.getTiers().forEach(tier -> tier.markStale(site)));
-    this.publisher = new CutPublisher(sites, prober, store, state);
-    this.maintenance = new TierMaintenance(context, prober, tiers);
-    this.checkpointer = new Checkpointer(context, store, tiers, prober);
-    this.monitor = new FrequentSetMonitor(context, prober, tiers, watches);
-    this.nextAnnouncementNanos = context.nanoTime();
-    this.activeUntilNanos = context.nanoTime();
+            directory,
+            dispatcher,
+            publisher,
+            new VectorStore(context, store),
+            this::refuseDemand);
+    monitor = new FrequentSetMonitor(context, directory, dispatcher, tiers);
+    sources = new QuerySources(context, directory, dispatcher, prober, publisher, tiers);
+    nextAnnouncementNanos = context.nanoTime();
+    activeUntilNanos = context.nanoTime();
+    nextPassNanos = context.nanoTime();
   }
 
-  void start() {
-    children.setListener(this);
-    checkpointer.restore();
+  void start(ClusterStateStore store, ClusterStateStore.LeaderState state) {
+    updateMembership(state);
+    tiers.restoreTiers(store);
     runMaintenance();
   }
 
-  /** Ends the session and returns the requests that it has not answered. */
-  List<ClientRequest> close() {
+  /**
+   * Keeps the tiers, and starts the open requests again, because an answer covers one membership.
+   */
+  void updateMembership(ClusterStateStore.LeaderState state) {
+    Set<Site> previousSites = new LinkedHashSet<>(directory.getSites());
+    directory.updateMembership(state);
+    publisher.updateMembership(state, previousSites);
+    uncertainSites = SiteDirectory.listNames(publisher.getUncertainSites(), _ -> true);
+    if (!previousSites.equals(Set.copyOf(directory.getSites()))) {
+      tiers.updateSites();
+      monitor.reset();
+      watches.forEach(ThresholdWatch::forgetAnswer);
+      directory.getSites().forEach(previousSites::remove);
+      previousSites.forEach(dispatcher::removeSite);
+      previousSites.forEach(prober::removeSite);
+    }
+    directory.getSites().forEach(prober::markChanged);
+    executions.forEach(Execution::close);
+    executions.replaceAll(execution -> execution.getRequest().createExecution(sources));
+    children.setListener(this);
+    scheduleAdvance();
+  }
+
+  /** Ends the term, and fails its requests and watches. */
+  void close(BordermineException error) {
     closed = true;
     children.setListener(null);
+    dispatcher.forgetCalls();
     tiers.close();
-    context.dispatcher().cancelAll();
-    return executions.stream()
-        .map(execution -> execution.request)
-        .filter(request -> !request.isFinished())
-        .toList();
+    executions.forEach(Execution::close);
+    executions.forEach(execution -> execution.getRequest().fail(error));
+    watches.forEach(watch -> watch.fail(error));
   }
 
-  boolean isClosed() {
-    return closed;
+  /** Returns the sites that must report before anything is published. Any thread may call it. */
+  List<String> getUncertainSites() {
+    return uncertainSites;
   }
 
-  /** Any thread may call it. */
-  boolean isCutCertain() {
-    return cutCertain;
-  }
-
-  SessionContext getContext() {
-    return context;
-  }
-
-  Prober getProber() {
-    return prober;
-  }
-
-  CutPublisher getPublisher() {
-    return publisher;
-  }
-
-  TierSet getTiers() {
-    return tiers;
-  }
-
-  FrequentSetMonitor getMonitor() {
-    return monitor;
-  }
-
-  int getRequestCount() {
-    return executions.size();
+  EngineStatus getStatus() {
+    return StatusReport.create(sources, executions.size(), monitor.describeSets());
   }
 
   void submit(ClientRequest request) {
-    executions.add(request.createExecution(this));
+    executions.add(request.createExecution(sources));
     scheduleAdvance();
+  }
+
+  void addWatch(ThresholdWatch watch) {
+    watches.add(watch);
+    watch.startRequestIfDue(sources, monitor).ifPresent(this::submit);
+  }
+
+  private void refuseDemand(Demand demand, BordermineException error) {
+    executions.stream()
+        .filter(execution -> execution.getDemand().equals(Optional.of(demand)))
+        .forEach(execution -> execution.getRequest().fail(error));
   }
 
   private boolean isActive() {
@@ -151,32 +173,37 @@ final class LeaderSession implements ChildRegistry.Listener {
   private void scheduleAdvance() {
     if (!advanceScheduled) {
       advanceScheduled = true;
-      context.loop().execute(this::advance);
+      context
+          .loop()
+          .schedule(
+              Duration.ofNanos(Math.max(0, nextPassNanos - context.nanoTime())), this::advance);
     }
   }
 
   private void advance() {
     advanceScheduled = false;
+    nextPassNanos = context.nanoTime() + PASS_INTERVAL_NANOS_PER_SITE * directory.getSites().size();
     if (closed) {
       return;
     }
     if (executions.stream().anyMatch(Execution::isInteractive)) {
+      // Each batch has to be counted once anyway, and the next query then waits only for its probe.
       idleRefresh = false;
-      activeUntilNanos = context.nanoTime() + ACTIVE_PERIOD.toNanos();
+      activeUntilNanos = context.nanoTime() + context.tuning().activePeriod().toNanos();
     }
     publisher.resolveUncertainSites();
-    cutCertain = publisher.isCertain();
-    tiers.collectResults();
-    // Queries come before refreshes, so that a new tier answers them at the cut where it is exact.
+    uncertainSites = SiteDirectory.listNames(publisher.getUncertainSites(), _ -> true);
+    tiers.collectProgress();
     advanceExecutions();
+    tiers.advance(
+        executions.stream()
+            .flatMap(execution -> execution.getDemand().stream())
+            .distinct()
+            .toList(),
+        this::isFollowingCommits);
     prober.startRequestedRound();
-    if (isActive() || !publisher.isCertain()) {
+    if (isActive() || !publisher.isCertain() || dispatcher.hasOpenCalls()) {
       prober.probeChangedSites();
-    }
-    if (isActive()) {
-      tiers.getTiers().stream()
-          .filter(this::isFollowingCommits)
-          .forEach(tier -> tier.refreshStaleSites(prober));
     }
     scheduleTickIfBusy();
   }
@@ -184,29 +211,20 @@ final class LeaderSession implements ChildRegistry.Listener {
   private void advanceExecutions() {
     for (Execution execution : List.copyOf(executions)) {
       execution.failIfTimedOut();
-      if (!execution.request.isFinished() && publisher.isCertain() && checkpointer.isRestored()) {
+      if (!execution.getRequest().isFinished() && publisher.isCertain()) {
         execution.advance();
       }
-      if (execution.request.isFinished()) {
-        execution.cancelCalls();
+      if (execution.getRequest().isFinished()) {
+        execution.close();
         executions.remove(execution);
       }
     }
     prober.cancelRoundsBefore(
-        executions.isEmpty() ? Long.MAX_VALUE : executions.getFirst().probeRound);
-    for (Expansion expansion : tiers.getExpansions()) {
-      // Growth is completed in any case, because the next query would start it again.
-      if (!expansion.getGoal().background()
-          && expansion.getReplacedTier() == null
-          && executions.stream()
-              .noneMatch(execution -> execution.getAwaitedExpansion() == expansion)) {
-        expansion.cancel();
-      }
-    }
+        executions.isEmpty() ? Long.MAX_VALUE : executions.getFirst().getProbeRound());
   }
 
   private void scheduleTickIfBusy() {
-    if (!tickScheduled && (!executions.isEmpty() || context.dispatcher().hasOpenCalls())) {
+    if (!tickScheduled && (!executions.isEmpty() || dispatcher.hasOpenCalls())) {
       tickScheduled = true;
       context
           .loop()
@@ -214,7 +232,7 @@ final class LeaderSession implements ChildRegistry.Listener {
               BUSY_TICK,
               () -> {
                 tickScheduled = false;
-                context.dispatcher().sendDueRequests();
+                dispatcher.sendDueRequests();
                 scheduleAdvance();
               });
     }
@@ -225,32 +243,26 @@ final class LeaderSession implements ChildRegistry.Listener {
       return;
     }
     context.loop().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
-    if (!checkpointer.isRestored()) {
-      return;
-    }
-    if (context.nanoTime() - activeUntilNanos > IDLE_REFRESH_INTERVAL.toNanos()) {
+    if (context.hasElapsed(activeUntilNanos, IDLE_REFRESH_INTERVAL)) {
       idleRefresh = true;
-      activeUntilNanos = context.nanoTime() + SiteDirectory.UNREACHABLE_SILENCE.toNanos();
+      activeUntilNanos = context.nanoTime() + Site.UNREACHABLE_SILENCE.toNanos();
     }
-    if (isActive()) {
-      tiers.getTiers().forEach(tier -> tier.observeCurrentCut(prober.getVerifiedCut()));
+    tiers.runMaintenance();
+    watches.removeIf(ThresholdWatch::isCancelled);
+    if (tiers.isRestored()) {
+      monitor.advance(
+          watches.stream().map(ThresholdWatch::getDemand).toList(), this::isFollowingCommits);
+      watches.forEach(watch -> watch.startRequestIfDue(sources, monitor).ifPresent(this::submit));
+      if (monitor.isMonitoring() || !watches.isEmpty() || directory.hasUnverifiedLoad()) {
+        prober.probeChangedSites();
+      }
+      announcePlans();
     }
-
-    maintenance.run();
-    monitor.advance(this::isFollowingCommits);
-    checkpointer.saveIfDue();
-    announcePlans();
     scheduleAdvance();
   }
 
   private void announcePlans() {
-    ActivePlans plans =
-        ActivePlans.newBuilder()
-            .addAllVersions(
-                tiers.streamActivePlans().map(plan -> plan.getPlan().getVersion()).toList())
-            .addAllPendingVersions(
-                tiers.streamPendingPlans().map(plan -> plan.getPlan().getVersion()).toList())
-            .build();
+    ActivePlans plans = tiers.describePlans();
     if (!plans.equals(announcedPlans) || context.nanoTime() >= nextAnnouncementNanos) {
       announcedPlans = plans;
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
@@ -263,38 +275,27 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   @Override
   public void onCopyChanged(SiteCopy copy) {
-    int site = context.sites().findIndex(copy.status().getSite());
-    if (site >= 0) {
-      context.sites().invalidateCopies(site);
-      prober.markChanged(site);
-      scheduleAdvance();
-    }
+    directory
+        .findSite(copy.status().getSite())
+        .ifPresent(site -> {
+          prober.markChanged(site);
+
+          scheduleAdvance();
+        });
   }
 
   @Override
   public void onReply(Reply reply) {
-    context.dispatcher().findCall(reply.getRequestId()).ifPresent(call -> call.onReply(reply));
+    dispatcher.deliverReply(reply);
   }
 
   @Override
   public void onRefusal(Refusal refusal) {
-    context
-        .dispatcher()
-        .findCall(refusal.getRequestId())
-        .ifPresent(call -> call.onRefusal(refusal));
+    dispatcher.deliverRefusal(refusal);
   }
 
   @Override
   public void onMissingPlan(ChildLink link, long version, List<Long> knownVersions) {
-    link.sendBulk(
-        Stream.concat(tiers.streamActivePlans(), tiers.streamPendingPlans())
-            .filter(plan -> plan.getPlan().getVersion() == version)
-            .findFirst()
-            .map(plan -> plan.getChainMessage(knownVersions))
-            .orElseGet(() ->
-                DownstreamMessage.newBuilder()
-                    .setPlanChain(PlanChain.newBuilder().setVersion(version))
-                    .build()
-                    .toByteArray()));
+    link.sendBulk(tiers.createChainMessage(version, knownVersions));
   }
 }

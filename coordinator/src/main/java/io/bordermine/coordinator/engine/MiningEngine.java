@@ -3,7 +3,16 @@ package io.bordermine.coordinator.engine;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.queries.ClientRequest;
+import io.bordermine.coordinator.engine.queries.Execution;
+import io.bordermine.coordinator.engine.queries.LookupExecution;
+import io.bordermine.coordinator.engine.queries.QueryExecution;
+import io.bordermine.coordinator.engine.queries.QuerySources;
+import io.bordermine.coordinator.engine.queries.ThresholdWatch;
+import io.bordermine.coordinator.engine.sites.EpochVerifier;
+import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
@@ -14,10 +23,7 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -31,7 +37,7 @@ public final class MiningEngine implements QueryEngine {
   private final EngineMetrics metrics;
   private final ChildRegistry children;
   private final EpochVerifier epochs;
-  private final Set<ThresholdWatch> watches = new LinkedHashSet<>();
+  private long term;
   private volatile @Nullable LeaderSession session;
 
   public MiningEngine(
@@ -62,26 +68,28 @@ public final class MiningEngine implements QueryEngine {
         new ClusterStateStore.Listener() {
           @Override
           public void onLeading(ClusterStateStore.LeaderState state) {
-            List<ClientRequest> openRequests = closeSession();
+            if (state.term() != term) {
+              closeSession();
+            }
             epochs.updateMembership(state);
-            session =
-                new LeaderSession(
-                    runtime, settings, metrics, children, epochs, store, state, watches);
-            session.start();
-            openRequests.forEach(session::submit);
+            if (session == null) {
+              term = state.term();
+              session = new LeaderSession(runtime, settings, metrics, children, epochs, store);
+              session.start(store, state);
+            } else {
+              session.updateMembership(state);
+            }
           }
 
           @Override
           public void onFollowing() {
-            epochs.endTerm();
-            closeSession().forEach(request -> request.fail(createNotLeadingError()));
-            List.copyOf(watches).forEach(watch -> watch.fail(createNotLeadingError()));
+            closeSession();
           }
         });
   }
 
   private void reportCopies() {
-    long oldestNanos = runtime.loop().nanoTime() - SiteDirectory.UNREACHABLE_SILENCE.toNanos();
+    long oldestNanos = runtime.loop().nanoTime() - Site.UNREACHABLE_SILENCE.toNanos();
     store.reportCopies(
         children
             .streamCopies()
@@ -94,8 +102,11 @@ public final class MiningEngine implements QueryEngine {
   /** Returns why this coordinator leads but cannot answer yet. Any thread may call it. */
   public Optional<String> findProblem() {
     return Optional.ofNullable(session)
-        .filter(leader -> !leader.isCutCertain())
-        .map(_ -> "waiting for every site to confirm the published cut; see /v1/status");
+        .map(LeaderSession::getUncertainSites)
+        .filter(sites -> !sites.isEmpty())
+        .map(sites ->
+            "waiting for every site to confirm the published cut, such as %s. %s"
+                .formatted(sites.getFirst(), ClusterStateStore.UNCERTAIN_SITE_REMEDY));
   }
 
   private static BordermineException createNotLeadingError() {
@@ -103,10 +114,13 @@ public final class MiningEngine implements QueryEngine {
         ErrorCode.UNAVAILABLE, "this coordinator does not lead; repeat the request");
   }
 
-  private List<ClientRequest> closeSession() {
-    List<ClientRequest> openRequests = session == null ? List.of() : session.close();
+  private void closeSession() {
+    epochs.endTerm();
+    LeaderSession closing = session;
     session = null;
-    return openRequests;
+    if (closing != null) {
+      closing.close(createNotLeadingError());
+    }
   }
 
   @Override
@@ -114,25 +128,26 @@ public final class MiningEngine implements QueryEngine {
     return submit(
         query.timeout(),
         listener::onError,
-        (leader, request) -> new QueryExecution(leader, request, query, listener::onAnswer));
+        (sources, request) -> new QueryExecution(sources, request, query, listener::onAnswer));
   }
 
   @Override
-  public Cancellable watchThreshold(Threshold threshold, Listener listener) {
-    ThresholdWatch watch = new ThresholdWatch(this, watches, threshold, listener);
-    runtime.loop().execute(watch::start);
+  public Cancellable watchThreshold(
+      Threshold threshold, AllowLag allowLag, Scope scope, Listener listener) {
+    ThresholdWatch watch = new ThresholdWatch(threshold, allowLag, scope, listener);
+    runAsLeader(leader -> leader.addWatch(watch), watch::fail);
     return () -> runtime.loop().execute(watch::cancel);
   }
 
   @Override
-  public CompletableFuture<ItemsetCounts> countItemsets(
-      List<List<String>> itemsets, Duration timeout) {
+  public CompletableFuture<ItemsetCounts> countItemsets(CountRequest countRequest) {
     CompletableFuture<ItemsetCounts> future = new CompletableFuture<>();
     Cancellable lookup =
         submit(
-            timeout,
+            countRequest.timeout(),
             future::completeExceptionally,
-            (leader, request) -> new LookupExecution(leader, request, itemsets, future::complete));
+            (sources, request) ->
+                new LookupExecution(sources, request, countRequest, future::complete));
     runtime.loop().whenComplete(future, _ -> {}, _ -> lookup.cancel());
     return future;
   }
@@ -144,26 +159,26 @@ public final class MiningEngine implements QueryEngine {
           if (session == null) {
             throw createNotLeadingError();
           }
-          return StatusReport.create(session);
+          return session.getStatus();
         },
         runtime.loop());
   }
 
-  Cancellable submit(
+  private Cancellable submit(
       Duration timeout,
       Consumer<BordermineException> onError,
-      BiFunction<LeaderSession, ClientRequest, Execution> executionFactory) {
+      BiFunction<QuerySources, ClientRequest, Execution> executionFactory) {
     ClientRequest request =
         new ClientRequest(runtime.loop().nanoTime(), timeout, onError, executionFactory);
+    runAsLeader(leader -> leader.submit(request), request::fail);
+    return request::finish;
+  }
+
+  private void runAsLeader(Consumer<LeaderSession> action, Consumer<BordermineException> onError) {
     runtime
         .loop()
-        .execute(() -> {
-          if (session == null) {
-            request.fail(createNotLeadingError());
-          } else {
-            session.submit(request);
-          }
-        });
-    return request::finish;
+        .execute(() ->
+            Optional.ofNullable(session)
+                .ifPresentOrElse(action, () -> onError.accept(createNotLeadingError())));
   }
 }

@@ -1,90 +1,87 @@
 package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.EngineStatus;
-import io.bordermine.coordinator.EngineStatus.NodeStatus;
-import io.bordermine.coordinator.EngineStatus.SiteHealth;
-import io.bordermine.coordinator.EngineStatus.SiteStatus;
-import io.bordermine.coordinator.EngineStatus.TierStatus;
-import io.bordermine.core.SitePosition;
-import java.util.ArrayList;
+import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.coordinator.engine.queries.QuerySources;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.tiers.Tier;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
-/** Describes a session for operators. */
+/** Describes the leader's state for operators. */
 final class StatusReport {
   private StatusReport() {}
 
-  static EngineStatus create(LeaderSession session) {
-    SiteDirectory sites = session.getContext().sites();
-    List<TierStatus> tiers = new ArrayList<>();
-    for (Tier tier : session.getTiers().getTiers()) {
-      tiers.add(
-          new TierStatus(
-              tier.getFloor().support(),
-              tier.size() - 1,
-              tier.getCounts().getExcesses().estimateSize(),
-              true));
-    }
-    for (Expansion expansion : session.getTiers().getExpansions()) {
-      tiers.add(
-          new TierStatus(
-              expansion.getGoal().floor().support(),
-              expansion.getPlansInUse().getLast().getPlan().size() - 1,
-              0,
-              false));
-    }
-    CutPublisher publisher = session.getPublisher();
+  static EngineStatus create(
+      QuerySources sources, int requestCount, List<EngineStatus.FrequentSetStatus> sets) {
     return new EngineStatus(
-        sites.getMembership(),
-        sites.toCut(publisher.getPublished()),
-        publisher.getCutTimeMillis(),
-        session.getRequestCount(),
-        tiers,
-        session.getMonitor().describeSets(),
-        IntStream.range(0, sites.size()).mapToObj(site -> describeSite(session, site)).toList());
+        sources.directory().getMembership(),
+        sources.publisher().getPublished(),
+        sources.publisher().getCutTimeMillis(),
+        requestCount,
+        sources.tiers().getTiers().stream()
+            .map(StatusReport::describeTier)
+            .sorted(
+                Comparator.comparing((EngineStatus.TierStatus tier) -> !tier.ready())
+                    .thenComparingInt(EngineStatus.TierStatus::trackedItemsetCount))
+            .toList(),
+        sets,
+        sources.directory().getSites().stream().map(site -> describeSite(sources, site)).toList());
   }
 
-  private static SiteStatus describeSite(LeaderSession session, int site) {
-    SiteDirectory sites = session.getContext().sites();
-    List<NodeStatus> copies = sites.describeCopies(site);
-    SitePosition latest =
-        SitePosition.max(session.getProber().getVerified(site), sites.getReportedPosition(site));
-    boolean epochVerified = sites.isEpochVerified(site);
-    if (sites.isUnreachable(site)) {
-      String reason =
-          copies.isEmpty()
-              ? "no copy has connected"
-              : copies.stream()
-                  .map(StatusReport::describeProblem)
-                  .collect(Collectors.joining("; "));
-      if (!epochVerified) {
-        reason +=
-            "; waiting for nodes %s to report their epochs"
-                .formatted(sites.getMembership().members().get(site).nodes());
-      }
-      return new SiteStatus(
-          sites.getName(site), SiteHealth.UNREACHABLE, latest, reason, epochVerified, copies);
-    }
+  private static EngineStatus.TierStatus describeTier(Tier tier) {
+    return new EngineStatus.TierStatus(
+        Floor.below(tier.getSupport()),
+        tier.getCounts().getPlan().getPlan().size() - 1,
+        Math.clamp(
+            tier.getStatistics().map(TierStatistics::candidateCount).orElse(0L).longValue(),
+            0,
+            Integer.MAX_VALUE),
+        tier.isServing());
+  }
+
+  private static EngineStatus.SiteStatus describeSite(QuerySources sources, Site site) {
+    List<EngineStatus.NodeStatus> copies =
+        site.getCopies().stream()
+            .map(copy ->
+                new EngineStatus.NodeStatus(
+                    copy.status(),
+                    copy.isConnected(),
+                    site.isServing(copy),
+                    TimeUnit.NANOSECONDS.toMillis(
+                        sources.context().nanoTime() - copy.heardNanos())))
+            .toList();
     String reason =
-        session
-            .getContext()
-            .dispatcher()
-            .describeLateRequest(site)
-            .orElse(
-                session.getPublisher().isUncertain(site)
-                    ? "the restarted coordinator waits for the site to commit the end of its log"
-                    : "");
-    return new SiteStatus(
-        sites.getName(site),
-        reason.isEmpty() ? SiteHealth.HEALTHY : SiteHealth.SLOW,
-        latest,
-        reason,
-        epochVerified,
-        copies);
+        site.isUnreachable()
+            ? describeOutage(site, copies)
+            : sources
+                .dispatcher()
+                .describeLateRequest(site)
+                .orElse(
+                    sources.publisher().isUncertain(site)
+                        ? "the restarted coordinator waits for the site to commit the end of its log"
+                        : "");
+    EngineStatus.SiteHealth health =
+        site.isUnreachable()
+            ? EngineStatus.SiteHealth.UNREACHABLE
+            : reason.isEmpty() ? EngineStatus.SiteHealth.HEALTHY : EngineStatus.SiteHealth.SLOW;
+    return new EngineStatus.SiteStatus(
+        site.getName(), health, site.getLatestPosition(), reason, site.isEpochVerified(), copies);
   }
 
-  private static String describeProblem(NodeStatus copy) {
+  private static String describeOutage(Site site, List<EngineStatus.NodeStatus> copies) {
+    return (copies.isEmpty()
+            ? "no copy has connected"
+            : copies.stream().map(StatusReport::describeProblem).collect(Collectors.joining("; ")))
+        + (site.isEpochVerified()
+            ? ""
+            : "; waiting for nodes %s to report their epochs".formatted(site.getMember().nodes()));
+  }
+
+  private static String describeProblem(EngineStatus.NodeStatus copy) {
     return copy.node()
         + ": "
         + (copy.problem().isEmpty()

@@ -1,10 +1,6 @@
 /**
- * The coordinator's half of the mining protocol. {@link
- * io.bordermine.coordinator.engine.MiningEngine} is the entry point.
- *
- * <p>A query probes every site for its committed position, waits until a tier has counted up to
- * those positions, and is exact if the tier bounds all untracked itemsets below its threshold.
- * Otherwise it waits for an expansion. All state is confined to the event loop; workers see only
- * snapshots, or a tier that an expansion owns.
+ * The mining engine. Its packages depend on each other in this order: {@code context}, {@code
+ * sites}, {@code counts}, {@code prediction}, {@code storage}, {@code policy}, {@code tiers},
+ * {@code monitor} and {@code queries}. This package connects them.
  */
 package io.bordermine.coordinator.engine;

@@ -22,9 +22,12 @@ public record CountChanges(
         .putAllItemExcesses(itemExcesses);
   }
 
-  /** Adds the item excesses to {@code sums}, and removes the sums that become 0. */
-  public void addItemExcessesTo(Map<String, Long> sums) {
+  /**
+   * Adds {@code sign} times the item excesses to {@code sums}, and removes the sums that become 0.
+   */
+  public void addItemExcessesTo(Map<String, Long> sums, int sign) {
     itemExcesses.forEach((item, excess) ->
-        sums.merge(item, excess, (first, second) -> first + second == 0 ? null : first + second));
+        sums.merge(
+            item, sign * excess, (first, second) -> first + second == 0 ? null : first + second));
   }
 }

@@ -64,7 +64,7 @@ public final class ReplySum {
           LongArrays.ensureCapacity(counts, Math.toIntExact(added.keys()[added.size() - 1] + 1));
       added.addTo(counts);
     }
-    changes.addItemExcessesTo(itemExcesses);
+    changes.addItemExcessesTo(itemExcesses, 1);
   }
 
   /** Stores {@code sum} if its rank is free; otherwise removes and returns the stored vector. */

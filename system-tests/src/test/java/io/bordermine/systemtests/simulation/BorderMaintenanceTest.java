@@ -118,7 +118,7 @@ class BorderMaintenanceTest extends SimulatedClusterTest {
   }
 
   @Test
-  void refusalSuggestsTheThresholdOfATierInService() {
+  void refusalSuggestsTheLowestThresholdThatFits() {
     startCluster(
         SimulatedCluster.Shape.createFlat(1)
             .withEngine(new EngineSettings(false, 100, 400, 10_000, 0.75)));
@@ -126,7 +126,8 @@ class BorderMaintenanceTest extends SimulatedClusterTest {
     assertEquals(3, client.queryCounts("0.1").size());
     BordermineException error =
         assertThrows(BordermineException.class, () -> client.queryCounts("0.01"));
-    assertTrue(error.toString().contains("minCount 6 (minSupport 6%) would fit"), error.toString());
+    assertTrue(error.toString().contains("minCount 2 (minSupport 2%) would fit"), error.toString());
+    assertEquals(3, client.queryCounts("0.02").size());
   }
 
   @Test

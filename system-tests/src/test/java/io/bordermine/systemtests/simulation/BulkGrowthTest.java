@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** A tier grows for a new item while the sites receive that item in large batches. */
 class BulkGrowthTest extends SimulatedClusterTest {
   private static final String POLLS = "bordermine.polled.itemsets";
-  private static final String STEPS = "bordermine.expansion.steps";
+
   private static final String REFRESHES = "bordermine.site.refreshes";
 
   @BeforeEach
@@ -31,30 +31,33 @@ class BulkGrowthTest extends SimulatedClusterTest {
   }
 
   @Test
-  void growthStartsAfterTheBulkRefreshesInProgress() {
-    long stepCount = cluster.sumCounter(STEPS);
-    dropRequests(Request::hasRefresh);
+  void growthWaitsForARefreshInProgressAndSendsNoBatchTwice() {
+    long refreshCount = cluster.sumCounter(REFRESHES);
+    dropRequests(Request::hasAdvance);
     AnswerStream query = insertNewItemAndQuery();
     client.insertBatch(1, "21000x tea");
     dropRequests(
-        request -> request.hasRefresh() && request.getRanges(0).getSite().equals("site-001"));
+        request -> request.hasAdvance() && request.getRanges(0).getSite().equals("site-001"));
     runSeconds(2);
-    assertEquals(stepCount, cluster.sumCounter(STEPS));
+    assertFalse(query.hasEnded());
+
     dropRequests(_ -> false);
     cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
     assertEquals(42_000, query.getCounts().get("tea"));
+    assertEquals(refreshCount + 2, cluster.sumCounter(REFRESHES));
   }
 
   @Test
-  void stalledGrowthDefersBulkRefreshesForALimitedTime() {
-    dropRequests(Request::hasExpand);
+  void stalledGrowthDelaysNeitherRefreshesNorOtherQueries() {
+    dropRequests(request -> request.getAdvance().getPrepareOnly());
     AnswerStream query = insertNewItemAndQuery();
     long refreshCount = cluster.sumCounter(REFRESHES);
     client.insertBatch(1, "21000x rye");
     runSeconds(2);
-    assertEquals(refreshCount, cluster.sumCounter(REFRESHES));
+    assertEquals(refreshCount + 1, cluster.sumCounter(REFRESHES));
     assertEquals(61_000, client.queryCounts("0.5").get("rye"));
     assertFalse(query.hasEnded());
+
     dropRequests(_ -> false);
     cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
     assertEquals(21_000, query.getCounts().get("tea"));

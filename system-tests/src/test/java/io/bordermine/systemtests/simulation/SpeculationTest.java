@@ -65,8 +65,8 @@ class SpeculationTest extends SimulatedClusterTest {
         SimulatedCluster.Shape.createFlat(2)
             .withEngine(new EngineSettings(false, 10_000, 40_000, 10, 0.75)));
     client.insertBatch(0, "200x a / 200x b / 200x c / 200x d / 200x e / 200x f");
-    // At quota 0, these 15 pairs exceed maxReportedCandidates.
-    client.insertBatch(1, "1x a b c d e f");
+    // This site is too small to be sampled, and its 15 pairs exceed maxReportedCandidates.
+    client.insertBatch(1, "20x a b c d e f");
     assertEquals(6, client.queryCounts("0.1").size());
     assertNotEquals(
         0, cluster.sumCounter("bordermine.cross.site.refusals", "reason", "too_many_candidates"));

@@ -1,0 +1,31 @@
+package io.bordermine.coordinator.engine.context;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The engine's counters. */
+public record EngineMetrics(
+    Counter polledItemsets,
+    Counter reportedCandidates,
+    Counter expansionSteps,
+    Counter tierConstructions,
+    Counter tierEvictions,
+    Counter siteRefreshes,
+    Counter driftSummaries,
+    Counter driftStepSelections,
+    Counter repeatedRequests,
+    Counter replyBytes) {
+  public static EngineMetrics register(MeterRegistry registry) {
+    return new EngineMetrics(
+        registry.counter("bordermine.polled.itemsets"),
+        registry.counter("bordermine.reported.candidates"),
+        registry.counter("bordermine.expansion.steps"),
+        registry.counter("bordermine.tier.constructions"),
+        registry.counter("bordermine.tier.evictions"),
+        registry.counter("bordermine.site.refreshes"),
+        registry.counter("bordermine.drift.summaries"),
+        registry.counter("bordermine.drift.step.selections"),
+        registry.counter("bordermine.repeated.requests"),
+        registry.counter("bordermine.reply.received.bytes"));
+  }
+}

@@ -1,0 +1,166 @@
+package io.bordermine.coordinator.engine.counts;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the itemsets that the settled version does not track. Each has a subset that is a
+ * candidate, or is tracked but not expanded.
+ */
+final class CandidateSearch {
+  private final CountSums sums;
+  private final TierLayout layout;
+  private final Plan plan;
+  private final PlanVersion settled;
+  private final long[] counts;
+  private final long quotaSum;
+  private final long maxSurplus;
+
+  /** Only higher bounds are of interest. */
+  private long cutoff;
+
+  /** Receives a join with its bound. */
+  private interface JoinVisitor {
+    void accept(int parent, int item, long bound);
+  }
+
+  private CandidateSearch(
+      CountSums sums, TierLayout layout, long[] counts, long quotaSum, long maxSurplus) {
+    this.sums = sums;
+    this.layout = layout;
+    this.plan = layout.plan();
+    this.settled = layout.settled();
+    this.counts = counts;
+    this.quotaSum = quotaSum;
+    this.maxSurplus = maxSurplus;
+  }
+
+  /** Returns a search whose bounds hold. */
+  static CandidateSearch createSound(CountSums sums, TierLayout layout, long[] upperBounds) {
+    return new CandidateSearch(
+        sums, layout, upperBounds, layout.quotaSum(), layout.absent().computeMaxSurplus());
+  }
+
+  /** Returns a search that leaves out the absent sites' widths, which no poll can reduce. */
+  static CandidateSearch createWithoutWidths(
+      CountSums sums, TierLayout layout, long[] lowerBounds) {
+    return new CandidateSearch(sums, layout, lowerBounds, layout.getPresentQuotaSum(), 0);
+  }
+
+  /** Returns the highest bound. */
+  long computeBound() {
+    if (settled.isEmpty()) {
+      // Some sites have not reported their excesses yet.
+      return layout.basketCount();
+    }
+    cutoff = sumItemCaps().values().stream().reduce(quotaSum, Math::max);
+    // A step in progress has polled these at some sites, which then have no quota for them.
+    long waitingQuotaSum = quotaSum - layout.newestQuotaSum();
+    for (int index = settled.size(); index < plan.size(); index++) {
+      int parent = plan.getParent(index);
+      int item = plan.getItem(index);
+      long cap = waitingQuotaSum + sums.totals[index];
+      if (parent == Plan.ROOT) {
+        String name = plan.getItemNames().get(item);
+        cutoff =
+            Math.max(
+                cutoff,
+                cap
+                    + sums.itemExcesses.getOrDefault(name, 0L)
+                    + layout.absent().getItemExcesses().getOrDefault(name, 0L));
+      } else if (settled.isExpanded(parent)) {
+        cutoff = Math.max(cutoff, boundJoin(parent, item, cap + sumExcesses(parent, item)));
+      }
+    }
+    for (int index = 1; index < settled.size(); index++) {
+      if (counts[index] > cutoff
+          && (cutoff < quotaSum + maxSurplus || !settled.isExpanded(index))
+          && !isLeaf(index)) {
+        // The joins of an expanded itemset that no site names stay within the quotas and surpluses.
+        cutoff =
+            settled.isExpanded(index)
+                ? Math.min(counts[index], quotaSum + maxSurplus)
+                : counts[index];
+      }
+    }
+    visitNamedJoins((_, _, bound) -> cutoff = bound);
+    return Math.min(cutoff, layout.basketCount());
+  }
+
+  /** Returns the untracked items that some site names, with their bounds. */
+  Map<String, Long> sumItemCaps() {
+    Map<String, Long> caps = new HashMap<>(sums.itemExcesses);
+    layout
+        .absent()
+        .getItemExcesses()
+        .forEach((name, excess) -> caps.merge(name, excess, Long::sum));
+    if (layout.absent().getBasketCount() > 0) {
+      settled.removeTrackedItems(plan, caps.keySet());
+    }
+    caps.replaceAll((_, excess) -> quotaSum + excess);
+    return caps;
+  }
+
+  /** Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum. */
+  SparseVector selectJoins(long minBound) {
+    Long2LongOpenHashMap bounds = new Long2LongOpenHashMap();
+    cutoff = minBound - 1;
+    visitNamedJoins((parent, item, bound) -> bounds.put(Plan.createKey(parent, item), bound));
+    return CountSums.createVector(
+        new LongArrayList(bounds.keySet()), new LongArrayList(bounds.values()));
+  }
+
+  boolean isLeaf(int index) {
+    return layout.space().isLeaf(plan, plan.getParent(index), plan.getItem(index));
+  }
+
+  /** Visits the joins above the cutoff. One may come twice, the second time with its full bound. */
+  private void visitNamedJoins(JoinVisitor visitor) {
+    for (int index = 1; index < settled.size(); index++) {
+      if (quotaSum + maxSurplus + sums.excesses.getRowBound(index) > cutoff
+          && counts[index] > cutoff
+          && settled.isExpanded(index)) {
+        int parent = index;
+        sums.excesses.visitRow(
+            parent,
+            Math.max(1, cutoff + 1 - quotaSum - maxSurplus),
+            (item, sum) -> visitJoin(parent, item, sum, visitor));
+      }
+    }
+    for (long key : layout.absent().getExcesses().keys()) {
+      int parent = Plan.getKeyParent(key);
+      int item = Plan.getKeyItem(key);
+      visitJoin(parent, item, sumExcesses(parent, item), visitor);
+    }
+  }
+
+  private void visitJoin(int parent, int item, long excessSum, JoinVisitor visitor) {
+    long bound = boundJoin(parent, item, quotaSum + excessSum);
+    // An absent site still has an excess for a join that the others track.
+    if (bound > cutoff && !settled.isTracked(plan, parent, item)) {
+      visitor.accept(parent, item, bound);
+    }
+  }
+
+  private long sumExcesses(int parent, int item) {
+    SparseVector absent = layout.absent().getExcesses();
+    int offset = Arrays.binarySearch(absent.keys(), Plan.createKey(parent, item));
+    return sums.excesses.getSum(parent, item) + (offset < 0 ? 0 : absent.values()[offset]);
+  }
+
+  /** Returns 0 if the bound is of no interest, or if the settled version has no such join. */
+  private long boundJoin(int parent, int item, long capSum) {
+    int sibling =
+        capSum + maxSurplus > cutoff ? PlanMapping.findSibling(plan, parent, item) : Plan.ABSENT;
+    if (!settled.isExpanded(sibling)) {
+      return 0;
+    }
+    long surplus = Math.min(maxSurplus, layout.absent().getSurplus(parent, sibling));
+    return Math.min(capSum + surplus, Math.min(counts[parent], counts[sibling]));
+  }
+}

@@ -1,0 +1,121 @@
+package io.bordermine.coordinator.engine.counts;
+
+import io.bordermine.coordinator.routing.CountChanges;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.wire.Reply;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The sum of the sites' reports, each under its own plan version: a total covers the sites that
+ * track the itemset, and an excess sum those for which it is a candidate. Several threads may add
+ * at once; no other method may overlap with an addition.
+ */
+public final class CountSums {
+  private static final int STRIPE_BITS = 14;
+  private static final int EXPORTED_PART_SIZE = 1 << 20;
+
+  private final Object[] locks = Stream.generate(Object::new).limit(64).toArray();
+  final ExcessTable excesses;
+  final Map<String, Long> itemExcesses;
+  long[] totals;
+
+  public CountSums(int planSize) {
+    this(new long[0], new ExcessTable(), Map.of());
+    ensureCapacity(planSize);
+  }
+
+  private CountSums(long[] totals, ExcessTable excesses, Map<String, Long> itemExcesses) {
+    this.totals = totals;
+    this.excesses = excesses;
+    this.itemExcesses = new HashMap<>(itemExcesses);
+  }
+
+  public CountSums copy() {
+    return new CountSums(totals.clone(), excesses.copy(), itemExcesses);
+  }
+
+  public void ensureCapacity(int planSize) {
+    if (totals.length < planSize) {
+      // The headroom spares most growth steps a copy.
+      totals = Arrays.copyOf(totals, planSize + planSize / 32);
+      excesses.ensureCapacity(totals.length);
+    }
+  }
+
+  /** Adds {@code changes}, or subtracts them if {@code sign} is -1. */
+  public void add(CountChanges changes, int sign) {
+    long[] indexes = changes.counts().keys();
+    long[] counts = changes.counts().values();
+    long[] sums = totals;
+    for (int offset = 0; offset < indexes.length; ) {
+      long stripe = indexes[offset] >> STRIPE_BITS;
+      synchronized (locks[(int) stripe % locks.length]) {
+        for (; offset < indexes.length && indexes[offset] >> STRIPE_BITS == stripe; offset++) {
+          sums[(int) indexes[offset]] += sign * counts[offset];
+        }
+      }
+    }
+    excesses.add(changes.excesses(), sign);
+    synchronized (itemExcesses) {
+      changes.addItemExcessesTo(itemExcesses, sign);
+    }
+  }
+
+  /** Applies the reply with which a site has moved from version {@code base} to {@code target}. */
+  public void addAdvance(Plan tree, PlanVersion base, SiteState target, CountChanges reply) {
+    add(reply, 1);
+    if (!base.isEmpty() && base.size() < target.version().size()) {
+      add(derivePolledExcesses(tree, base, target.basketCount(), reply.counts()), -1);
+    }
+  }
+
+  /**
+   * An excess is a function of the count, so a site does not retract those of polled candidates.
+   */
+  private static CountChanges derivePolledExcesses(
+      Plan tree, PlanVersion base, long basketCount, SparseVector counts) {
+    long quota = base.getQuota(basketCount);
+    LongArrayList keys = new LongArrayList();
+    LongArrayList excesses = new LongArrayList();
+    Map<String, Long> itemExcesses = new HashMap<>();
+    int first = Arrays.binarySearch(counts.keys(), base.size());
+    for (int offset = first < 0 ? -first - 1 : first; offset < counts.size(); offset++) {
+      long excess = Plan.computeExcess(counts.values()[offset], quota);
+      int parent = tree.getParent((int) counts.keys()[offset]);
+      int item = tree.getItem((int) counts.keys()[offset]);
+      if (excess > 0 && parent == Plan.ROOT) {
+        itemExcesses.put(tree.getItemNames().get(item), excess);
+      } else if (excess > 0 && base.isJoin(tree, parent, item)) {
+        keys.add(Plan.createKey(parent, item));
+        excesses.add(excess);
+      }
+    }
+    return new CountChanges(SparseVector.EMPTY, createVector(keys, excesses), itemExcesses);
+  }
+
+  static SparseVector createVector(LongArrayList keys, LongArrayList values) {
+    LongArrays.quickSort(keys.elements(), values.elements(), 0, keys.size());
+    return new SparseVector(keys.toLongArray(), values.toLongArray());
+  }
+
+  /** Returns encoded parts that add up to these sums, and can be decoded in parallel. */
+  public List<Reply> encodeParts() {
+    List<Reply> parts = new ArrayList<>();
+    parts.add(
+        new CountChanges(SparseVector.fromDense(totals, 0), SparseVector.EMPTY, itemExcesses)
+            .encode()
+            .build());
+    excesses.exportParts(
+        EXPORTED_PART_SIZE,
+        part -> parts.add(new CountChanges(SparseVector.EMPTY, part, Map.of()).encode().build()));
+    return parts;
+  }
+}

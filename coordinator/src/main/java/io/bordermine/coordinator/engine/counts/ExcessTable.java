@@ -1,0 +1,182 @@
+package io.bordermine.coordinator.engine.counts;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The sum over all sites of each candidate's excess. Tiny sites report 100 million candidates, so
+ * an entry takes one {@code long}, and a copy shares its pages until they change. Several threads
+ * may add at once; no other method may overlap with an addition.
+ */
+public final class ExcessTable {
+  private static final int ROW_BITS = 4;
+  private static final int ROW_MASK = (1 << ROW_BITS) - 1;
+  private static final int ITEM_BITS = 24;
+  private static final int ITEM_MASK = (1 << ITEM_BITS) - 1;
+  private static final int KEY_BITS = ROW_BITS + ITEM_BITS;
+  private static final int KEY_MASK = (1 << KEY_BITS) - 1;
+  private static final long[] EMPTY_PAGE = new long[1];
+
+  /** An entry holds its item id plus 1, so that 0 marks a free slot. */
+  static final int MAX_ITEM_COUNT = ITEM_MASK;
+
+  private final Object[] locks = Stream.generate(Object::new).limit(256).toArray();
+
+  /** For 16 consecutive parents, an open-addressing table of signed sums above their keys. */
+  private long[][] pages = {};
+
+  /** The used slots of each page, with the sign bit set if another table may share the page. */
+  private int[] usedSlots = {};
+
+  /** For each parent, a value that none of its sums exceeds. It saturates. */
+  private int[] rowBounds = {};
+
+  /** Receives one candidate of a row. */
+  interface Visitor {
+    void accept(int item, long sum);
+  }
+
+  /** Makes room for the candidates of a plan with {@code planSize} itemsets. */
+  void ensureCapacity(int planSize) {
+    int pageCount = pages.length;
+    rowBounds = IntArrays.ensureCapacity(rowBounds, planSize);
+    pages = Arrays.copyOf(pages, (rowBounds.length >> ROW_BITS) + 1);
+    usedSlots = Arrays.copyOf(usedSlots, pages.length);
+    Arrays.fill(pages, pageCount, pages.length, EMPTY_PAGE);
+  }
+
+  ExcessTable copy() {
+    ExcessTable copy = new ExcessTable();
+    for (int page = 0; page < pages.length; page++) {
+      usedSlots[page] |= Integer.MIN_VALUE;
+    }
+    copy.pages = pages.clone();
+    copy.usedSlots = usedSlots.clone();
+    copy.rowBounds = rowBounds.clone();
+    return copy;
+  }
+
+  void add(SparseVector added, int sign) {
+    long[] keys = added.keys();
+    for (int offset = 0; offset < keys.length; ) {
+      int page = Plan.getKeyParent(keys[offset]) >> ROW_BITS;
+      synchronized (locks[page % locks.length]) {
+        if (usedSlots[page] < 0) {
+          usedSlots[page] &= Integer.MAX_VALUE;
+          pages[page] = pages[page].clone();
+        }
+        do {
+          addEntry(page, keys[offset], sign * added.values()[offset]);
+        } while (++offset < keys.length && Plan.getKeyParent(keys[offset]) >> ROW_BITS == page);
+      }
+    }
+  }
+
+  private void addEntry(int page, long candidateKey, long value) {
+    int parent = Plan.getKeyParent(candidateKey);
+    int key = createKey(parent, Plan.getKeyItem(candidateKey));
+    int slot = findSlot(pages[page], key);
+    if (pages[page][slot] == 0) {
+      if (4L * (usedSlots[page] + 1) > 3L * pages[page].length) {
+        rehashPage(page);
+        slot = findSlot(pages[page], key);
+      }
+      usedSlots[page]++;
+    }
+    long entry = (pages[page][slot] | key) + (value << KEY_BITS);
+    pages[page][slot] = entry;
+    rowBounds[parent] = Math.clamp(entry >> KEY_BITS, rowBounds[parent], Integer.MAX_VALUE);
+  }
+
+  /** Drops the sums that have become 0, and leaves half of the slots free. */
+  private void rehashPage(int page) {
+    int count = 0;
+    for (long entry : pages[page]) {
+      count += entry >> KEY_BITS != 0 ? 1 : 0;
+    }
+    long[] slots = new long[2 * count + 4];
+    for (long entry : pages[page]) {
+      if (entry >> KEY_BITS != 0) {
+        slots[findSlot(slots, (int) entry & KEY_MASK)] = entry;
+      }
+    }
+    pages[page] = slots;
+    usedSlots[page] = count;
+  }
+
+  private static int createKey(int parent, int item) {
+    return ((parent & ROW_MASK) << ITEM_BITS) | (item + 1);
+  }
+
+  private static int findSlot(long[] slots, int key) {
+    int slot = (int) ((Integer.toUnsignedLong(key * 0x9E3779B9) * slots.length) >>> Integer.SIZE);
+    while (slots[slot] != 0 && ((int) slots[slot] & KEY_MASK) != key) {
+      slot = slot + 1 == slots.length ? 0 : slot + 1;
+    }
+    return slot;
+  }
+
+  long getSum(int parent, int item) {
+    long[] slots = pages[parent >> ROW_BITS];
+    return slots[findSlot(slots, createKey(parent, item))] >> KEY_BITS;
+  }
+
+  /** Returns a value that no sum of {@code parent} exceeds. */
+  long getRowBound(int parent) {
+    int bound = rowBounds[parent];
+    return bound == Integer.MAX_VALUE ? Long.MAX_VALUE >> KEY_BITS : bound;
+  }
+
+  /** Visits, in no order, the sums of {@code parent} that reach the positive {@code minSum}. */
+  void visitRow(int parent, long minSum, Visitor visitor) {
+    long maximum = 0;
+    for (long entry : pages[parent >> ROW_BITS]) {
+      long sum = ((entry >> ITEM_BITS) & ROW_MASK) == (parent & ROW_MASK) ? entry >> KEY_BITS : 0;
+      maximum = Math.max(maximum, sum);
+      if (sum >= minSum) {
+        visitor.accept(((int) entry & ITEM_MASK) - 1, sum);
+      }
+    }
+    // Concurrent readers store the same value.
+    rowBounds[parent] = (int) Math.min(maximum, Integer.MAX_VALUE);
+  }
+
+  public long countEntries() {
+    return Arrays.stream(usedSlots).mapToLong(used -> used & Integer.MAX_VALUE).sum();
+  }
+
+  long getByteSize() {
+    return Arrays.stream(pages).mapToLong(page -> 24 + 8L * page.length).sum()
+        + 4L * rowBounds.length;
+  }
+
+  /** Passes all sums to {@code sink}, as vectors of about {@code partSize} entries. */
+  void exportParts(int partSize, Consumer<SparseVector> sink) {
+    LongArrayList keys = new LongArrayList();
+    LongArrayList sums = new LongArrayList();
+    for (int page = 0; page < pages.length; page++) {
+      int start = keys.size();
+      for (long entry : pages[page]) {
+        if (entry >> KEY_BITS != 0) {
+          keys.add(
+              Plan.createKey(
+                  (page << ROW_BITS) | (((int) entry >> ITEM_BITS) & ROW_MASK),
+                  ((int) entry & ITEM_MASK) - 1));
+          sums.add(entry >> KEY_BITS);
+        }
+      }
+      LongArrays.quickSort(keys.elements(), sums.elements(), start, keys.size());
+      if (keys.size() >= partSize || (page == pages.length - 1 && !keys.isEmpty())) {
+        sink.accept(new SparseVector(keys.toLongArray(), sums.toLongArray()));
+        keys.clear();
+        sums.clear();
+      }
+    }
+  }
+}

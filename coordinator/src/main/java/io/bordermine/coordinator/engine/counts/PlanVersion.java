@@ -1,0 +1,74 @@
+package io.bordermine.coordinator.engine.counts;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Set;
+
+/**
+ * What distinguishes one version of a plan chain. Its itemsets are a prefix of those of every later
+ * version, so the newest {@link Plan} provides the tree for all of them.
+ *
+ * @param ordinal the number of deltas from the empty plan
+ */
+public record PlanVersion(
+    long id, int ordinal, int size, double quotaSupport, int minQuota, BitSet expanded) {
+  public static final PlanVersion EMPTY = new PlanVersion(0, 0, 1, 0, 0, new BitSet());
+
+  PlanVersion extend(long newId, PlanDelta delta) {
+    BitSet newExpanded = (BitSet) expanded.clone();
+    Arrays.stream(delta.expandedIndexes()).forEach(newExpanded::set);
+    return new PlanVersion(
+        newId,
+        ordinal + 1,
+        size + delta.itemNames().size() + delta.candidateKeys().length,
+        delta.quotaSupport(),
+        delta.minQuota(),
+        BitSet.valueOf(newExpanded.toLongArray()));
+  }
+
+  public boolean isEmpty() {
+    return ordinal == 0;
+  }
+
+  public boolean isBefore(PlanVersion other) {
+    return ordinal < other.ordinal;
+  }
+
+  public long getQuota(long basketCount) {
+    return Plan.computeQuota(quotaSupport, minQuota, basketCount);
+  }
+
+  /**
+   * Returns whether this version joins {@code parent} with its sibling that ends in {@code item}.
+   */
+  boolean isJoin(Plan tree, int parent, int item) {
+    return expanded.get(parent) && isExpanded(tree.findChild(tree.getParent(parent), item));
+  }
+
+  boolean isTracked(Plan tree, int parent, int item) {
+    int index = tree.findChild(parent, item);
+    return index != Plan.ABSENT && index < size;
+  }
+
+  void removeTrackedItems(Plan tree, Set<String> names) {
+    for (int item = 0; isTracked(tree, Plan.ROOT, item); item++) {
+      names.remove(tree.getItemNames().get(item));
+    }
+  }
+
+  boolean isExpanded(int index) {
+    return index != Plan.ABSENT && expanded.get(index);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof PlanVersion version && version.id == id;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(id);
+  }
+}

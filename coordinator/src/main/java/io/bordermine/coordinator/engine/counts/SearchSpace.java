@@ -1,0 +1,58 @@
+package io.bordermine.coordinator.engine.counts;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanScope;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The itemsets that a tier is about.
+ *
+ * @param sites the ids of the sites; empty for all members
+ * @param maxLength longer itemsets are neither counted nor bounded
+ */
+public record SearchSpace(Set<String> sites, PlanScope scope, int maxLength) {
+  public static final SearchSpace DEFAULT =
+      new SearchSpace(Set.of(), PlanScope.ALL, Integer.MAX_VALUE);
+
+  /** Returns whether required items or a maximum length leave out some itemsets. */
+  public boolean isRestricted() {
+    return maxLength != Integer.MAX_VALUE || !scope.requiredItems().isEmpty();
+  }
+
+  /** Returns the space of the same baskets with all their itemsets. */
+  public SearchSpace removeRestriction() {
+    return isRestricted()
+        ? new SearchSpace(sites, scope.withRequiredItems(List.of()), Integer.MAX_VALUE)
+        : this;
+  }
+
+  /** Returns whether a result in this space contains the result in {@code other}. */
+  public boolean includes(SearchSpace other) {
+    return maxLength >= other.maxLength
+        && (scope.requiredItems().isEmpty()
+            || scope.requiredItems().equals(other.scope.requiredItems()))
+        && removeRestriction().equals(other.removeRestriction());
+  }
+
+  /**
+   * Returns whether the supersets of an itemset are outside the space. A required item is in every
+   * counted basket, so its supersets would only repeat the other itemsets.
+   */
+  public boolean isLeaf(int length, String lastItem) {
+    return length >= maxLength - scope.requiredItems().size()
+        || scope.requiredItems().contains(lastItem);
+  }
+
+  /** Returns the same for the itemset that adds {@code item} to the one at index {@code parent}. */
+  boolean isLeaf(Plan plan, int parent, int item) {
+    if (!isRestricted()) {
+      return false;
+    }
+    int length = 1;
+    for (int index = parent; index != Plan.ROOT; index = plan.getParent(index)) {
+      length++;
+    }
+    return isLeaf(length, plan.getItemNames().get(item));
+  }
+}

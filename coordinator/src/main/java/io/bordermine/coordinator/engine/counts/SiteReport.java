@@ -1,0 +1,120 @@
+package io.bordermine.coordinator.engine.counts;
+
+import io.bordermine.coordinator.routing.CountChanges;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One site's decoded vector, and the bounds that follow from it under the site's own plan and
+ * quota.
+ */
+public final class SiteReport {
+  final Plan tree;
+  final PlanVersion version;
+  final long quota;
+  final long basketCount;
+  final long[] counts;
+  final SparseVector excesses;
+  final Map<String, Long> itemExcesses;
+  private final Map<String, Integer> itemIds;
+
+  /** Inclusive bounds on a count. */
+  public record Interval(long lower, long upper) {}
+
+  /** Takes the sum of all replies of a site. {@code tree} is its plan or a successor. */
+  public SiteReport(Plan tree, SiteState state, CountChanges replies) {
+    this.tree = tree;
+    version = state.version();
+    quota = state.getQuota();
+    basketCount = state.basketCount();
+    counts = new long[version.size()];
+    replies.counts().addTo(counts);
+    itemIds = PlanMapping.indexItems(tree);
+    // The replies do not retract the excesses of polled candidates.
+    excesses =
+        replies
+            .excesses()
+            .mapValues((key, excess) ->
+                findChild(Plan.getKeyParent(key), Plan.getKeyItem(key)) == Plan.ABSENT
+                    ? excess
+                    : 0);
+    itemExcesses = new HashMap<>(replies.itemExcesses());
+    itemExcesses.keySet().removeIf(name -> findItem(name) != Plan.ABSENT);
+  }
+
+  /** Returns the site's share of a tier's sums. */
+  public CountChanges toChanges() {
+    return new CountChanges(SparseVector.fromDense(counts, 0), excesses, itemExcesses);
+  }
+
+  /** Returns the id of an item that the site tracks, or {@link Plan#ABSENT}. */
+  int findItem(String name) {
+    int id = itemIds.getOrDefault(name, Plan.ABSENT);
+    return findChild(Plan.ROOT, id) == Plan.ABSENT ? Plan.ABSENT : id;
+  }
+
+  int findChild(int parent, int item) {
+    int index = parent == Plan.ABSENT ? Plan.ABSENT : tree.findChild(parent, item);
+    return index < version.size() ? index : Plan.ABSENT;
+  }
+
+  Interval boundUntrackedItem(String name) {
+    return boundExcess(itemExcesses.getOrDefault(name, 0L));
+  }
+
+  Interval boundCandidate(int parent, int item) {
+    int offset = Arrays.binarySearch(excesses.keys(), Plan.createKey(parent, item));
+    return boundExcess(offset < 0 ? 0 : excesses.values()[offset]);
+  }
+
+  private Interval boundExcess(long excess) {
+    long roundingStep = Plan.computeExcess(quota + 1, quota);
+    return new Interval(
+        excess == 0 ? 0 : quota + excess - roundingStep + 1, Math.min(basketCount, quota + excess));
+  }
+
+  /** Returns the bounds on any itemset at the site's position. */
+  public Interval boundItemset(List<String> itemset) {
+    List<String> names = itemset.stream().distinct().toList();
+    int[] ids =
+        names.stream().mapToInt(this::findItem).filter(id -> id != Plan.ABSENT).sorted().toArray();
+    Interval interval = boundTrackedItems(ids);
+    for (String name : names) {
+      if (findItem(name) == Plan.ABSENT) {
+        Interval item = boundUntrackedItem(name);
+        interval =
+            names.size() == 1 ? item : new Interval(0, Math.min(interval.upper(), item.upper()));
+      }
+    }
+    return interval;
+  }
+
+  /** Follows the path of the ascending {@code ids}, and bounds them by each subset next to it. */
+  private Interval boundTrackedItems(int[] ids) {
+    long upper = basketCount;
+    int prefix = Plan.ROOT;
+    for (int end = ids.length - 1; end >= 0; end--) {
+      for (int offset = 0; offset <= end; offset++) {
+        int child = findChild(prefix, ids[offset]);
+        if (child != Plan.ABSENT) {
+          upper = Math.min(upper, counts[child]);
+        } else if (version.isJoin(tree, prefix, ids[offset])) {
+          Interval candidate = boundCandidate(prefix, ids[offset]);
+          upper = Math.min(upper, candidate.upper());
+          if (end == 0) {
+            return new Interval(candidate.lower(), upper);
+          }
+        }
+      }
+      prefix = findChild(prefix, ids[end]);
+      if (prefix == Plan.ABSENT) {
+        return new Interval(0, upper);
+      }
+    }
+    return new Interval(counts[prefix], counts[prefix]);
+  }
+}

@@ -1,0 +1,260 @@
+package io.bordermine.coordinator.engine.counts;
+
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.core.plan.SparseVector;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Decides a tier's next step. A step polls the candidates whose bounds reach the target, and
+ * expands them at once, so that a level costs one step instead of two.
+ */
+public final class StepPlanner {
+  /** The heap for two plan versions, the totals and the snapshots in use, without the excesses. */
+  public static final int BYTES_PER_ITEMSET = 100;
+
+  /** The margin below the threshold may always hold this many itemsets. */
+  private static final int MIN_MARGIN_BUDGET = 150_000;
+
+  /** With quotas and widths above this fraction of {@code minCount}, too much would be polled. */
+  private static final double MAX_QUOTA_FRACTION = 0.9;
+
+  private static final double MAX_NEW_QUOTA_FRACTION = 0.8;
+
+  /** This fraction of {@code minCount} raises the quotas of small sites. */
+  private static final double MIN_QUOTA_FRACTION = 0.05;
+
+  private static final int HIGHEST_MIN_QUOTA = 16;
+
+  private final CountSums sums;
+  private final TierSnapshot snapshot;
+  private final TierLayout layout;
+  private final Plan plan;
+  private final Goal goal;
+  private final EngineSettings settings;
+  private final CandidateSearch search;
+  private final long basketCount;
+  private final long minCount;
+  private final long allowedWidth;
+
+  /**
+   * What the steps of a tier must reach.
+   *
+   * @param threshold must become exact, or converged while sites are absent
+   * @param triggerFactor a step is due while the untracked bound reaches this fraction of it
+   * @param support the tier's support, which sets a new quota
+   * @param targetSupport a step also polls the margin down to this support, unless that is too
+   *     large
+   * @param widening the changes of the absent sites that the tier has not counted
+   * @param windowSizes the baskets of each site
+   * @param maxExpansions the most itemsets that one step expands
+   * @param itemRanks the order of the items that another tier of the same scope tracks
+   */
+  public record Goal(
+      long tierId,
+      Threshold threshold,
+      double triggerFactor,
+      double support,
+      double targetSupport,
+      CutChanges widening,
+      long[] windowSizes,
+      int maxExpansions,
+      Map<String, Integer> itemRanks) {}
+
+  /** The outcome of planning. */
+  public sealed interface Decision {}
+
+  /** The next plan. */
+  public record Step(PlanDelta delta) implements Decision {}
+
+  /** The goal is reached. */
+  public record Complete(long minCount, long basketCount) implements Decision {}
+
+  /** The goal does not fit. {@code reason} continues a sentence that begins with the threshold. */
+  public record TooLarge(long minCount, String reason) implements Decision {}
+
+  /** Plans for {@code sums}, of which {@code snapshot} was taken while no step was in progress. */
+  public StepPlanner(CountSums sums, TierSnapshot snapshot, Goal goal, EngineSettings settings) {
+    this.sums = sums;
+    this.snapshot = snapshot;
+    this.goal = goal;
+    this.settings = settings;
+    layout = snapshot.getLayout();
+    plan = layout.plan();
+    search = CandidateSearch.createWithoutWidths(sums, layout, snapshot.lowerBounds);
+    basketCount = goal.widening().adjustBasketCount(layout.basketCount(), layout.space().scope());
+    minCount = goal.threshold().getMinCount(basketCount);
+    allowedWidth =
+        layout.settled().isEmpty() ? 0 : snapshot.getAllowedWidth(minCount, goal.widening());
+  }
+
+  public static long computeMaxPlanSize(EngineSettings settings) {
+    return Math.min(
+        settings.maxTrackedItemsets(), settings.tuning().memoryBytes() / BYTES_PER_ITEMSET);
+  }
+
+  static long estimateByteSize(CountSums sums, long planSize) {
+    return sums.excesses.getByteSize() + BYTES_PER_ITEMSET * planSize;
+  }
+
+  public Decision planStep() {
+    if (layout.settled().isEmpty()) {
+      return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())));
+    }
+    long reservedCount = layout.getPresentQuotaSum() + allowedWidth;
+    // Close above the quotas, nearly every named candidate would be polled.
+    long lowestTarget = reservedCount + 1 + (minCount - reservedCount) / 2;
+    long target =
+        Math.min(
+            minCount, Math.max(lowestTarget, Floor.toCount(goal.targetSupport(), basketCount)));
+    long bound = snapshot.getPollableBound() + allowedWidth;
+    if (bound < Math.max((double) target, goal.triggerFactor() * minCount)) {
+      return new Complete(minCount, basketCount);
+    }
+    if (reservedCount > MAX_QUOTA_FRACTION * minCount) {
+      if (goal.maxExpansions() == 0) {
+        return describeRefusal();
+      }
+      double support = Math.min(goal.support(), Floor.toSupport(minCount, basketCount));
+      double highestQuota =
+          (MAX_NEW_QUOTA_FRACTION * minCount - allowedWidth) / Math.max(1, layout.basketCount());
+      return new Step(
+          createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))));
+    }
+    return planPolls(target - allowedWidth, minCount - allowedWidth);
+  }
+
+  private TooLarge describeRefusal() {
+    return new TooLarge(minCount, "needs more candidates than a site can report");
+  }
+
+  private PlanDelta createQuotaDelta(double quotaSupport) {
+    return new PlanDelta(
+        quotaSupport,
+        List.of(),
+        new long[0],
+        new int[0],
+        goal.tierId(),
+        selectMinQuota(quotaSupport),
+        layout.settled().isEmpty() ? layout.space().scope() : PlanScope.ALL);
+  }
+
+  /** With a quota of 0, a small site would name every pair of one long basket. */
+  private int selectMinQuota(double quotaSupport) {
+
+    boolean sizesKnown = !layout.space().scope().limitsDates();
+    long[] quotas =
+        Arrays.stream(goal.windowSizes())
+            .map(size -> sizesKnown ? Plan.computeQuota(quotaSupport, 0, size) : 0)
+            .toArray();
+    int minQuota =
+        sizesKnown
+            ? Math.clamp(Arrays.stream(quotas).max().orElse(0) / 2, 0, HIGHEST_MIN_QUOTA)
+            : HIGHEST_MIN_QUOTA;
+    while (sumIncreases(quotas, minQuota) > MIN_QUOTA_FRACTION * minCount) {
+      minQuota--;
+    }
+    return minQuota;
+  }
+
+  private static long sumIncreases(long[] quotas, int minQuota) {
+    return Arrays.stream(quotas).map(quota -> Math.max(0, minQuota - quota)).sum();
+  }
+
+  /** Both bounds leave out the absent sites' widths. */
+  private Decision planPolls(long marginBound, long requiredBound) {
+    SparseVector joins = search.selectJoins(marginBound);
+    // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
+    long frequentCount =
+        countAtLeast(snapshot.lowerBounds, minCount)
+            - 1
+            + countAtLeast(joins.values(), minCount + layout.getPresentQuotaSum());
+    long requiredSize = plan.size() + countAtLeast(joins.values(), requiredBound);
+    if (frequentCount > settings.maxResultItemsets()
+        || requiredSize > settings.maxTrackedItemsets()) {
+      return new TooLarge(minCount, ResultLimit.describeLimit(settings));
+    }
+    if (estimateByteSize(sums, requiredSize) > settings.tuning().memoryBytes()) {
+      return new TooLarge(
+          minCount,
+          "needs more than the %d MiB of the coordinator's heap that are for counts"
+              .formatted(settings.tuning().memoryBytes() >> 20));
+    }
+    // On dense data a small margin can hold far more itemsets than the result itself.
+    long marginSize = plan.size() + joins.size() - requiredSize;
+    boolean marginOmitted =
+        marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
+            || plan.size() + joins.size() > 0.9 * computeMaxPlanSize(settings)
+            || goal.maxExpansions() == 0;
+    long minBound = marginOmitted ? requiredBound : marginBound;
+
+    List<String> items =
+        search.sumItemCaps().entrySet().stream()
+            .filter(entry -> entry.getValue() >= minBound)
+            .sorted(
+                Comparator.<Map.Entry<String, Long>>comparingInt(
+                        entry -> goal.itemRanks().getOrDefault(entry.getKey(), Integer.MAX_VALUE))
+                    .thenComparingLong(entry -> -entry.getValue())
+                    .thenComparing(Map.Entry::getKey))
+            .map(Map.Entry::getKey)
+            .toList();
+    long[] keys = joins.mapValues((_, bound) -> bound >= minBound ? 1 : 0).keys();
+    int[] expanded = selectExpansions(items, keys, minBound);
+    if (items.isEmpty() && keys.length == 0 && expanded.length == 0) {
+      return new Complete(minCount, basketCount);
+    }
+    if (goal.maxExpansions() == 0) {
+      return describeRefusal();
+    }
+    if (plan.getItemNames().size() + items.size()
+        > Math.min(ExcessTable.MAX_ITEM_COUNT, settings.maxTrackedItemsets())) {
+      return new TooLarge(minCount, ResultLimit.describeLimit(settings));
+    }
+    return new Step(
+        new PlanDelta(
+            plan.getQuotaSupport(),
+            items,
+            keys,
+            expanded,
+            goal.tierId(),
+            plan.getMinQuota(),
+            PlanScope.ALL));
+  }
+
+  private static long countAtLeast(long[] values, long minValue) {
+    long count = 0;
+    for (long value : values) {
+      count += value >= minValue ? 1 : 0;
+    }
+    return count;
+  }
+
+  private int[] selectExpansions(List<String> items, long[] keys, long minBound) {
+    int firstKeyIndex = plan.size() + items.size();
+    IntPredicate isSelected =
+        index -> {
+          if (index < plan.size()) {
+            return snapshot.lowerBounds[index] >= minBound
+                && !plan.isExpanded(index)
+                && !search.isLeaf(index);
+          }
+          if (index < firstKeyIndex) {
+            return !layout.space().isLeaf(1, items.get(index - plan.size()));
+          }
+          long key = keys[index - firstKeyIndex];
+          return !layout.space().isLeaf(plan, Plan.getKeyParent(key), Plan.getKeyItem(key));
+        };
+    return IntStream.range(1, firstKeyIndex + keys.length)
+        .filter(isSelected)
+        .limit(Math.max(1, goal.maxExpansions()))
+        .toArray();
+  }
+}

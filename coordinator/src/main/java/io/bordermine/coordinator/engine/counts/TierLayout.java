@@ -1,0 +1,29 @@
+package io.bordermine.coordinator.engine.counts;
+
+import io.bordermine.core.Cut;
+import io.bordermine.core.plan.Plan;
+
+/**
+ * What the sums of a tier mean at one moment.
+ *
+ * @param plan the newest plan; it is {@code settled} or its direct successor
+ * @param settled the version that all sites have reached, except the absent ones
+ * @param basketCount the baskets in scope at {@code cut}
+ * @param quotaSum the quotas of all sites, each under its own version
+ * @param newestQuotaSum the quotas of the sites that have the newest version
+ * @param absent the bounds of the sites that lack the settled version
+ */
+public record TierLayout(
+    Plan plan,
+    PlanVersion settled,
+    SearchSpace space,
+    Cut cut,
+    long basketCount,
+    long quotaSum,
+    long newestQuotaSum,
+    AbsentBounds absent) {
+  /** Returns the quotas of the sites that have the settled version or the newest. */
+  public long getPresentQuotaSum() {
+    return quotaSum - absent.getQuotaSum();
+  }
+}

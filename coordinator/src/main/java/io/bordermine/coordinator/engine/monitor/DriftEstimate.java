@@ -1,0 +1,92 @@
+package io.bordermine.coordinator.engine.monitor;
+
+import io.bordermine.coordinator.engine.counts.CutChanges;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.core.Threshold;
+import io.bordermine.protocol.DriftSteps;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A tier's counts at a later cut. Each of {@code movedSiteCount} sites has rounded its share of
+ * each value by less than one step.
+ */
+record DriftEstimate(TierSnapshot snapshot, DriftSteps steps, int movedSiteCount) {
+  /**
+   * Itemsets within this fraction of a threshold get the step 1. A wider band costs bytes in each
+   * summary, and a narrower one needs new steps more often.
+   */
+  private static final double EXACT_BAND = 0.004;
+
+  static DriftEstimate ofExactCounts(TierSnapshot snapshot) {
+    return new DriftEstimate(snapshot, new DriftSteps(new byte[0], 0), 0);
+  }
+
+  /** Returns whether the plan appears too small for {@code threshold}, whatever the steps are. */
+  boolean needsGrowth(Threshold threshold) {
+    return snapshot.needsGrowth(getMinCount(threshold), CutChanges.NONE);
+  }
+
+  /** Returns the frequent set, unless the interval of some count contains the threshold. */
+  Optional<FrequentSet> proveSet(Threshold threshold) {
+    long minCount = getMinCount(threshold);
+    return getUntrackedSlack(minCount) >= 0
+            && IntStream.range(1, getPlanSize()).allMatch(index -> getSlack(index, minCount) >= 0)
+        ? Optional.of(FrequentSet.select(snapshot, threshold))
+        : Optional.empty();
+  }
+
+  /** Returns the largest steps whose errors take at most half of each count's slack. */
+  DriftSteps selectSteps(List<Threshold> thresholds) {
+    byte[] shifts = new byte[getPlanSize()];
+    Arrays.fill(shifts, Byte.MAX_VALUE);
+    int excessShift = Byte.MAX_VALUE;
+    for (Threshold threshold : thresholds) {
+      long minCount = getMinCount(threshold);
+      long band = (long) (EXACT_BAND * minCount);
+      excessShift = Math.min(excessShift, selectShift(getUntrackedSlack(minCount)));
+      for (int index = 0; index < shifts.length; index++) {
+        shifts[index] =
+            (byte) Math.min(shifts[index], selectShift(getSlack(index, minCount) - band));
+      }
+    }
+    return new DriftSteps(shifts, excessShift);
+  }
+
+  private int getPlanSize() {
+    return snapshot.getLayout().settled().size();
+  }
+
+  private int selectShift(long slack) {
+    long maxStep =
+        Math.max(0, slack) / (2L * Math.max(1, snapshot.getLayout().cut().positions().size())) + 1;
+    return Long.SIZE - 1 - Long.numberOfLeadingZeros(maxStep);
+  }
+
+  private long getMinCount(Threshold threshold) {
+    return threshold.getMinCount(snapshot.getLayout().basketCount());
+  }
+
+  /**
+   * Returns how far the itemset's true total can certainly move without crossing {@code minCount}.
+   */
+  private long getSlack(int index, long minCount) {
+    long total = snapshot.getUpperBound(index);
+    return Math.max(total - minCount, minCount - 1 - total)
+        - getMaxError(steps.getCountStep(index));
+  }
+
+  private long getUntrackedSlack(long minCount) {
+    return minCount
+        - 1
+        - snapshot.getPollableBound()
+        - snapshot.getAllowedWidth(minCount, CutChanges.NONE)
+        - getMaxError(steps.getExcessStep());
+  }
+
+  private long getMaxError(long step) {
+    return movedSiteCount * (step - 1);
+  }
+}

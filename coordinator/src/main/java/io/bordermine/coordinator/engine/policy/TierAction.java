@@ -1,0 +1,27 @@
+package io.bordermine.coordinator.engine.policy;
+
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Threshold;
+
+/** A decision of the policy. */
+public sealed interface TierAction {
+  /** Builds a tier from the empty plan. */
+  record Create(SearchSpace space, double support, boolean countedAhead) implements TierAction {}
+
+  /** Builds a tier from the counts of another, at a lower support or for some of its sites. */
+  record Fork(long parentId, SearchSpace space, double support, boolean countedAhead)
+      implements TierAction {}
+
+  /** Takes a tier's next step, toward the {@code threshold} that a query waits for. */
+  record GrowForQuery(long tierId, Threshold threshold) implements TierAction {}
+
+  /** Takes a tier's next step toward its own support and margin. */
+  record GrowInBackground(long tierId) implements TierAction {}
+
+  /** Ends the queries that wait for {@code demand}. */
+  record Refuse(Demand demand, BordermineException error) implements TierAction {}
+
+  /** Closes a tier. If it was {@code tooLarge}, count-ahead stays above its support for a while. */
+  record Discard(long tierId, String reason, boolean tooLarge) implements TierAction {}
+}

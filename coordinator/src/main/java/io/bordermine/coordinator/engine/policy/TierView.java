@@ -1,0 +1,80 @@
+package io.bordermine.coordinator.engine.policy;
+
+import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.core.Threshold;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the policy knows about one tier.
+ *
+ * @param support the lowest threshold that the tier is kept warm for
+ * @param countedAhead whether it was started without a query, and is thus built without one
+ * @param basketCount the current number of baskets in its scope
+ * @param backlog the inserted and expired baskets that reachable sites have yet to count
+ * @param complete whether every reachable site has its settled version
+ * @param absentSequenceSum the sum of its sequences at the unreachable sites
+ * @param unusedTime the time since a query or a watch needed it
+ * @param freshSizeRatio its itemsets for each frequent one when it was new
+ * @param statistics null until they have been computed
+ * @param failure the limit that its last growth met
+ */
+public record TierView(
+    long id,
+    SearchSpace space,
+    TierState state,
+    Activity activity,
+    double support,
+    boolean countedAhead,
+    int size,
+    int deltaCount,
+    long basketCount,
+    long backlog,
+    boolean complete,
+    long absentSequenceSum,
+    Duration unusedTime,
+    double freshSizeRatio,
+    @Nullable TierStatistics statistics,
+    StepPlanner.@Nullable TooLarge failure) {
+  /** Supports within this factor count as equal, because a {@code minCount} drifts as a support. */
+  static final double SUPPORT_TOLERANCE = 1.01;
+
+  /** What a tier's growth is doing. */
+  public enum Activity {
+    IDLE,
+    /** It has taken a step and not yet found its goal reached. */
+    GROWING,
+    /** Background growth has ended recently, and the sites are left alone for a while. */
+    BACKING_OFF
+  }
+
+  boolean isServing() {
+    return state == TierState.SERVING;
+  }
+
+  /** Returns whether {@code threshold} is at least {@code ratio} times the tier's support. */
+  boolean covers(Threshold threshold, double ratio) {
+    return threshold.getMinCount(basketCount) >= Floor.toCount(ratio * support, basketCount);
+  }
+
+  boolean isWarmFor(Threshold threshold) {
+    return covers(threshold, 1 / SUPPORT_TOLERANCE);
+  }
+
+  /** Returns the statistics unless a bulk load has outdated them. */
+  Optional<TierStatistics> findCurrentStatistics() {
+    return Optional.ofNullable(statistics)
+        .filter(known ->
+            backlog + Math.abs(known.curve().getBasketCount() - basketCount) <= basketCount / 20);
+  }
+
+  long getByteSize() {
+    return Math.max(
+        statistics == null ? 0 : statistics.byteSize(),
+        (long) size * StepPlanner.BYTES_PER_ITEMSET);
+  }
+}

@@ -1,0 +1,217 @@
+package io.bordermine.coordinator.engine.prediction;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.coordinator.engine.sites.Call;
+import io.bordermine.coordinator.engine.sites.RequestDispatcher;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.protocol.ScopeCodec;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SampleTask;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Obtains one prediction. Sketches of their item supports divide the sites into strata, and one
+ * site of each stratum mines a sample. See journal/speculation.md.
+ */
+public final class Speculation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Speculation.class);
+  private static final int SKETCH_SIZE = 64;
+  private static final int SKETCHED_BASKETS = 400_000;
+
+  /** Dividing sites into strata takes quadratic time. */
+  private static final int MAX_SKETCHED_SITES = 1000;
+
+  private static final int MAX_STRATA = 24;
+
+  /** The fastest of this many sites provides the sample of a stratum. */
+  private static final int SITES_PER_STRATUM = 2;
+
+  /** The quota within a sample, which sets the sample's size. */
+  private static final int SAMPLE_QUOTA = 16;
+
+  /** Lower counts would be rounded to the quota. Rarer itemsets never leave the site. */
+  private static final int MIN_SAMPLE_COUNT = 19;
+
+  /** Sampling pays only if a site's window is at least this many samples. */
+  private static final int MIN_WINDOW_RATIO = 2;
+
+  /** The heap that one itemset of one sample takes until the samples are added. */
+  private static final int BYTES_PER_SAMPLED_ITEMSET = 32;
+
+  /** The estimates of a million itemsets are rarely further than this below their supports. */
+  private static final double STANDARD_ERRORS = 5;
+
+  private static final double MIN_QUOTA_RATIO = 1.1;
+
+  /** The estimate of a regional itemset is less certain than its cap, so it gets this leeway. */
+  private static final double EXPANSION_RATIO = 0.85;
+
+  private final EngineContext context;
+  private final RequestDispatcher dispatcher;
+  private final Prediction.Goal goal;
+  private final Call.Routing routing;
+  private final double quotaSupport;
+  private final int sampleSize;
+  private final List<Site> sketchedSites;
+  private final List<Strata.Member> members = new ArrayList<>();
+  private SampleRound round;
+  private boolean background;
+  private boolean cancelled;
+
+  public Speculation(
+      EngineContext context,
+      RequestDispatcher dispatcher,
+      Prediction.Goal goal,
+      List<Site> sites,
+      Call.Routing routing,
+      boolean background) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.goal = goal;
+    this.routing = routing;
+    this.background = background;
+    this.quotaSupport = goal.quota().quotaSupport();
+    this.sampleSize = (int) (SAMPLE_QUOTA / quotaSupport);
+    this.sketchedSites = selectSites(sites);
+    this.round = createRound(SKETCH_SIZE, this::addMember);
+  }
+
+  private List<Site> selectSites(List<Site> sites) {
+    List<Site> eligible =
+        sites.stream()
+            .filter(site ->
+                !site.isUnreachable() && countBaskets(site) >= (long) MIN_WINDOW_RATIO * sampleSize)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(eligible, context.runtime().random());
+    return eligible.subList(0, Math.min(eligible.size(), MAX_SKETCHED_SITES));
+  }
+
+  private static long countBaskets(Site site) {
+    return site.getVerified().getPosition().getBasketCount();
+  }
+
+  private SampleRound createRound(int sketchSize, ObjIntConsumer<Reply> onFirstReply) {
+    long affordableItemsets =
+        context.tuning().memoryBytes()
+            / BYTES_PER_SAMPLED_ITEMSET
+            / Math.clamp(sketchedSites.size(), 1, MAX_STRATA);
+    SampleTask.Builder task =
+        SampleTask.newBuilder()
+            .setMinSupport(quotaSupport)
+            .setMinCount(MIN_SAMPLE_COUNT)
+            .setMaxBaskets(sketchSize > 0 ? Math.min(SKETCHED_BASKETS, 2 * sampleSize) : sampleSize)
+            .setMaxItemsets(
+                Math.clamp(affordableItemsets, 1, context.settings().maxTrackedItemsets()))
+            .setSketchSize(sketchSize)
+            .setScope(ScopeCodec.encode(goal.space().scope()))
+            .setMaxLength(goal.space().maxLength());
+    return new SampleRound(
+        context,
+        dispatcher,
+        Request.newBuilder().setSample(task).setBackground(background).setCold(true),
+        routing,
+        onFirstReply);
+  }
+
+  private void addMember(Reply reply, int index) {
+    long[] sketch = new long[SKETCH_SIZE];
+    Arrays.setAll(sketch, cell -> cell < reply.getSketchCount() ? reply.getSketch(cell) : 0);
+    members.add(new Strata.Member(index, countBaskets(sketchedSites.get(index)), sketch));
+  }
+
+  /**
+   * Returns the prediction, or nothing if no site can be sampled or the plan would be too large.
+   */
+  public CompletableFuture<Optional<Prediction>> start() {
+    Executor workers = context.runtime().backgroundWorkers();
+    return round
+        .start(sketchedSites.stream().map(List::of).toList())
+        .thenApplyAsync(_ -> Strata.divideSites(members, MAX_STRATA), workers)
+        .thenComposeAsync(this::sampleStrata, context.loop())
+        .thenCompose(sums -> {
+          double minSupport = computeMinSupport(sums);
+          return sums.selectItemsets(minSupport, workers)
+              .thenApplyAsync(selection -> buildPrediction(selection, minSupport), workers);
+        });
+  }
+
+  private CompletableFuture<SampleSums> sampleStrata(List<List<Strata.Member>> strata) {
+    if (cancelled) {
+      throw new CancellationException();
+    }
+    LOGGER.debug(
+        "Support {}: {} sites form {} strata", goal.support(), members.size(), strata.size());
+    SampleSums sums = new SampleSums(quotaSupport);
+    List<CompletableFuture<Void>> additions = new ArrayList<>();
+    round =
+        createRound(
+            0,
+            (reply, index) ->
+                additions.add(
+                    CompletableFuture.runAsync(
+                        () -> sums.addSample(reply, Strata.countBaskets(strata.get(index))),
+                        context.runtime().backgroundWorkers())));
+    List<List<Site>> groups =
+        strata.stream()
+            .map(stratum ->
+                stratum.stream()
+                    .limit(SITES_PER_STRATUM)
+                    .map(member -> sketchedSites.get(member.site()))
+                    .toList())
+            .toList();
+    return round
+        .start(groups)
+        .thenCompose(_ -> {
+          LOGGER.debug("Support {}: received {} samples", goal.support(), additions.size());
+          return Futures.collectAll(additions);
+        })
+        .thenApply(_ -> sums);
+  }
+
+  /** Widens the plan if that makes it complete, because one missed itemset costs another scan. */
+  private double computeMinSupport(SampleSums sums) {
+    double floor = Floor.below(goal.support());
+    double widened = goal.support() - STANDARD_ERRORS * sums.computeStandardError(goal.support());
+    // With few samples, the margin would admit nearly all that any of them reports.
+    if (widened > MIN_QUOTA_RATIO * quotaSupport) {
+      return goal.withMargin() ? Math.min(widened, floor) : widened;
+    }
+    return floor;
+  }
+
+  private Optional<Prediction> buildPrediction(SampleSums.Selection selection, double minSupport) {
+    int size = selection.size();
+    LOGGER.debug("Support {}: selected {} itemsets", goal.support(), size);
+    if (size == 0
+        || goal.base().size() + size > StepPlanner.computeMaxPlanSize(context.settings())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new PredictionBuilder(selection, goal, EXPANSION_RATIO * minSupport).build());
+  }
+
+  public void prioritize() {
+    background = false;
+    round.getCall().prioritize();
+  }
+
+  public void cancel() {
+    cancelled = true;
+    round.cancel();
+  }
+}

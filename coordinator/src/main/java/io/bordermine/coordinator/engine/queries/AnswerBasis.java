@@ -1,0 +1,91 @@
+package io.bordermine.coordinator.engine.queries;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.counts.CutChanges;
+import io.bordermine.coordinator.engine.counts.ResultLimit;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SizeCurve;
+import io.bordermine.coordinator.engine.counts.TierLayout;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.result.ItemsetListing;
+import java.util.List;
+
+/** A snapshot, and the cut at which one query reads it. */
+record AnswerBasis(
+    TierSnapshot snapshot,
+    Cut cut,
+    long cutTimeMillis,
+    CutChanges widening,
+    long basketCount,
+    long minCount) {
+  /** Selects the lowest permitted cut. */
+  static AnswerBasis select(TierSnapshot snapshot, Execution query, Threshold threshold) {
+    TierLayout layout = snapshot.getLayout();
+    Cut cut =
+        SiteDirectory.createCut(
+            query.sites,
+            site ->
+                site.selectAnswerPosition(
+                    layout.cut().getPosition(site.getName()), query.getMinimumCut()));
+    long timeMillis =
+        query.sites.stream()
+            .mapToLong(site -> site.getConfirmedMillis(cut.getPosition(site.getName())))
+            .min()
+            .orElse(query.context.loop().currentTimeMillis());
+    CutChanges widening = CutChanges.between(layout.cut(), cut);
+    long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
+    return new AnswerBasis(
+        snapshot, cut, timeMillis, widening, basketCount, threshold.getMinCount(basketCount));
+  }
+
+  boolean isExact() {
+    return widening.equals(CutChanges.NONE) && snapshot.isExact(minCount);
+  }
+
+  boolean needsGrowth() {
+    return snapshot.needsGrowth(minCount, widening);
+  }
+
+  /** Lists the exact result, or throws if the query for {@code space} may not have one so large. */
+  ItemsetListing listExactResult(SearchSpace space, EngineSettings settings) {
+    ItemsetListing listing = ItemsetListing.ofExact(snapshot.getCounts(), minCount);
+    // The limit refers to the restricted result, which is smaller than a wider tier's listing.
+    if (snapshot.getLayout().plan().size() > settings.maxResultItemsets()
+        && snapshot.getLayout().space().equals(space)
+        && listing.countRows() > settings.maxResultItemsets()) {
+      throw ResultLimit.createError(
+          minCount,
+          ResultLimit.describeLimit(settings),
+          List.of(new SizeCurve(snapshot)),
+          settings);
+    }
+    return listing;
+  }
+
+  Answer createAnswer(
+      Membership membership,
+      Lag lag,
+      ItemsetListing listing,
+      long unlistedUpperBound,
+      boolean converged) {
+    SearchSpace space = snapshot.getLayout().space();
+    return new Answer(
+        cut,
+        cutTimeMillis,
+        membership,
+        minCount,
+        unlistedUpperBound,
+        lag.sites(),
+        lag.unreachableSites(),
+        listing,
+        basketCount,
+        converged,
+        new QueryEngine.Restriction(space.scope().requiredItems(), space.maxLength()));
+  }
+}

@@ -1,0 +1,54 @@
+package io.bordermine.coordinator.engine.queries;
+
+import io.bordermine.core.BordermineException;
+import java.time.Duration;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** A client's request. It outlives a change of membership, which starts another execution of it. */
+public final class ClientRequest {
+  private final Duration timeout;
+  private final long startNanos;
+  private final Consumer<BordermineException> onError;
+  private final BiFunction<QuerySources, ClientRequest, Execution> executionFactory;
+  private volatile boolean finished;
+
+  public ClientRequest(
+      long startNanos,
+      Duration timeout,
+      Consumer<BordermineException> onError,
+      BiFunction<QuerySources, ClientRequest, Execution> executionFactory) {
+    this.startNanos = startNanos;
+    this.timeout = timeout;
+    this.onError = onError;
+    this.executionFactory = executionFactory;
+  }
+
+  public Execution createExecution(QuerySources sources) {
+    return executionFactory.apply(sources, this);
+  }
+
+  Duration getTimeout() {
+    return timeout;
+  }
+
+  boolean hasTimedOut(long nowNanos) {
+    return Duration.ofNanos(nowNanos - startNanos).compareTo(timeout) >= 0;
+  }
+
+  public boolean isFinished() {
+    return finished;
+  }
+
+  /** Ends the request without an error. Any thread may call it. */
+  public void finish() {
+    finished = true;
+  }
+
+  public void fail(BordermineException error) {
+    if (!finished) {
+      finish();
+      onError.accept(error);
+    }
+  }
+}

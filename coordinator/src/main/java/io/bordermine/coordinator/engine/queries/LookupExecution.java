@@ -1,0 +1,228 @@
+package io.bordermine.coordinator.engine.queries;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.counts.CutChanges;
+import io.bordermine.coordinator.engine.counts.SiteReport;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.sites.Call;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.tiers.Tier;
+import io.bordermine.coordinator.engine.tiers.TierCounts;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.protocol.ScopeCodec;
+import io.bordermine.protocol.wire.ItemNames;
+import io.bordermine.protocol.wire.LookupTask;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Counts given itemsets at every site, and bounds them by its vector at a site that may lag. */
+public final class LookupExecution extends Execution {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
+
+  private final QueryEngine.CountRequest countRequest;
+  private final PlanScope scope;
+  private final Consumer<QueryEngine.ItemsetCounts> onResult;
+  private final Map<String, SitePosition> positions = new HashMap<>();
+  private final Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>();
+  private final List<Call> calls = new ArrayList<>();
+  private boolean finishing;
+
+  public LookupExecution(
+      QuerySources sources,
+      ClientRequest request,
+      QueryEngine.CountRequest countRequest,
+      Consumer<QueryEngine.ItemsetCounts> onResult) {
+    super(sources, request, countRequest.scope().sites());
+    this.countRequest = countRequest;
+    this.scope = countRequest.scope().baskets();
+    this.onResult = onResult;
+    Cut cut = countRequest.cut();
+    if (cut != null
+        && (!cut.positions().keySet().equals(Set.copyOf(SiteDirectory.listNames(sites, _ -> true)))
+            || !sources.publisher().getPublished().includes(cut))) {
+      failAsExpired("the members have changed");
+    }
+  }
+
+  private void failAsExpired(String reason) {
+    request.fail(
+        new BordermineException(
+            ErrorCode.RESULT_EXPIRED,
+            "the result's cut can no longer be counted, because " + reason + "; repeat the query"));
+  }
+
+  @Override
+  boolean isWaitingForCounts(Site site) {
+    return !countsBySite.containsKey(site.getName());
+  }
+
+  @Override
+  public void advance() {
+    var _ = getMinimumCut();
+    if (finishing || !(isPastSlowSiteDelay() || haveReachableSitesAnswered())) {
+      return;
+    }
+    askSites(
+        sites.stream()
+            .filter(site -> !positions.containsKey(site.getName()) && hasAnsweredProbe(site))
+            .toList());
+    if (sites.stream().allMatch(site -> !isWaitingForCounts(site) || mayLag(site))) {
+      finish(sites.stream().filter(this::isWaitingForCounts).toList());
+    }
+  }
+
+  private boolean mayLag(Site site) {
+    return site.isUnreachable()
+        ? countRequest.allowLag() == QueryEngine.AllowLag.UNREACHABLE
+        : countRequest.allowLag() != QueryEngine.AllowLag.NONE
+            && !hasAnsweredProbe(site)
+            && isPastSlowSiteDelay()
+            && site.hasBeenReachableFor(SLOW_SITE_DELAY);
+  }
+
+  private void askSites(List<Site> probedSites) {
+    if (probedSites.isEmpty()) {
+      return;
+    }
+    LookupTask.Builder task = LookupTask.newBuilder().setScope(ScopeCodec.encode(scope));
+    countRequest
+        .itemsets()
+        .forEach(items -> task.addItemsets(ItemNames.newBuilder().addAllNames(items)));
+    task.addItemsets(ItemNames.getDefaultInstance());
+    Call call =
+        sources
+            .dispatcher()
+            .createCall(
+                Request.newBuilder().setLookup(task),
+                new Call.Routing(new HashMap<>(), RETRY_DELAY, true),
+                new CountCollector());
+    for (Site site : probedSites) {
+      SitePosition position =
+          countRequest.cut() == null
+              ? site.getVerified().getPosition()
+              : countRequest.cut().getPosition(site.getName());
+      positions.put(site.getName(), position);
+      call.addSite(site, SitePosition.ORIGIN, position);
+    }
+    calls.add(call);
+    call.start();
+  }
+
+  private final class CountCollector implements Call.Handler {
+    @Override
+    public void onReply(Reply reply, List<Site> answeredSites) {
+      for (SiteRange range : reply.getRangesList()) {
+        long[] counts =
+            range.getLookupCountsList().stream()
+                .limit(countRequest.itemsets().size())
+                .mapToLong(Long::longValue)
+                .toArray();
+        countsBySite.put(
+            range.getSite(),
+            new QueryEngine.SiteCounts(counts, counts, range.getLookupCountsList().getLast()));
+      }
+    }
+
+    @Override
+    public void onRefusal(Refusal refusal, Site site) {
+      if (countRequest.cut() != null) {
+        failAsExpired("site " + site.getName() + " no longer has its batches");
+      } else if (refusal.getReason() == RefusalReason.HISTORY_RECLAIMED) {
+        calls.forEach(call -> call.removeSite(site));
+        positions.remove(site.getName());
+      }
+    }
+  }
+
+  private void finish(List<Site> laggingSites) {
+    finishing = true;
+    calls.forEach(Call::cancel);
+    List<String> unreachableSites = SiteDirectory.listNames(laggingSites, Site::isUnreachable);
+    List<Supplier<CompletableFuture<Void>>> tasks =
+        laggingSites.stream().map(this::prepareBounds).toList();
+    continueWith(
+        Futures.runForEach(tasks, context.runtime().parallelism(), Supplier::get)
+            .thenCombine(publishCut(new Cut(positions), 0), (_, cut) -> cut),
+        cut -> {
+          request.finish();
+          onResult.accept(
+              new QueryEngine.ItemsetCounts(
+                  cut,
+                  membership,
+                  countsBySite,
+                  SiteDirectory.listNames(laggingSites, _ -> true),
+                  unreachableSites));
+        });
+  }
+
+  /** Selects the site's position, and returns the task that bounds its counts there. */
+  private Supplier<CompletableFuture<Void>> prepareBounds(Site site) {
+    Optional<TierCounts> source =
+        sources.tiers().findVectorSource(site, scope).map(Tier::getCounts);
+    SiteState counted =
+        source.map(counts -> counts.getContribution(site).state()).orElse(SiteState.NONE);
+    SitePosition position =
+        countRequest.cut() == null
+            ? site.selectAnswerPosition(counted.position(), getMinimumCut())
+            : countRequest.cut().getPosition(site.getName());
+    positions.put(site.getName(), position);
+    countsBySite.put(
+        site.getName(), widenCounts(SiteState.NONE, position, _ -> new SiteReport.Interval(0, 0)));
+    if (source.isEmpty() || counted.position().sequence() > position.sequence()) {
+      return () -> CompletableFuture.completedFuture(null);
+    }
+    Supplier<CompletableFuture<SiteReport>> reader =
+        source.get().createReportReader(source.get().getContribution(site));
+    return () ->
+        reader
+            .get()
+            .thenApply(report -> widenCounts(counted, position, report::boundItemset))
+            .thenAcceptAsync(counts -> countsBySite.put(site.getName(), counts), context.loop())
+            // Without its vector, the site keeps the bounds that need none.
+            .exceptionally(_ -> null);
+  }
+
+  private QueryEngine.SiteCounts widenCounts(
+      SiteState counted,
+      SitePosition position,
+      Function<List<String>, SiteReport.Interval> bounds) {
+    CutChanges widening = CutChanges.between(counted.position(), position);
+    List<SiteReport.Interval> intervals = countRequest.itemsets().stream().map(bounds).toList();
+    return new QueryEngine.SiteCounts(
+        intervals.stream()
+            .mapToLong(interval -> Math.max(0, interval.lower() - widening.expired()))
+            .toArray(),
+        intervals.stream()
+            .mapToLong(interval ->
+                Math.min(position.getBasketCount(), interval.upper() + widening.inserted()))
+            .toArray(),
+        widening.adjustBasketCount(counted.basketCount(), scope));
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    calls.forEach(Call::cancel);
+  }
+}

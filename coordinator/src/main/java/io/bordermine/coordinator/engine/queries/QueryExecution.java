@@ -1,0 +1,322 @@
+package io.bordermine.coordinator.engine.queries;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.counts.Approximation;
+import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.coordinator.engine.policy.Demand;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.tiers.Contribution;
+import io.bordermine.coordinator.engine.tiers.Tier;
+import io.bordermine.coordinator.engine.tiers.TierCounts;
+import io.bordermine.core.Cut;
+import io.bordermine.core.plan.PlanScope;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Produces the answers to one query for all frequent itemsets. */
+public sealed class QueryExecution extends Execution permits WatchExecution {
+  /** A final answer that is ready within this time is the only answer. */
+  private static final Duration FIRST_ANSWER_DELAY = Duration.ofMillis(20);
+
+  /** Without any tier, the first answer waits this long for a current cut. */
+  private static final Duration EMPTY_ANSWER_DELAY = Duration.ofMillis(250);
+
+  private static final Duration APPROXIMATION_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * A tier that could not answer is read again after a step, or after this time if it has changed.
+   */
+  private static final Duration EVALUATION_INTERVAL = Duration.ofMillis(250);
+
+  private final QueryEngine.Query query;
+  private final Demand demand;
+  private final Consumer<Answer> onAnswer;
+  private final Map<Long, Evaluation> evaluationsByTier = new HashMap<>();
+  private State state = State.WAITING;
+  private boolean demanding;
+  private boolean approximating;
+  private long nextApproximationNanos;
+  private @Nullable Source lastSource;
+  private @Nullable SentApproximation lastApproximation;
+
+  /** The unreachable sites of the last converged answer. */
+  private List<String> convergedWithout = List.of();
+
+  /** Counts the answers begun, so that one which a later one has overtaken is dropped. */
+  private int answerCount;
+
+  private enum State {
+    WAITING,
+    /**
+     * A snapshot is being read for an exact or a converged answer, or that answer is being sent.
+     */
+    ANSWERING
+  }
+
+  /** The state of a tier when it last gave no exact answer. */
+  private record Evaluation(long revision, PlanVersion settled, Lag lag, long timeNanos) {}
+
+  /** What an approximate answer was based on. Another one is sent when this changes. */
+  private record Source(long tierId, List<String> unreachableSites) {}
+
+  private record SentApproximation(Cut cut, long minCount, Approximation content) {}
+
+  public QueryExecution(
+      QuerySources sources,
+      ClientRequest request,
+      QueryEngine.Query query,
+      Consumer<Answer> onAnswer) {
+    super(sources, request, query.scope().sites());
+    this.query = query;
+    this.demand = createDemand(query);
+    this.onAnswer = onAnswer;
+    this.nextApproximationNanos = startNanos + FIRST_ANSWER_DELAY.toNanos();
+  }
+
+  static Demand createDemand(QueryEngine.Query query) {
+    PlanScope scope = query.scope().baskets().withRequiredItems(query.restriction().include());
+    return new Demand(
+        new SearchSpace(query.scope().sites(), scope, query.restriction().maxLength()),
+        query.threshold());
+  }
+
+  @Override
+  public Optional<Demand> getDemand() {
+    return demanding ? Optional.of(demand) : Optional.empty();
+  }
+
+  @Override
+  boolean isWaitingForCounts(Site site) {
+    List<Tier> serving = sources.tiers().findServingTiers(demand);
+    Stream<Tier> awaited =
+        serving.isEmpty()
+            ? sources.tiers().getTiers().stream()
+                .filter(
+                    tier -> !tier.isServing() && tier.getCounts().getSpace().equals(demand.space()))
+            : serving.stream().limit(1);
+    return awaited
+        .map(Tier::getCounts)
+        .anyMatch(counts -> {
+          Contribution contribution = counts.getContribution(site);
+          return site.getVerified().getSequence() > 0
+              && (!contribution.position().isFresh(probeRound)
+                  || !contribution.state().version().equals(counts.getPlan().getVersion()));
+        });
+  }
+
+  @Override
+  public void advance() {
+    var _ = getMinimumCut();
+    List<Tier> serving = sources.tiers().findServingTiers(demand);
+    if (serving.isEmpty()) {
+      demanding = isPastSlowSiteDelay() || haveReachableSitesAnswered();
+    } else if (state == State.WAITING) {
+      pursueFinalAnswer(serving);
+    }
+    if (state == State.WAITING
+        && !approximating
+        && !query.exactOnly()
+        && context.nanoTime() >= nextApproximationNanos) {
+      sendApproximationIfChanged(serving);
+    }
+  }
+
+  /** Tries a larger tier only if the smaller one is current, but cannot give the exact answer. */
+  private void pursueFinalAnswer(List<Tier> serving) {
+    for (Tier tier : serving) {
+      sources.tiers().requestRefresh(tier);
+      tier.markUsed();
+      Lag lag = Lag.findAcceptable(tier, this, query.allowLag()).orElse(null);
+      if (lag == null || (!lag.permitsExact() && lag.unreachableSites().equals(convergedWithout))) {
+        return;
+      }
+      if (isEvaluationDue(tier, lag)) {
+        evaluateTier(tier, lag, tier.equals(serving.getFirst()));
+        return;
+      }
+      if (demanding || !lag.permitsExact()) {
+        return;
+      }
+    }
+  }
+
+  private boolean isEvaluationDue(Tier tier, Lag lag) {
+    Evaluation last = evaluationsByTier.get(tier.getId());
+    TierCounts counts = tier.getCounts();
+    return last == null
+        || !last.lag().equals(lag)
+        || !last.settled().equals(counts.getSettled())
+        || (last.revision() != counts.getRevision()
+            && context.hasElapsed(last.timeNanos(), EVALUATION_INTERVAL));
+  }
+
+  private void evaluateTier(Tier tier, Lag lag, boolean isSmallest) {
+    TierCounts counts = tier.getCounts();
+    evaluationsByTier.put(
+        tier.getId(),
+        new Evaluation(counts.getRevision(), counts.getSettled(), lag, context.nanoTime()));
+    state = State.ANSWERING;
+    readSnapshot(
+        counts.takeSnapshot(),
+        () -> state = State.WAITING,
+        basis -> {
+          demanding = isSmallest && basis.needsGrowth();
+          if (lag.permitsExact() && basis.isExact()) {
+            sendExactAnswer(basis, lag);
+          } else if (isSmallest
+              && !demanding
+              && !lag.unreachableSites().isEmpty()
+              && !lag.unreachableSites().equals(convergedWithout)) {
+            sendConvergedAnswer(tier, basis, lag);
+          }
+        });
+  }
+
+  /** Runs {@code onEnd}, and then {@code action} unless the tier has been discarded meanwhile. */
+  private void readSnapshot(
+      CompletableFuture<TierSnapshot> snapshot, Runnable onEnd, Consumer<AnswerBasis> action) {
+    continueWith(
+        snapshot.thenApply(Optional::of).exceptionally(_ -> Optional.empty()),
+        taken -> {
+          onEnd.run();
+          taken.ifPresent(
+              value -> action.accept(AnswerBasis.select(value, this, demand.threshold())));
+        });
+  }
+
+  /** Receives the snapshot from which an exact or a converged answer is about to be built. */
+  void onFinalSnapshot(TierSnapshot snapshot) {}
+
+  private void sendExactAnswer(AnswerBasis basis, Lag lag) {
+    state = State.ANSWERING;
+    answerCount++;
+    onFinalSnapshot(basis.snapshot());
+    // A next leader can repeat this answer only if it has the vectors of the lagging sites.
+    CompletableFuture<?> durable =
+        CompletableFuture.allOf(
+            publishCut(basis.cut(), basis.cutTimeMillis()),
+            sources.tiers().flushVectors(lag.unreachableSites()));
+    continueWith(
+        CompletableFuture.supplyAsync(
+                () -> basis.listExactResult(demand.space(), context.settings()),
+                context.runtime().workers())
+            .thenCombine(durable, (listing, _) -> listing),
+        listing ->
+            deliverAnswer(
+                basis.createAnswer(membership, lag, listing, basis.minCount() - 1, false)));
+  }
+
+  private void sendConvergedAnswer(Tier tier, AnswerBasis basis, Lag lag) {
+    convergedWithout = lag.unreachableSites();
+    lastSource = new Source(tier.getId(), SiteDirectory.listNames(sites, Site::isUnreachable));
+    if (!query.exactOnly() || query.stopWhenConverged()) {
+      state = State.ANSWERING;
+      onFinalSnapshot(basis.snapshot());
+      sendApproximation(basis, lag, new float[0], true, () -> state = State.WAITING);
+    }
+  }
+
+  private void sendApproximationIfChanged(List<Tier> serving) {
+    Optional<Tier> tier =
+        serving.stream()
+            .findFirst()
+            .or(() ->
+                sources.tiers().getTiers().stream()
+                    .filter(candidate ->
+                        candidate.getCounts().getSpace().includes(demand.space())
+                            && (candidate.isServing() || candidate.getEstimates().length > 0))
+                    .min(Comparator.comparingDouble(Tier::getSupport)));
+    if (tier.isEmpty()
+        && !context.hasElapsed(startNanos, EMPTY_ANSWER_DELAY)
+        && !(sources.tiers().isRestored() && haveReachableSitesAnswered())) {
+      return;
+    }
+    nextApproximationNanos = context.nanoTime() + APPROXIMATION_CHECK_INTERVAL.toNanos();
+    Source source =
+        new Source(
+            tier.map(Tier::getId).orElse(0L), SiteDirectory.listNames(sites, Site::isUnreachable));
+    if (source.equals(lastSource)) {
+      return;
+    }
+    approximating = true;
+    int earlierAnswerCount = answerCount;
+    float[] estimates = tier.map(Tier::getEstimates).orElse(new float[0]);
+    readSnapshot(
+        tier.map(present -> present.getCounts().takeRecentSnapshot())
+            .orElseGet(
+                () -> CompletableFuture.completedFuture(TierSnapshot.createEmpty(demand.space()))),
+        () -> approximating = false,
+        basis -> {
+          // A newer cut would make the snapshot of a final answer in progress too old.
+          if (state == State.WAITING && answerCount == earlierAnswerCount) {
+            approximating = true;
+            lastSource = source;
+            sendApproximation(
+                basis,
+                new Lag(List.of(), source.unreachableSites(), false),
+                estimates,
+                false,
+                () -> approximating = false);
+          }
+        });
+  }
+
+  private void sendApproximation(
+      AnswerBasis basis, Lag lag, float[] estimates, boolean converged, Runnable onEnd) {
+    int answerNumber = ++answerCount;
+    Optional<Approximation> previous =
+        Optional.ofNullable(lastApproximation)
+            .filter(sent -> sent.cut().equals(basis.cut()) && sent.minCount() == basis.minCount())
+            .map(SentApproximation::content);
+    CompletableFuture<Optional<Approximation>> content =
+        CompletableFuture.supplyAsync(
+            () -> {
+              Approximation current =
+                  Approximation.create(
+                      basis.snapshot(), basis.widening(), basis.minCount(), estimates);
+              return previous.isEmpty()
+                  ? Optional.of(current)
+                  : current
+                      .intersect(previous.get())
+                      .or(() -> Optional.of(current).filter(_ -> converged));
+            },
+            context.runtime().workers());
+    continueWith(
+        content.thenCombine(publishCut(basis.cut(), basis.cutTimeMillis()), (result, _) -> result),
+        result -> {
+          onEnd.run();
+          result
+              .filter(_ -> answerNumber == answerCount)
+              .ifPresent(approximation -> {
+                lastApproximation =
+                    new SentApproximation(basis.cut(), basis.minCount(), approximation);
+                deliverAnswer(
+                    basis.createAnswer(
+                        membership,
+                        lag,
+                        approximation.getListing(),
+                        approximation.getUnlistedBound(),
+                        converged));
+              });
+        });
+  }
+
+  private void deliverAnswer(Answer answer) {
+    if (query.endsWith(answer)) {
+      request.finish();
+    }
+    onAnswer.accept(answer);
+  }
+}

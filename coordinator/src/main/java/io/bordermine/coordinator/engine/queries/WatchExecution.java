@@ -1,0 +1,30 @@
+package io.bordermine.coordinator.engine.queries;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.coordinator.engine.monitor.FrequentSet;
+import java.util.concurrent.CompletableFuture;
+
+/** One query of a watch. It refreshes only the tier that it needs. */
+final class WatchExecution extends QueryExecution {
+  private final ThresholdWatch watch;
+
+  WatchExecution(
+      QuerySources sources, ClientRequest request, QueryEngine.Query query, ThresholdWatch watch) {
+    super(sources, request, query, watch::deliverAnswer);
+    this.watch = watch;
+  }
+
+  @Override
+  public boolean isInteractive() {
+    return false;
+  }
+
+  @Override
+  void onFinalSnapshot(TierSnapshot snapshot) {
+    watch.recordSet(
+        CompletableFuture.supplyAsync(
+            () -> FrequentSet.select(snapshot, watch.getDemand().threshold()),
+            context.runtime().workers()));
+  }
+}

@@ -1,0 +1,333 @@
+package io.bordermine.coordinator.engine.sites;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.routing.ChildLink;
+import io.bordermine.coordinator.routing.OutgoingRequest;
+import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to some sites. It is repeated, to either copy, until every site has answered, and
+ * each site's answer reaches the handler exactly once.
+ */
+public final class Call {
+  private static final Duration REFUSAL_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration SUSPECT_SILENCE = Uplink.HEARTBEAT_INTERVAL.multipliedBy(3);
+  private static final int MAX_BACKOFF_EXPONENT = 3;
+  private static final int MAX_ATTEMPTS_PER_COPY = 6;
+  private static final int MIN_SHARED_TASK_BYTES = 4096;
+
+  /** More pending sites than this, while replies keep arriving, indicate a queue and not a loss. */
+  private static final int MIN_BACKLOG = 64;
+
+  private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(1);
+
+  private final EngineContext context;
+  private final RequestDispatcher dispatcher;
+  private final Routing routing;
+  private final Handler handler;
+  private final Map<String, PendingSite> pendingSites = new LinkedHashMap<>();
+
+  /** Links that may still work on the request although its reply is no longer needed from them. */
+  private final Set<ChildLink> abandonedLinks = new LinkedHashSet<>();
+
+  private final long startNanos;
+  private Request request;
+  private OutgoingRequest outgoing;
+  private long lastProgressNanos;
+
+  /**
+   * Which copy to ask, and when to ask again.
+   *
+   * @param preferredNodes by site id, the node that answered last and thus has the counts in memory
+   * @param hedgesEarly whether the other copy can answer cheaply, and is asked at the first retry
+   */
+  public record Routing(
+      Map<String, String> preferredNodes, Duration retryDelay, boolean hedgesEarly) {}
+
+  /** Receives the outcomes on the event loop. */
+  public interface Handler {
+    /** Handles a reply whose range {@code i} belongs to {@code sites.get(i)}. */
+    void onReply(Reply reply, List<Site> sites);
+
+    /**
+     * Handles a refusal that a retry is unlikely to cure. The call goes on unless it is cancelled.
+     */
+    default void onRefusal(Refusal refusal, Site site) {}
+  }
+
+  private static final class PendingSite {
+    final Site site;
+    final SiteRange range;
+    @Nullable SiteCopy askedCopy;
+    int attemptCount;
+    long retryNanos;
+    String lastRefusal = "";
+
+    PendingSite(Site site, SiteRange range) {
+      this.site = site;
+      this.range = range;
+    }
+  }
+
+  Call(
+      EngineContext context,
+      RequestDispatcher dispatcher,
+      Request request,
+      Routing routing,
+      Handler handler) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.request =
+        request.getSharedTaskId() == 0 && request.getSerializedSize() >= MIN_SHARED_TASK_BYTES
+            ? request.toBuilder().setSharedTaskId(request.getId()).build()
+            : request;
+    this.outgoing = new OutgoingRequest(this.request);
+    this.routing = routing;
+    this.handler = handler;
+    this.startNanos = context.nanoTime();
+    this.lastProgressNanos = startNanos;
+  }
+
+  public void addSite(Site site, SitePosition from, SitePosition to) {
+    addSite(site, from, to, SiteRange.newBuilder());
+  }
+
+  public void addSite(Site site, SitePosition from, SitePosition to, SiteRange.Builder range) {
+    pendingSites.put(
+        site.getName(),
+        new PendingSite(
+            site,
+            range
+                .setSite(site.getName())
+                .setFrom(Positions.encode(from))
+                .setTo(Positions.encode(to))
+                .build()));
+  }
+
+  public void start() {
+    if (!isComplete()) {
+      dispatcher.register(request.getId(), this);
+      sendDueRequests();
+    }
+  }
+
+  /** Repeats a background request as a foreground one, which raises its priority at the sites. */
+  public void prioritize() {
+    if (request.getBackground()) {
+      request = request.toBuilder().setBackground(false).build();
+      outgoing = new OutgoingRequest(request);
+      pendingSites.values().forEach(pending -> pending.askedCopy = null);
+    }
+  }
+
+  public boolean isComplete() {
+    return pendingSites.isEmpty();
+  }
+
+  public boolean isPending(Site site) {
+    return pendingSites.containsKey(site.getName());
+  }
+
+  /** Stops waiting for {@code site}. A reply that it sends later is ignored. */
+  public void removeSite(Site site) {
+    PendingSite pending = pendingSites.remove(site.getName());
+    if (pending != null) {
+      abandonLink(pending);
+      cancelIfComplete();
+    }
+  }
+
+  private void abandonLink(PendingSite pending) {
+    if (pending.askedCopy != null) {
+      abandonedLinks.add(pending.askedCopy.link());
+    }
+  }
+
+  private void cancelIfComplete() {
+    if (isComplete()) {
+      cancel();
+    }
+  }
+
+  public void cancel() {
+    pendingSites.values().forEach(this::abandonLink);
+    // A site answers a probe at once, so there is nothing to cancel.
+    if (!request.hasProbe()) {
+      abandonedLinks.forEach(link -> link.sendCancellation(request.getId()));
+    }
+    forget();
+  }
+
+  void forget() {
+    abandonedLinks.clear();
+    pendingSites.clear();
+    dispatcher.unregister(request.getId());
+  }
+
+  void sendDueRequests() {
+    long now = context.nanoTime();
+    Map<ChildLink, List<SiteRange>> rangesByLink = new LinkedHashMap<>();
+    for (PendingSite pending : pendingSites.values()) {
+      selectCopy(pending, now)
+          .ifPresent(copy -> {
+            recordAttempt(pending, copy, now);
+            rangesByLink
+                .computeIfAbsent(copy.link(), _ -> new ArrayList<>())
+                .add(pending.range.toBuilder().setNode(copy.getNode()).build());
+          });
+    }
+    rangesByLink.forEach(outgoing::sendTo);
+  }
+
+  private void recordAttempt(PendingSite pending, SiteCopy copy, long now) {
+    if (pending.askedCopy != null) {
+      abandonLink(pending);
+      abandonedLinks.add(copy.link());
+      context.metrics().repeatedRequests().increment();
+    }
+    pending.askedCopy = copy;
+    pending.retryNanos =
+        now
+            + (routing.retryDelay().toNanos()
+                << Math.min(pending.attemptCount++ / 2, MAX_BACKOFF_EXPONENT));
+  }
+
+  /** Returns the copy to ask, if a request is due. */
+  private Optional<SiteCopy> selectCopy(PendingSite pending, long now) {
+    List<SiteCopy> copies = pending.site.getServingCopies();
+    Predicate<SiteCopy> isSuspect = copy -> now - copy.heardNanos() > SUSPECT_SILENCE.toNanos();
+    if (copies.stream().anyMatch(isSuspect) && !copies.stream().allMatch(isSuspect)) {
+      copies = copies.stream().filter(isSuspect.negate()).toList();
+    }
+    SiteCopy asked = pending.askedCopy;
+    String node =
+        asked == null
+            ? routing
+                .preferredNodes()
+                .getOrDefault(pending.site.getName(), pending.site.primaryNode)
+            : asked.getNode();
+    for (int index = 0; index < copies.size(); index++) {
+      SiteCopy copy = copies.get(index);
+      if (!copy.getNode().equals(node)) {
+        continue;
+      }
+      if (asked == null || asked.link() != copy.link()) {
+        return Optional.of(copy);
+      }
+      if (now < pending.retryNanos || (request.hasProbe() && countQueuedSites(now) > 0)) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          shouldAskOtherCopy(pending, copy) ? copies.get((index + 1) % copies.size()) : copy);
+    }
+    return copies.stream().findFirst();
+  }
+
+  private boolean shouldAskOtherCopy(PendingSite pending, SiteCopy asked) {
+    if (request.hasProbe()
+        || !pending.lastRefusal.isEmpty()
+        || pending.attemptCount % MAX_ATTEMPTS_PER_COPY == 0) {
+      return true;
+    }
+    // During long work, a second copy would only compete for the site's uplink.
+    return routing.hedgesEarly()
+        && (!asked.getNode().equals(dispatcher.responsiveNodes.get(pending.site.getName()))
+            || !dispatcher.areManySitesLate());
+  }
+
+  /** Returns the number of sites whose replies are presumed to be in a queue. */
+  int countQueuedSites(long nowNanos) {
+    return pendingSites.size() > MIN_BACKLOG
+            && nowNanos - lastProgressNanos < BACKLOG_TIMEOUT.toNanos()
+        ? pendingSites.size()
+        : 0;
+  }
+
+  int countLateSites() {
+    return !request.getBackground()
+            && context.hasElapsed(startNanos, routing.retryDelay().dividedBy(2))
+        ? (int)
+            pendingSites.values().stream().filter(pending -> !pending.site.isUnreachable()).count()
+        : 0;
+  }
+
+  void onReply(Reply reply) {
+    Map<PendingSite, SiteRange> accepted = new LinkedHashMap<>();
+    for (SiteRange range : reply.getRangesList()) {
+      PendingSite pending = pendingSites.get(range.getSite());
+      if (pending != null && range.getEpoch() >= pending.site.getMember().epoch()) {
+        accepted.put(pending, range);
+      }
+    }
+    if (accepted.isEmpty()) {
+      return;
+    }
+    if (request.hasDrift() && accepted.size() < reply.getRangesCount()) {
+      // The sum includes a site that has already been counted, so the others must answer again.
+      accepted.keySet().forEach(pending -> pending.askedCopy = null);
+      return;
+    }
+    for (SiteRange range : accepted.values()) {
+      pendingSites.remove(range.getSite());
+      routing.preferredNodes().put(range.getSite(), range.getNode());
+    }
+    lastProgressNanos = context.nanoTime();
+    cancelIfComplete();
+    context.metrics().replyBytes().increment(reply.getSerializedSize());
+    handler.onReply(
+        reply.toBuilder().clearRanges().addAllRanges(accepted.values()).build(),
+        accepted.keySet().stream().map(pending -> pending.site).toList());
+    context.onProgress().run();
+  }
+
+  void onRefusal(Refusal refusal) {
+    PendingSite pending = pendingSites.get(refusal.getSite());
+    if (pending == null) {
+      return;
+    }
+    pending.lastRefusal = refusal.getMessage();
+    pending.retryNanos =
+        Math.min(
+            pending.retryNanos,
+            context.nanoTime() + REFUSAL_RETRY_DELAY.toNanos() * pending.attemptCount);
+    if (refusal.getReason() != RefusalReason.UNAVAILABLE) {
+      handler.onRefusal(refusal, pending.site);
+      context.onProgress().run();
+    }
+  }
+
+  Optional<String> describeIfLate(Site site) {
+    PendingSite pending = pendingSites.get(site.getName());
+    if (pending == null
+        || request.getBackground()
+        || !context.hasElapsed(startNanos, routing.retryDelay().multipliedBy(2))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "no reply to the %s request for %d ms%s"
+            .formatted(
+                request.getTaskCase().name().toLowerCase(Locale.ROOT),
+                TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - startNanos),
+                pending.lastRefusal.isEmpty() ? "" : ": " + pending.lastRefusal));
+  }
+}

@@ -1,0 +1,107 @@
+package io.bordermine.coordinator.engine.sites;
+
+import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes cuts durable before clients see them, and knows the lowest cut that a new query may get.
+ */
+public final class CutPublisher {
+  private final SiteDirectory directory;
+  private final Prober prober;
+  private final ClusterStateStore store;
+
+  /** Sites that may have been published at a higher sequence than the stored cut says. */
+  private final Set<Site> uncertainSites = new LinkedHashSet<>();
+
+  private Cut published = Cut.EMPTY;
+  private long term;
+  private long cutTimeMillis;
+
+  public CutPublisher(SiteDirectory directory, Prober prober, ClusterStateStore store) {
+    this.directory = directory;
+    this.prober = prober;
+    this.store = store;
+  }
+
+  /** Follows the directory. Publications in progress stay in force at the {@code previousSites}. */
+  public void updateMembership(ClusterStateStore.LeaderState state, Set<Site> previousSites) {
+    term = state.term();
+    published =
+        SiteDirectory.createCut(
+            directory.getSites(),
+            site ->
+                SitePosition.max(
+                    state.published().getPosition(site.getName()),
+                    previousSites.contains(site)
+                        ? published.getPosition(site.getName())
+                        : SitePosition.ORIGIN));
+    uncertainSites.clear();
+    directory.getSites().stream()
+        .filter(site -> state.uncertainSites().contains(site.getName()))
+        .forEach(uncertainSites::add);
+  }
+
+  /** Returns a cut that includes every cut that a client has seen. Valid once it is certain. */
+  public Cut getPublished() {
+    return published;
+  }
+
+  public long getCutTimeMillis() {
+    return cutTimeMillis;
+  }
+
+  public boolean isCertain() {
+    return uncertainSites.isEmpty();
+  }
+
+  public boolean isUncertain(Site site) {
+    return uncertainSites.contains(site);
+  }
+
+  public List<Site> getUncertainSites() {
+    return List.copyOf(uncertainSites);
+  }
+
+  /** Raises the published cut at each uncertain site that has been verified far enough. */
+  public void resolveUncertainSites() {
+    List<Site> resolved = uncertainSites.stream().filter(Site::hasVerifiedLogEnd).toList();
+    if (!resolved.isEmpty()) {
+      resolved.forEach(uncertainSites::remove);
+      published =
+          published.merge(
+              SiteDirectory.createCut(resolved, site -> site.getVerified().getPosition()));
+    }
+    for (Site site : uncertainSites) {
+      prober.preferNewestCopy(site);
+      prober.markChanged(site);
+    }
+  }
+
+  /** Publishes a cut of some or all sites that was current at {@code timeMillis}. */
+  public CompletableFuture<Cut> publish(Cut cut, long timeMillis) {
+    if (!published.includes(cut)) {
+      published = published.merge(cut);
+    }
+    if (cut.positions().size() == directory.getSites().size()) {
+      cutTimeMillis = Math.max(cutTimeMillis, timeMillis);
+    }
+    return store
+        .publish(term, directory.getMembership().version(), cut)
+        .handle((_, failure) -> {
+          if (failure != null) {
+            throw new BordermineException(
+                ErrorCode.UNAVAILABLE,
+                "the cut could not be made durable: " + failure.getMessage());
+          }
+          return cut;
+        });
+  }
+}

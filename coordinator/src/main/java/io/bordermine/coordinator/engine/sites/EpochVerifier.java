@@ -1,0 +1,103 @@
+package io.bordermine.coordinator.engine.sites;
+
+import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.core.Membership;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SiteAssignment;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * Verifies, once per term, that no replacement of a site's copy was lost with a coordinator's disk.
+ * Until then the site gets no assignment and answers no request, because a replaced node could give
+ * an outdated answer or acknowledge writes together with an old disk.
+ */
+public final class EpochVerifier {
+  private final RandomGenerator random;
+  private final Function<String, Collection<SiteCopy>> copiesBySite;
+  private Map<String, Inquiry> inquiries = new HashMap<>();
+  private Set<String> knownSites = Set.of();
+
+  /** Nodes echo the id, which tells their reports from heartbeats that an aggregator delayed. */
+  private record Inquiry(long id, Membership.Member member) {}
+
+  public EpochVerifier(
+      RandomGenerator random, Function<String, Collection<SiteCopy>> copiesBySite) {
+    this.random = random;
+    this.copiesBySite = copiesBySite;
+  }
+
+  public void updateMembership(ClusterStateStore.LeaderState state) {
+    Map<String, Inquiry> next = new HashMap<>();
+    for (Membership.Member member : state.membership().members()) {
+      String site = member.site();
+      boolean unverified =
+          knownSites.isEmpty()
+              ? state.uncertainSites().contains(site)
+              : inquiries.containsKey(site) || !knownSites.contains(site);
+      // Two nodes can form no other pair.
+      if (unverified && member.nodes().size() > 2) {
+        next.put(site, new Inquiry(random.nextLong() | 1, member));
+      }
+    }
+    inquiries = next;
+    knownSites = Set.copyOf(state.membership().getSites());
+  }
+
+  public void endTerm() {
+    knownSites = Set.of();
+  }
+
+  /** Returns what the nodes may be told: {@code assignment}, or an inquiry about its epoch. */
+  public Optional<SiteAssignment> findAnnouncement(SiteAssignment assignment) {
+    String site = assignment.getSite();
+    Inquiry inquiry = inquiries.get(site);
+    if (inquiry == null || isVerified(site)) {
+      // The store knows of an added site before this class does.
+      return Optional.of(assignment).filter(_ -> knownSites.contains(site));
+    }
+    return Optional.of(
+        SiteAssignment.newBuilder()
+            .setSite(site)
+            .setEpoch(inquiry.member.epoch())
+            .setInquiryId(inquiry.id)
+            .build());
+  }
+
+  boolean isVerified(String site) {
+    Inquiry inquiry = inquiries.get(site);
+    if (inquiry != null && excludesLaterEpoch(inquiry)) {
+      inquiries.remove(site);
+      return true;
+    }
+    return inquiry == null;
+  }
+
+  /**
+   * Both copies of a later epoch have stored it, and at most one of them has lost its disk. So it
+   * suffices that all nodes deny it, or all but one if none of those can have forgotten it.
+   */
+  private boolean excludesLaterEpoch(Inquiry inquiry) {
+    Membership.Member member = inquiry.member;
+    List<CopyStatus> reports =
+        copiesBySite.apply(member.site()).stream().map(SiteCopy::status).toList();
+    if (reports.stream().anyMatch(report -> report.getEpoch() > member.epoch())) {
+      return false;
+    }
+    List<CopyStatus> denials =
+        reports.stream()
+            .filter(report -> report.getInquiryId() == inquiry.id)
+            .filter(report -> member.nodes().contains(report.getNode()))
+            .toList();
+    int nodeCount = member.nodes().size();
+    return denials.size() == nodeCount
+        || denials.stream().filter(CopyStatus::getEpochConfirmed).count() == nodeCount - 1;
+  }
+}

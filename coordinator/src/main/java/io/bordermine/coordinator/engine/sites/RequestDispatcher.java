@@ -1,0 +1,82 @@
+package io.bordermine.coordinator.engine.sites;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Creates {@link Call}s, routes replies to them and drives their retries. */
+public final class RequestDispatcher {
+  private final EngineContext context;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+
+  /** By site id, the node that last answered a probe. */
+  final Map<String, String> responsiveNodes = new HashMap<>();
+
+  /** Starts at random, so that a reply to another coordinator or process matches no request. */
+  private long nextRequestId;
+
+  private int lateRequestCount;
+
+  public RequestDispatcher(EngineContext context) {
+    this.context = context;
+    nextRequestId = context.runtime().random().nextLong();
+  }
+
+  public Call createCall(Request.Builder task, Call.Routing routing, Call.Handler handler) {
+    return new Call(context, this, task.setId(nextRequestId++).build(), routing, handler);
+  }
+
+  void register(long requestId, Call call) {
+    calls.put(requestId, call);
+  }
+
+  void unregister(long requestId) {
+    calls.remove(requestId);
+  }
+
+  public boolean hasOpenCalls() {
+    return !calls.isEmpty();
+  }
+
+  public void deliverReply(Reply reply) {
+    Optional.ofNullable(calls.get(reply.getRequestId())).ifPresent(call -> call.onReply(reply));
+  }
+
+  public void deliverRefusal(Refusal refusal) {
+    Optional.ofNullable(calls.get(refusal.getRequestId()))
+        .ifPresent(call -> call.onRefusal(refusal));
+  }
+
+  /** Returns whether so many sites are late that the work itself must be long. */
+  boolean areManySitesLate() {
+    return lateRequestCount > 2 + responsiveNodes.size() / 20;
+  }
+
+  public void sendDueRequests() {
+    lateRequestCount = calls.values().stream().mapToInt(Call::countLateSites).sum();
+    calls.values().forEach(Call::sendDueRequests);
+  }
+
+  /** Stops asking a site that is no longer a member. */
+  public void removeSite(Site site) {
+    List.copyOf(calls.values()).forEach(call -> call.removeSite(site));
+  }
+
+  /**
+   * Ends all calls but lets the sites go on, because the next leader will ask for the same work.
+   */
+  public void forgetCalls() {
+    List.copyOf(calls.values()).forEach(Call::forget);
+  }
+
+  /** Describes the oldest foreground request that {@code site} is late for. */
+  public Optional<String> describeLateRequest(Site site) {
+    return calls.values().stream().flatMap(call -> call.describeIfLate(site).stream()).findFirst();
+  }
+}

@@ -1,0 +1,193 @@
+package io.bordermine.coordinator.engine.sites;
+
+import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One member, and which of its copies can be asked. The instance outlasts membership changes until
+ * the site is retired or restored. Confined to the event loop.
+ */
+public final class Site {
+  public static final Duration UNREACHABLE_SILENCE = Duration.ofSeconds(10);
+
+  /** Silence and unchanged heartbeats raise no event, so cached copies also expire. */
+  private static final Duration MAX_CACHE_AGE = Duration.ofSeconds(1);
+
+  private static final int MAX_EARLIER_POSITIONS = 64;
+
+  private final EventLoop loop;
+  private final ChildRegistry children;
+  private final EpochVerifier epochs;
+  private final List<VerifiedPosition> earlierPositions = new ArrayList<>();
+  private Membership.Member member;
+  private VerifiedPosition verified = new VerifiedPosition(SitePosition.ORIGIN, 0);
+
+  /** A cache, because every waiting query and call visits all sites many times a second. */
+  private List<SiteCopy> servingCopies = List.of();
+
+  private long cacheExpiryNanos;
+
+  /** Where sites share machines, the primaries are spread evenly, so scans start there. */
+  String primaryNode = "";
+
+  /** A sequence that one log did not pass when it was probed. */
+  private long logEndBound = Long.MAX_VALUE;
+
+  Site(EventLoop loop, ChildRegistry children, EpochVerifier epochs, Membership.Member member) {
+    this.loop = loop;
+    this.children = children;
+    this.epochs = epochs;
+    this.member = member;
+  }
+
+  public String getName() {
+    return member.site();
+  }
+
+  public Membership.Member getMember() {
+    return member;
+  }
+
+  void updateMember(Membership.Member updated) {
+    member = updated;
+    invalidateCopies();
+  }
+
+  /** Returns the highest verified position. Only such positions are counted or published. */
+  public VerifiedPosition getVerified() {
+    return verified;
+  }
+
+  /** Accepts a position that some leader has verified, and returns its shared instance. */
+  public VerifiedPosition acceptVerified(SitePosition position, long timeMillis) {
+    if (position.sequence() < verified.getSequence()) {
+      return rememberPosition(new VerifiedPosition(position, timeMillis));
+    }
+    if (position.sequence() > verified.getSequence()) {
+      // A later position is at least as fresh as its predecessor.
+      verified = rememberPosition(verified).createSuccessor(position);
+    }
+    verified.confirm(0, timeMillis);
+    return verified;
+  }
+
+  private VerifiedPosition rememberPosition(VerifiedPosition earlier) {
+    if (earlierPositions.size() == MAX_EARLIER_POSITIONS) {
+      // The oldest one stays, so that every cut keeps a lower bound on its time.
+      earlierPositions.remove(1);
+    }
+    earlierPositions.add(earlier);
+    return earlier;
+  }
+
+  void recordLogEnd(long uncommittedSequence) {
+    logEndBound = Math.min(logEndBound, Math.max(verified.getSequence(), uncommittedSequence));
+  }
+
+  public boolean hasAnsweredProbe() {
+    return logEndBound != Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether the verified position covers all that one copy had logged at some time in this
+   * term, and thus every sequence that was published before it.
+   */
+  boolean hasVerifiedLogEnd() {
+    return verified.getSequence() >= logEndBound;
+  }
+
+  /**
+   * Returns when {@code position} was last known to be current, by a probe or a heartbeat, or 0.
+   */
+  public long getConfirmedMillis(SitePosition position) {
+    for (SiteCopy copy : getCopies()) {
+      if (copy.status().hasCommitted()
+          && copy.status().getEpoch() >= member.epoch()
+          && copy.status().getLoggedSequence() == verified.getSequence()) {
+        verified.confirm(
+            0,
+            loop.currentTimeMillis()
+                - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.heardNanos()));
+      }
+    }
+    if (position.sequence() >= verified.getSequence()) {
+      return verified.getTimeMillis();
+    }
+    return earlierPositions.stream()
+        .filter(earlier -> earlier.getSequence() <= position.sequence())
+        .mapToLong(VerifiedPosition::getTimeMillis)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns the position that an answer names if the site has been counted up to {@code counted}. A
+   * site that has counted nothing is not presented as empty.
+   */
+  public SitePosition selectAnswerPosition(SitePosition counted, Cut minimum) {
+    return counted.sequence() == 0
+        ? verified.getPosition()
+        : SitePosition.max(counted, minimum.getPosition(getName()));
+  }
+
+  void invalidateCopies() {
+    servingCopies = List.of();
+  }
+
+  public Collection<SiteCopy> getCopies() {
+    return children.getCopies(getName());
+  }
+
+  public List<SiteCopy> getServingCopies() {
+    long now = loop.nanoTime();
+    if (servingCopies.isEmpty() || now - cacheExpiryNanos >= 0) {
+      cacheExpiryNanos = now + MAX_CACHE_AGE.toNanos();
+      servingCopies = getCopies().stream().filter(this::isServing).toList();
+    }
+    return servingCopies;
+  }
+
+  public boolean isUnreachable() {
+    return getServingCopies().isEmpty();
+  }
+
+  public boolean hasBeenReachableFor(Duration duration) {
+    return getServingCopies().stream()
+        .anyMatch(copy -> loop.nanoTime() - copy.servingSinceNanos() > duration.toNanos());
+  }
+
+  /** Returns the newest position in a heartbeat. It is a hint until a probe has verified it. */
+  public SitePosition getReportedPosition() {
+    return getServingCopies().stream()
+        .map(copy -> Positions.decode(copy.status().getCommitted()))
+        .reduce(SitePosition.ORIGIN, SitePosition::max);
+  }
+
+  public SitePosition getLatestPosition() {
+    return SitePosition.max(verified.getPosition(), getReportedPosition());
+  }
+
+  public boolean isEpochVerified() {
+    return epochs.isVerified(getName());
+  }
+
+  public boolean isServing(SiteCopy copy) {
+    // After the loss of a coordinator's disk, the epoch alone does not exclude a removed node.
+    return copy.isConnected()
+        && (member.nodes().isEmpty() || member.nodes().contains(copy.getNode()))
+        && copy.status().hasCommitted()
+        && isEpochVerified()
+        && copy.status().getEpoch() >= member.epoch()
+        && loop.nanoTime() - copy.heardNanos() < UNREACHABLE_SILENCE.toNanos();
+  }
+}

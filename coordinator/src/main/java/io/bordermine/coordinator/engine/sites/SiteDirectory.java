@@ -1,0 +1,104 @@
+package io.bordermine.coordinator.engine.sites;
+
+import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.SitePosition;
+import io.bordermine.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The current membership. */
+public final class SiteDirectory {
+  private final EventLoop loop;
+  private final ChildRegistry children;
+  private final EpochVerifier epochs;
+  private final ClusterStateStore store;
+  private Membership membership = new Membership(0, List.of());
+  private Map<String, Site> sitesByName = Map.of();
+  private List<Site> sites = List.of();
+
+  public SiteDirectory(
+      EventLoop loop, ChildRegistry children, EpochVerifier epochs, ClusterStateStore store) {
+    this.loop = loop;
+    this.children = children;
+    this.epochs = epochs;
+    this.store = store;
+  }
+
+  /** Keeps the instance of each site that has stayed a member. */
+  public void updateMembership(ClusterStateStore.LeaderState state) {
+    Map<String, Site> updated = new LinkedHashMap<>();
+    for (Membership.Member member : state.membership().members()) {
+      Site site =
+          findSite(member.site(), member.joinedVersion())
+              .orElseGet(() -> new Site(loop, children, epochs, member));
+      site.updateMember(member);
+      site.acceptVerified(state.published().getPosition(member.site()), 0);
+      site.primaryNode =
+          store
+              .findAssignment(member.site())
+              .map(assignment -> assignment.getPrimary().getId())
+              .orElse("");
+      updated.put(member.site(), site);
+    }
+    membership = state.membership();
+    sitesByName = updated;
+    sites = List.copyOf(updated.values());
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns the members, ordered by id. */
+  public List<Site> getSites() {
+    return sites;
+  }
+
+  /** Returns the members among {@code names}, or all members if it is empty. */
+  public List<Site> selectSites(Set<String> names) {
+    return names.isEmpty()
+        ? sites
+        : sites.stream().filter(site -> names.contains(site.getName())).toList();
+  }
+
+  public Optional<Site> findSite(String name) {
+    return Optional.ofNullable(sitesByName.get(name));
+  }
+
+  public Optional<Site> findSite(String name, long joinedVersion) {
+    return findSite(name).filter(site -> site.getMember().joinedVersion() == joinedVersion);
+  }
+
+  /** Returns whether the heartbeats report over 1% more changes than probes have verified. */
+  public boolean hasUnverifiedLoad() {
+    return sites.stream()
+            .mapToLong(site ->
+                site.getLatestPosition().countChangesSince(site.getVerified().getPosition()))
+            .sum()
+        > countVerifiedBaskets(sites) / 100;
+  }
+
+  public static List<String> listNames(List<Site> sites, Predicate<Site> filter) {
+    return sites.stream().filter(filter).map(Site::getName).toList();
+  }
+
+  public static Cut createCut(List<Site> sites, Function<Site, SitePosition> positions) {
+    Map<String, SitePosition> bySite = new LinkedHashMap<>();
+    sites.forEach(site -> bySite.put(site.getName(), positions.apply(site)));
+    return new Cut(bySite);
+  }
+
+  public static long countVerifiedBaskets(List<Site> sites) {
+    return sites.stream()
+        .mapToLong(site -> site.getVerified().getPosition().getBasketCount())
+        .sum();
+  }
+}

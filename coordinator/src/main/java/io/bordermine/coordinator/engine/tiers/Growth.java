@@ -1,0 +1,307 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.SharedPlan;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.coordinator.engine.prediction.Prediction;
+import io.bordermine.coordinator.engine.prediction.Speculation;
+import io.bordermine.coordinator.engine.sites.Call;
+import io.bordermine.coordinator.engine.sites.RequestDispatcher;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.protocol.wire.AdvanceTask;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Reply;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes the steps of one tier, one at a time. */
+final class Growth {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Growth.class);
+  private static final int MAX_EXPANSIONS = 1_000_000;
+  private static final float[] NO_ESTIMATES = {};
+
+  private final EngineContext context;
+  private final RequestDispatcher dispatcher;
+  private final TierCounts counts;
+  private final SiteAdvancer advancer;
+  private final Listener listener;
+  private Phase phase = new Idle();
+  private Priority priority = Priority.BACKGROUND;
+  private int maxExpansions = MAX_EXPANSIONS;
+
+  /** Receives the outcomes on the event loop. */
+  interface Listener {
+    void onDecision(StepPlanner.Decision decision, TierStatistics statistics);
+
+    void onFailure(Throwable cause);
+  }
+
+  private sealed interface Phase {}
+
+  private record Idle() implements Phase {}
+
+  /** A worker plans the step or builds its plan. */
+  private record Planning() implements Phase {}
+
+  private record Predicting(Speculation speculation) implements Phase {}
+
+  /**
+   * The sites count {@code plan} while they go on refreshing the settled version. None has moved
+   * yet, so the step can still be replaced by a smaller one.
+   */
+  private record Preparing(SharedPlan plan, Call call, SoftBarrier barrier) implements Phase {}
+
+  /** The sites move to the newest version. Late ones may still work on the {@code preparation}. */
+  private record Advancing(SoftBarrier barrier, float[] estimates, Optional<Call> preparation)
+      implements Phase {}
+
+  private record Closed() implements Phase {}
+
+  private record Outcome(StepPlanner.Decision decision, TierStatistics statistics) {}
+
+  Growth(
+      EngineContext context,
+      RequestDispatcher dispatcher,
+      TierCounts counts,
+      SiteAdvancer advancer,
+      Listener listener) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.counts = counts;
+    this.advancer = advancer;
+    this.listener = listener;
+    if (!counts.getSettled().equals(counts.getPlan().getVersion())) {
+      phase = new Advancing(new SoftBarrier(context), NO_ESTIMATES, Optional.empty());
+    }
+  }
+
+  boolean isIdle() {
+    return phase instanceof Idle;
+  }
+
+  int getMaxExpansions() {
+    return maxExpansions;
+  }
+
+  Priority getPriority() {
+    return priority;
+  }
+
+  void setPriority(Priority newPriority) {
+    priority = newPriority;
+    if (priority != Priority.BACKGROUND) {
+      switch (phase) {
+        case Predicting predicting -> predicting.speculation().prioritize();
+        case Preparing preparing -> preparing.call().prioritize();
+        default -> {}
+      }
+    }
+  }
+
+  /** Returns the predicted supports, by plan index, of the step in progress; may be empty. */
+  float[] getEstimates() {
+    return phase instanceof Advancing advancing ? advancing.estimates() : NO_ESTIMATES;
+  }
+
+  /** Returns the newest plan that a site may ask for. */
+  SharedPlan getLatestPlan() {
+    return phase instanceof Preparing preparing ? preparing.plan() : counts.getPlan();
+  }
+
+  /**
+   * Plans a step toward {@code goal} and takes it. With {@code predicts}, a new quota comes with a
+   * predicted plan.
+   */
+  void startStep(StepPlanner.Goal goal, boolean predicts) {
+    phase = new Planning();
+    continueWith(
+        counts.inspect((sums, snapshot) ->
+            new Outcome(
+                new StepPlanner(sums, snapshot, goal, context.settings()).planStep(),
+                TierStatistics.compute(sums, snapshot, goal.support(), goal.widening()))),
+        outcome -> {
+          listener.onDecision(outcome.decision(), outcome.statistics());
+          if (!(outcome.decision() instanceof StepPlanner.Step step)) {
+            phase = new Idle();
+            maxExpansions = MAX_EXPANSIONS;
+          } else if (predicts
+              && step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
+            predictStep(step.delta(), goal);
+          } else {
+            prepareStep(step.delta());
+          }
+        });
+  }
+
+  private <T> void continueWith(CompletableFuture<T> future, Consumer<T> action) {
+    context.continueWith(
+        future,
+        result -> {
+          if (!(phase instanceof Closed)) {
+            action.accept(result);
+          }
+        },
+        listener::onFailure);
+  }
+
+  private void predictStep(PlanDelta quota, StepPlanner.Goal goal) {
+    Prediction.Goal predicted =
+        new Prediction.Goal(
+            counts.getPlan().getPlan(),
+            quota,
+            counts.getSpace(),
+            goal.support(),
+            priority == Priority.BACKGROUND,
+            goal.itemRanks());
+    Speculation speculation =
+        new Speculation(
+            context,
+            dispatcher,
+            predicted,
+            List.copyOf(counts.getContributions().keySet()),
+            advancer.getScanRouting(),
+            priority == Priority.BACKGROUND);
+    phase = new Predicting(speculation);
+    continueWith(
+        speculation.start(),
+        result ->
+            result.ifPresentOrElse(
+                prediction ->
+                    extendPlan(
+                        prediction.delta(),
+                        plan -> startVersion(plan, prediction.supports(), Optional.empty())),
+                () -> prepareStep(quota)));
+  }
+
+  private void extendPlan(PlanDelta delta, Consumer<SharedPlan> action) {
+    phase = new Planning();
+    SharedPlan base = counts.getPlan();
+    continueWith(
+        CompletableFuture.supplyAsync(
+            () -> base.extend(delta), context.runtime().backgroundWorkers()),
+        plan -> {
+          int polledCount = plan.getPlan().size() - base.getPlan().size();
+          LOGGER.debug(
+              "Quota support {}: polling {} and expanding {} itemsets ({} bytes, {})",
+              delta.quotaSupport(),
+              polledCount,
+              delta.expandedIndexes().length,
+              plan.getChain().getDeltasList().getLast().size(),
+              priority);
+          context.metrics().expansionSteps().increment();
+          context.metrics().polledItemsets().increment(polledCount);
+          action.accept(plan);
+        });
+  }
+
+  private void prepareStep(PlanDelta delta) {
+    extendPlan(
+        delta,
+        plan -> {
+          PlanVersion base = counts.getSettled();
+          AdvanceTask.Builder task =
+              AdvanceTask.newBuilder()
+                  .setBaseVersion(base.id())
+                  .setPlanVersion(plan.getVersion().id())
+                  .addAllDeltas(plan.getDeltasAfter(base))
+                  .setMaxExcessCount(
+                      delta.expandedIndexes().length == 0
+                          ? 0
+                          : context.settings().maxReportedCandidates())
+                  .setPrepareOnly(true);
+          Call call =
+              dispatcher.createCall(
+                  priority.createRequest().setAdvance(task),
+                  advancer.getScanRouting(),
+                  new PreparationHandler(delta.expandedIndexes().length));
+          counts
+              .getContributions()
+              .forEach((site, contribution) -> {
+                if (!base.isEmpty()
+                    && contribution.getSummedState().version().equals(base)
+                    && !site.isUnreachable()) {
+                  call.addSite(
+                      site, contribution.state().position(), site.getVerified().getPosition());
+                }
+              });
+          call.start();
+          phase = new Preparing(plan, call, new SoftBarrier(context));
+        });
+  }
+
+  private final class PreparationHandler implements Call.Handler {
+    private final int expansionCount;
+
+    PreparationHandler(int expansionCount) {
+      this.expansionCount = expansionCount;
+    }
+
+    @Override
+    public void onReply(Reply reply, List<Site> sites) {}
+
+    @Override
+    public void onRefusal(Refusal refusal, Site site) {
+      if (!(phase instanceof Preparing preparing)) {
+        return;
+      }
+      LOGGER.info("{} refused a step: {}", site.getName(), refusal.getMessage());
+      if (refusal.getReason() == RefusalReason.TOO_MANY_CANDIDATES) {
+        preparing.call().cancel();
+        maxExpansions = expansionCount / 2;
+        phase = new Idle();
+      } else {
+        preparing.call().removeSite(site);
+      }
+    }
+  }
+
+  private void startVersion(SharedPlan plan, float[] estimates, Optional<Call> preparation) {
+    counts.startVersion(plan);
+    phase = new Advancing(new SoftBarrier(context), estimates, preparation);
+    if (estimates.length > 0) {
+      // Approximate answers need a snapshot of this plan that does not wait for the replies.
+      var _ = counts.takeSnapshot();
+    }
+  }
+
+  /** Enters the next phase if the sites have completed this one. */
+  void checkProgress() {
+    Set<Site> sites = counts.getContributions().keySet();
+    if (phase instanceof Preparing preparing
+        && preparing.barrier().isPassed(sites, preparing.call()::isPending)) {
+      advancer.markPrepared(preparing.plan().getVersion());
+      startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
+    }
+    if (phase instanceof Advancing advancing
+        && advancing.barrier().isPassed(sites, this::isAtSettledVersion)) {
+      advancing.preparation().ifPresent(Call::cancel);
+      counts.settleVersion();
+      phase = new Idle();
+    }
+  }
+
+  /** A site that is already behind catches up by itself, and no step waits for it. */
+  private boolean isAtSettledVersion(Site site) {
+    return counts.getContribution(site).getSummedState().version().equals(counts.getSettled())
+        && (site.getVerified().getSequence() > 0 || !site.hasAnsweredProbe());
+  }
+
+  void close() {
+    switch (phase) {
+      case Predicting predicting -> predicting.speculation().cancel();
+      case Preparing preparing -> preparing.call().cancel();
+      case Advancing advancing -> advancing.preparation().ifPresent(Call::cancel);
+      default -> {}
+    }
+    phase = new Closed();
+  }
+}

@@ -1,0 +1,345 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.CutChanges;
+import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.coordinator.engine.policy.TierState;
+import io.bordermine.coordinator.engine.policy.TierView;
+import io.bordermine.coordinator.engine.sites.RequestDispatcher;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.core.Cut;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.Threshold;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One tier: its counts, the support that they are kept warm for, and its growth. */
+public final class Tier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Tier.class);
+
+  /** Background growth goes on until the untracked bound is below this fraction of the support. */
+  private static final double BACKGROUND_TRIGGER = 0.93;
+
+  /** After background growth, the sites stay idle for this multiple of its duration. */
+  private static final int BACKOFF_RATIO = 3;
+
+  private static final Duration STATISTICS_INTERVAL = Duration.ofSeconds(1);
+
+  private final EngineContext context;
+  private final long id;
+  private final boolean countedAhead;
+  private final TierCounts counts;
+  final SiteAdvancer advancer;
+  final Growth growth;
+  private TierState state;
+  private double support;
+  private double freshSizeRatio;
+  private @Nullable TierStatistics statistics;
+  private StepPlanner.@Nullable TooLarge limitFailure;
+  private @Nullable Throwable internalFailure;
+  private @Nullable Attempt lastAttempt;
+  private OptionalLong growthStartNanos = OptionalLong.empty();
+  private boolean marginPending;
+  private long statisticsRevision = -1;
+  private long nextStatisticsNanos;
+  private long backoffEndNanos;
+  private long lastUseNanos;
+
+  /**
+   * What a checkpoint keeps of a tier besides its counts.
+   *
+   * @param freshSizeRatio the tracked itemsets for each frequent one when the tier was new; 0 if
+   *     that is yet to be seen
+   */
+  public record Description(
+      long id, TierState state, double support, boolean countedAhead, double freshSizeRatio) {}
+
+  /** A request for growth. Repeating one that has ended without a step would change nothing. */
+  private record Attempt(Threshold threshold, boolean background, long revision) {}
+
+  Tier(
+      EngineContext context,
+      RequestDispatcher dispatcher,
+      VectorStore vectors,
+      Description description,
+      TierCounts counts) {
+    this.context = context;
+    this.counts = counts;
+    id = description.id();
+    state = description.state();
+    support = description.support();
+    countedAhead = description.countedAhead();
+    freshSizeRatio = description.freshSizeRatio();
+    advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts);
+    growth = new Growth(context, dispatcher, counts, advancer, new GrowthListener());
+    lastUseNanos = context.nanoTime();
+    nextStatisticsNanos = lastUseNanos;
+    backoffEndNanos = lastUseNanos;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public Description describe() {
+    return new Description(id, state, support, countedAhead, freshSizeRatio);
+  }
+
+  public TierCounts getCounts() {
+    return counts;
+  }
+
+  public boolean isServing() {
+    return state == TierState.SERVING;
+  }
+
+  public double getSupport() {
+    return support;
+  }
+
+  public Optional<TierStatistics> getStatistics() {
+    return Optional.ofNullable(statistics);
+  }
+
+  /** Returns the predicted supports, by plan index, of the step in progress; may be empty. */
+  public float[] getEstimates() {
+    return growth.getEstimates();
+  }
+
+  /** Returns whether both copies of {@code site} have had their time to answer its refresh. */
+  public boolean isRefreshOverdue(Site site) {
+    return advancer.isOverdue(site);
+  }
+
+  public void markUsed() {
+    lastUseNanos = context.nanoTime();
+  }
+
+  boolean wasUsedWithin(Duration duration) {
+    return !context.hasElapsed(lastUseNanos, duration);
+  }
+
+  /** Returns why the tier cannot go on. */
+  Optional<String> findDefect() {
+    return counts
+        .getFailure()
+        .or(() -> Optional.ofNullable(internalFailure))
+        .map(Throwable::toString)
+        .or(advancer::getRefusal);
+  }
+
+  TierView createView() {
+    long windowSize = 0;
+    long countedBaskets = 0;
+    long backlog = 0;
+    long absentSequenceSum = 0;
+    boolean complete = true;
+    for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
+      SitePosition verified = entry.getKey().getVerified().getPosition();
+      SiteState counted = entry.getValue().state();
+      windowSize += verified.getBasketCount();
+      countedBaskets += counted.basketCount();
+      if (entry.getKey().isUnreachable()) {
+        absentSequenceSum += counted.position().sequence();
+      } else {
+        backlog += verified.countChangesSince(counted.position());
+        complete &=
+            verified.sequence() == 0
+                || !entry.getValue().getSummedState().version().isBefore(counts.getSettled());
+      }
+    }
+    TierView.Activity activity =
+        growthStartNanos.isPresent()
+            ? TierView.Activity.GROWING
+            : context.nanoTime() < backoffEndNanos
+                ? TierView.Activity.BACKING_OFF
+                : TierView.Activity.IDLE;
+    PlanVersion newest = counts.getPlan().getVersion();
+    return new TierView(
+        id,
+        counts.getSpace(),
+        state,
+        activity,
+        support,
+        countedAhead,
+        newest.size(),
+        newest.ordinal(),
+        counts.getSpace().scope().limitsDates() ? countedBaskets : windowSize,
+        backlog,
+        complete,
+        absentSequenceSum,
+        Duration.ofNanos(context.nanoTime() - lastUseNanos),
+        freshSizeRatio,
+        statistics,
+        limitFailure);
+  }
+
+  /**
+   * Forgets a failure that the policy has seen, and lowers the priority until a query asks again.
+   */
+  void startDecision() {
+    limitFailure = null;
+    growth.setPriority(Priority.BACKGROUND);
+  }
+
+  /** Takes the next step toward {@code threshold}, unless one is in progress. */
+  void grow(Threshold threshold, boolean background, GrowthInputs inputs) {
+    if (!background) {
+      markUsed();
+      growth.setPriority(
+          isServing() && counts.getSpace().equals(SearchSpace.DEFAULT)
+              ? Priority.WARM
+              : Priority.COLD);
+    }
+    Attempt attempt = new Attempt(threshold, background, counts.getRevision());
+    if (!growth.isIdle() || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt))) {
+      return;
+    }
+    lastAttempt = attempt;
+    // A query does not wait for the margin, unless that comes almost for free with a small tier.
+    boolean withMargin =
+        background
+            || (!isServing() && counts.getSettled().size() <= context.tuning().largePlanSize());
+    long[] windowSizes =
+        counts.getContributions().keySet().stream()
+            .mapToLong(site -> site.getVerified().getPosition().getBasketCount())
+            .toArray();
+    growth.startStep(
+        new StepPlanner.Goal(
+            id,
+            threshold,
+            background && isServing() ? BACKGROUND_TRIGGER : 1,
+            support,
+            withMargin ? Floor.below(support) : support,
+            computeAbsentChanges(inputs.getPublishedCut()),
+            windowSizes,
+            growth.getMaxExpansions(),
+            isServing() ? Map.of() : inputs.getItemRanks(this)),
+        !isServing() && inputs.allowsPrediction(this));
+  }
+
+  /** Returns what the tier lacks, and cannot get now, of the cut that an answer would name. */
+  private CutChanges computeAbsentChanges(Cut published) {
+    CutChanges sum = CutChanges.NONE;
+    for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
+      Site site = entry.getKey();
+      SitePosition counted = entry.getValue().state().position();
+      if (counted.sequence() == 0 || site.isUnreachable()) {
+        sum = sum.add(CutChanges.between(counted, site.selectAnswerPosition(counted, published)));
+      }
+    }
+    return sum;
+  }
+
+  void updateStatisticsIfDue(Cut published) {
+    if (isServing()
+        && statisticsRevision != counts.getRevision()
+        && context.nanoTime() >= nextStatisticsNanos) {
+      statisticsRevision = counts.getRevision();
+      nextStatisticsNanos = Long.MAX_VALUE;
+      long startNanos = context.nanoTime();
+      CutChanges widening = computeAbsentChanges(published);
+      double currentSupport = support;
+      context.continueWith(
+          counts.inspect(
+              (sums, snapshot) -> TierStatistics.compute(sums, snapshot, currentSupport, widening)),
+          computed -> {
+            statistics = computed;
+            if (freshSizeRatio == 0) {
+              freshSizeRatio = computed.computeSizeRatio(support);
+            }
+            // Large tiers spend at most a few percent of a core on this.
+            nextStatisticsNanos =
+                startNanos
+                    + Math.clamp(
+                        30 * (context.nanoTime() - startNanos),
+                        STATISTICS_INTERVAL.toNanos(),
+                        5 * STATISTICS_INTERVAL.toNanos());
+          },
+          _ -> {});
+    }
+  }
+
+  private final class GrowthListener implements Growth.Listener {
+    @Override
+    public void onDecision(StepPlanner.Decision decision, TierStatistics current) {
+      statistics = current;
+      switch (decision) {
+        case StepPlanner.Step _ ->
+            growthStartNanos = OptionalLong.of(growthStartNanos.orElse(context.nanoTime()));
+        case StepPlanner.Complete complete -> completeGrowth(complete, current);
+        case StepPlanner.TooLarge tooLarge -> {
+          limitFailure = tooLarge;
+          lastAttempt = null;
+          growthStartNanos = OptionalLong.empty();
+        }
+      }
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      if (state != TierState.CLOSED) {
+        LOGGER.warn("A tier cannot grow", cause);
+        internalFailure = cause;
+      }
+    }
+  }
+
+  private void completeGrowth(StepPlanner.Complete complete, TierStatistics current) {
+    boolean background = requireNonNull(lastAttempt).background();
+    boolean lowered =
+        isServing()
+            && !background
+            && complete.minCount() < Floor.toCount(support, complete.basketCount());
+    if (lowered) {
+      support = Floor.toSupport(complete.minCount(), complete.basketCount());
+    }
+    if (freshSizeRatio == 0 || lowered || (marginPending && background)) {
+      marginPending = !isServing() || lowered;
+      freshSizeRatio = current.computeSizeRatio(support);
+    }
+    long durationNanos = context.nanoTime() - growthStartNanos.orElse(context.nanoTime());
+    if (growthStartNanos.isPresent()) {
+      LOGGER.info(
+          "{} a tier with support {} to {} itemsets in {} ms{}",
+          isServing() ? "Grew" : "Built",
+          (float) support,
+          current.planSize(),
+          TimeUnit.NANOSECONDS.toMillis(durationNanos),
+          background ? " in the background" : "");
+    }
+    if (!isServing()) {
+      state = state.moveTo(TierState.SERVING);
+    } else if (background) {
+      backoffEndNanos =
+          context.nanoTime() + STATISTICS_INTERVAL.toNanos() + BACKOFF_RATIO * durationNanos;
+    }
+    growthStartNanos = OptionalLong.empty();
+  }
+
+  void close(String reason) {
+    LOGGER.info(
+        "Discarding the tier with support {} and {} itemsets: {}",
+        (float) support,
+        counts.getPlan().getPlan().size(),
+        reason);
+    state = state.moveTo(TierState.CLOSED);
+    growth.close();
+    advancer.abandonAdvances(_ -> true);
+    counts.close();
+  }
+}

@@ -1,0 +1,381 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.CountSums;
+import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.PlanMapping;
+import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SharedPlan;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.policy.Demand;
+import io.bordermine.coordinator.engine.policy.TierAction;
+import io.bordermine.coordinator.engine.policy.TierPolicy;
+import io.bordermine.coordinator.engine.policy.TierState;
+import io.bordermine.coordinator.engine.policy.TierView;
+import io.bordermine.coordinator.engine.sites.CutPublisher;
+import io.bordermine.coordinator.engine.sites.RequestDispatcher;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.protocol.wire.ActivePlans;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.PlanChain;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Owns the tiers. Queries only declare their demand and read; this class alone creates, grows,
+ * refreshes and discards tiers, as the policy decides.
+ */
+public final class TierManager {
+  private static final Duration FAILURE_BACKOFF = Duration.ofHours(1);
+
+  /**
+   * A tier for some sites starts with the plan of all, and is rebuilt if that is this much too
+   * large.
+   */
+  private static final double SUBSET_SIZE_RATIO = 4;
+
+  private final EngineContext context;
+  private final SiteDirectory directory;
+  private final RequestDispatcher dispatcher;
+  private final CutPublisher publisher;
+  private final VectorStore vectors;
+  private final BiConsumer<Demand, BordermineException> onRefusal;
+  private final CheckpointWriter checkpoints;
+  private final VectorCompactor compactor;
+  private final ClusterObserver observer;
+  private final Map<Long, Tier> tiers = new LinkedHashMap<>();
+  private final Set<Tier> refreshRequests = new HashSet<>();
+  private List<TierView> views = List.of();
+  private boolean restored;
+  private boolean closed;
+  private long predictionBackoffEndNanos;
+
+  public TierManager(
+      EngineContext context,
+      SiteDirectory directory,
+      RequestDispatcher dispatcher,
+      CutPublisher publisher,
+      VectorStore vectors,
+      BiConsumer<Demand, BordermineException> onRefusal) {
+    this.onRefusal = onRefusal;
+    this.context = context;
+    this.directory = directory;
+    this.dispatcher = dispatcher;
+    this.publisher = publisher;
+    this.vectors = vectors;
+    checkpoints = new CheckpointWriter(context, vectors);
+    compactor = new VectorCompactor(context, dispatcher, vectors);
+    observer = new ClusterObserver(context, directory);
+    predictionBackoffEndNanos = context.nanoTime();
+  }
+
+  /** Puts the stored tiers into service, each as soon as it has been read. */
+  public void restoreTiers(ClusterStateStore store) {
+    context
+        .loop()
+        .whenComplete(
+            new CheckpointReader(context, directory, vectors, store)
+                .readTiers((description, counts) -> {
+                  if (!closed) {
+                    addTier(description, counts);
+                  }
+                }),
+            _ -> {
+              restored = true;
+              context.onProgress().run();
+            },
+            failure -> {
+              throw new IllegalStateException("cannot restore the tiers", failure);
+            });
+  }
+
+  public boolean isRestored() {
+    return restored;
+  }
+
+  private void addTier(Tier.Description description, TierCounts counts) {
+    counts.updateSites(directory.selectSites(counts.getSpace().sites()));
+    tiers.put(description.id(), new Tier(context, dispatcher, vectors, description, counts));
+    context.onProgress().run();
+  }
+
+  /** Follows a change of the membership, which keeps all tiers and their work in progress. */
+  public void updateSites() {
+    Set<Site> members = Set.copyOf(directory.getSites());
+    for (Tier tier : tiers.values()) {
+      tier.advancer.abandonAdvances(site -> !members.contains(site));
+      tier.getCounts().updateSites(directory.selectSites(tier.getCounts().getSpace().sites()));
+    }
+  }
+
+  public List<Tier> getTiers() {
+    return List.copyOf(tiers.values());
+  }
+
+  /** Returns the tiers in service that can answer {@code demand}, the cheapest first. */
+  public List<Tier> findServingTiers(Demand demand) {
+    return TierPolicy.selectServingTiers(views, demand).stream()
+        .flatMap(view -> Stream.ofNullable(tiers.get(view.id())))
+        .toList();
+  }
+
+  /** Returns the tier whose vector of {@code site} bounds the counts in {@code scope} best. */
+  public Optional<Tier> findVectorSource(Site site, PlanScope scope) {
+    return tiers.values().stream()
+        .filter(tier -> {
+          Contribution contribution = tier.getCounts().getContributions().get(site);
+          return contribution != null
+              && tier.getCounts().getSpace().scope().equals(scope)
+              && !contribution.state().version().isEmpty()
+              && vectors.isReadable(contribution.vector());
+        })
+        .min(Comparator.comparingLong(tier -> estimateWidth(site, tier)));
+  }
+
+  /** Returns about the width of an untracked itemset. An unfinished plan bounds hardly any. */
+  private static long estimateWidth(Site site, Tier tier) {
+    SiteState state = tier.getCounts().getContribution(site).state();
+    boolean isWhole = tier.isServing() && !tier.getCounts().getSpace().isRestricted();
+    return (isWhole ? state.getQuota() : state.basketCount())
+        + site.getVerified().getPosition().countChangesSince(state.position());
+  }
+
+  /** Asks for one refresh of a tier that does not follow every commit. */
+  public void requestRefresh(Tier tier) {
+    refreshRequests.add(tier);
+  }
+
+  /** Completes when a change of leader would keep the vectors of {@code sites}. */
+  public CompletableFuture<Void> flushVectors(List<String> sites) {
+    return vectors.flushSites(sites);
+  }
+
+  /** Takes in what the sites have completed. Queries read the tiers after this call. */
+  public void collectProgress() {
+    for (Tier tier : getTiers()) {
+      tier.findDefect()
+          .ifPresentOrElse(
+              defect -> {
+                if (tier.getEstimates().length > 0) {
+                  predictionBackoffEndNanos = context.nanoTime() + FAILURE_BACKOFF.toNanos();
+                }
+                discardTier(tier, defect);
+              },
+              tier.growth::checkProgress);
+    }
+    views = tiers.values().stream().map(Tier::createView).toList();
+  }
+
+  /** Does what the policy decides. Then it refreshes the tiers that need it. */
+  public void advance(Collection<Demand> demands, Predicate<Tier> followsCommits) {
+    if (restored) {
+      List<TierAction> actions =
+          TierPolicy.decideActions(views, demands, observer.getView(), context.settings());
+      tiers.values().forEach(Tier::startDecision);
+      actions.forEach(this::execute);
+      checkpoints.saveChanges(tiers.values());
+    }
+    for (Tier tier : tiers.values()) {
+      boolean inUse =
+          tier.getCounts().getSpace().equals(SearchSpace.DEFAULT)
+              || tier.wasUsedWithin(context.tuning().activePeriod());
+      boolean refreshes =
+          tier.isServing()
+              && (refreshRequests.contains(tier) || (inUse && followsCommits.test(tier)));
+      tier.advancer.advanceSites(refreshes, tier.growth.getPriority());
+    }
+    refreshRequests.clear();
+  }
+
+  /** Does the work that is due by time. */
+  public void runMaintenance() {
+    observer.observeSites();
+    for (Tier tier : tiers.values()) {
+      tier.updateStatisticsIfDue(publisher.getPublished());
+      borrowVectors(tier.getCounts());
+    }
+    if (restored) {
+      compactor.selectVectors(tiers.values());
+      checkpoints.deleteUnusedEntriesIfDue(tiers.values());
+    }
+  }
+
+  /** Bounds each unreachable site that has counted nothing by its vector in another tier. */
+  private void borrowVectors(TierCounts counts) {
+    List<Site> sites =
+        counts.getContributions().entrySet().stream()
+            .filter(entry ->
+                entry.getValue().state().version().isEmpty() && entry.getKey().isUnreachable())
+            .map(Map.Entry::getKey)
+            .toList();
+    for (Site site : sites) {
+      findVectorSource(site, counts.getSpace().scope())
+          .map(Tier::getCounts)
+          .ifPresent(source -> counts.borrowContribution(site, source));
+    }
+  }
+
+  private Tier getTier(long id) {
+    return requireNonNull(tiers.get(id));
+  }
+
+  private void execute(TierAction action) {
+    switch (action) {
+      case TierAction.Create create ->
+          startTier(createEmptyCounts(create.space()), create.support(), create.countedAhead(), 0);
+      case TierAction.Fork fork -> forkTier(fork);
+      case TierAction.GrowForQuery grow ->
+          getTier(grow.tierId()).grow(grow.threshold(), false, new Inputs());
+      case TierAction.GrowInBackground grow -> {
+        Tier tier = getTier(grow.tierId());
+        tier.grow(Floor.toThreshold(tier.getSupport()), true, new Inputs());
+      }
+      case TierAction.Refuse refuse -> onRefusal.accept(refuse.demand(), refuse.error());
+      case TierAction.Discard discard -> {
+        Tier tier = getTier(discard.tierId());
+        if (discard.tooLarge()) {
+          observer.limitCountAhead(tier.getSupport(), FAILURE_BACKOFF);
+        }
+        discardTier(tier, discard.reason());
+      }
+    }
+  }
+
+  private TierCounts createEmptyCounts(SearchSpace space) {
+    TierCounts counts =
+        new TierCounts(
+            context,
+            vectors,
+            space,
+            SharedPlan.EMPTY,
+            PlanVersion.EMPTY,
+            CompletableFuture.completedFuture(new CountSums(1)));
+    counts.updateSites(directory.selectSites(space.sites()));
+    borrowVectors(counts);
+    return counts;
+  }
+
+  private void forkTier(TierAction.Fork fork) {
+    TierCounts parent = getTier(fork.parentId()).getCounts();
+    List<Site> sites = directory.selectSites(fork.space().sites());
+    if (parent.getSpace().equals(fork.space())) {
+      startTier(parent.fork(), fork.support(), fork.countedAhead(), 0);
+    } else if (sites.stream()
+        .allMatch(site -> vectors.isReadable(parent.getContribution(site).vector()))) {
+      startTier(
+          parent.selectSites(fork.space(), sites),
+          fork.support(),
+          fork.countedAhead(),
+          SUBSET_SIZE_RATIO);
+    } else {
+      startTier(createEmptyCounts(fork.space()), fork.support(), fork.countedAhead(), 0);
+    }
+  }
+
+  private void startTier(
+      TierCounts counts, double support, boolean countedAhead, double freshSizeRatio) {
+    context.metrics().tierConstructions().increment();
+    addTier(
+        new Tier.Description(
+            context.runtime().random().nextLong() | 1,
+            TierState.BUILDING,
+            support,
+            countedAhead,
+            freshSizeRatio),
+        counts);
+  }
+
+  private void discardTier(Tier tier, String reason) {
+    tiers.remove(tier.getId());
+    context.metrics().tierEvictions().increment();
+    tier.close(reason);
+    checkpoints.deleteTier(tier);
+    context.onProgress().run();
+  }
+
+  /**
+   * Lists the versions that both copies of a site should count, and those that they should keep.
+   */
+  public ActivePlans describePlans() {
+    Set<Long> active = new TreeSet<>();
+    Set<Long> pending = new TreeSet<>();
+    for (Tier tier : tiers.values()) {
+      (tier.isServing() ? active : pending).add(tier.getCounts().getSettled().id());
+      pending.add(tier.growth.getLatestPlan().getVersion().id());
+      tier.getCounts()
+          .getContributions()
+          .values()
+          .forEach(contribution -> pending.add(contribution.getSummedState().version().id()));
+      tier.advancer.streamTargetVersions().forEach(version -> pending.add(version.id()));
+    }
+    pending.removeAll(active);
+    pending.remove(PlanVersion.EMPTY.id());
+    return ActivePlans.newBuilder().addAllVersions(active).addAllPendingVersions(pending).build();
+  }
+
+  /** Returns the message that carries a plan version to a copy that has {@code knownVersions}. */
+  public byte[] createChainMessage(long version, List<Long> knownVersions) {
+    return tiers.values().stream()
+        .flatMap(
+            tier -> tier.growth.getLatestPlan().findChainMessage(version, knownVersions).stream())
+        .findFirst()
+        .orElseGet(() ->
+            DownstreamMessage.newBuilder()
+                .setPlanChain(PlanChain.newBuilder().setVersion(version))
+                .build()
+                .toByteArray());
+  }
+
+  /** Ends the term. The checkpoints stay for the next leader. */
+  public void close() {
+    closed = true;
+    checkpoints.close();
+    tiers.values().forEach(tier -> tier.close("this coordinator no longer leads"));
+    tiers.clear();
+  }
+
+  private final class Inputs implements GrowthInputs {
+    @Override
+    public Cut getPublishedCut() {
+      return publisher.getPublished();
+    }
+
+    @Override
+    public Map<String, Integer> getItemRanks(Tier tier) {
+      PlanScope scope = tier.getCounts().getSpace().scope();
+      return tiers.values().stream()
+          .filter(other -> other.isServing() && other.getCounts().getSpace().scope().equals(scope))
+          .min(Comparator.comparingDouble(Tier::getSupport))
+          .map(deepest -> PlanMapping.indexItems(deepest.getCounts().getPlan().getPlan()))
+          .orElse(Map.of());
+    }
+
+    @Override
+    public boolean allowsPrediction(Tier tier) {
+      // A restricted search has few levels, or few baskets to scan.
+      return context.nanoTime() >= predictionBackoffEndNanos
+          && !tier.getCounts().getSpace().isRestricted();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.bordermine.coordinator.engine.counts;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.engine.counts.TierModel.ModelSite;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random histories of sites at different plan versions, checked against brute force after each
+ * event.
+ */
+class BoundsPropertyTest {
+  private static final String ITEMS = "abcde";
+  private static final List<String> ALL_ITEMSETS =
+      IntStream.range(1, 1 << ITEMS.length()).mapToObj(BoundsPropertyTest::selectItems).toList();
+
+  private static String selectItems(int mask) {
+    return IntStream.range(0, ITEMS.length())
+        .filter(bit -> ((mask >> bit) & 1) != 0)
+        .mapToObj(bit -> ITEMS.substring(bit, bit + 1))
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void boundsHoldAndAnswersOnlyImprove() {
+    for (int seed = 0; seed < Integer.getInteger("bounds.seeds", 150); seed++) {
+      Random random = new Random(seed);
+      assertDoesNotThrow(() -> checkHistory(random), "seed " + seed);
+    }
+  }
+
+  private static void checkHistory(Random random) {
+    List<ModelSite> sites =
+        IntStream.range(0, random.nextInt(2, 6))
+            .mapToObj(index -> new ModelSite("site-" + index))
+            .toList();
+    TierModel tier = new TierModel(sites);
+    for (int round = 0; round < 6; round++) {
+      sites.forEach(site -> changeSite(site, random));
+      if (random.nextInt(4) == 0) {
+        tier = rebuildTier(tier, random);
+      } else if (random.nextInt(6) == 0) {
+        tier.removeContribution(sites.getFirst());
+      }
+      if (!tier.settled.isEmpty()) {
+        tier.finishStep();
+      }
+      checkGrowth(
+          tier,
+          1 + random.nextInt(1 + sites.stream().mapToInt(site -> site.baskets.size()).sum() / 3));
+    }
+  }
+
+  private static void changeSite(ModelSite site, Random random) {
+    site.absent = random.nextInt(3) == 0 ? !site.absent : site.absent && random.nextBoolean();
+    if (!site.absent || random.nextInt(5) == 0) {
+      site.expireBaskets(random.nextInt(1 + site.baskets.size() / 2));
+      for (int batch = random.nextInt(7); batch > 0; batch--) {
+        site.insertBaskets(
+            random.nextInt(1, 30),
+            selectItems(random.nextInt() & ~(1 << random.nextInt(ITEMS.length()))));
+      }
+    }
+  }
+
+  private static TierModel rebuildTier(TierModel previous, Random random) {
+    TierModel rebuilt = new TierModel(previous.sites);
+    rebuilt.itemRanks =
+        random.nextBoolean() ? Map.of() : PlanMapping.indexItems(previous.plan.getPlan());
+    previous.sites.stream()
+        .filter(site -> site.absent)
+        .forEach(site -> rebuilt.borrowVector(site, previous));
+    return rebuilt;
+  }
+
+  private static void checkGrowth(TierModel tier, long minCount) {
+    Approximation answer = tier.approximate(minCount);
+    for (int stepCount = 0; tier.startStep(minCount); stepCount++) {
+      assertTrue(stepCount < 40, "the growth does not end");
+      tier.sites.stream().filter(site -> !site.absent).limit(1).forEach(tier::advanceSite);
+      answer = checkNextAnswer(tier, answer, minCount);
+      tier.finishStep();
+    }
+    answer = checkNextAnswer(tier, answer, minCount);
+    TierSnapshot snapshot = tier.takeSnapshot();
+    assertFalse(snapshot.needsGrowth(minCount, tier.getUncountedChanges()));
+    boolean isExact =
+        snapshot.isExact(minCount) && tier.getUncountedChanges().equals(CutChanges.NONE);
+    assertTrue(isExact || tier.sites.stream().anyMatch(site -> site.absent));
+    if (isExact) {
+      assertEquals(
+          ALL_ITEMSETS.stream()
+              .filter(itemset -> tier.countInChain(itemset) >= minCount)
+              .collect(
+                  Collectors.toMap(
+                      itemset -> itemset,
+                      itemset ->
+                          new SiteReport.Interval(
+                              tier.countInChain(itemset), tier.countInChain(itemset)))),
+          TierModel.listIntervals(answer));
+    }
+    tier.sites.forEach(site ->
+        tier.readReport(site).ifPresent(entry -> checkReport(entry.getKey(), entry.getValue())));
+  }
+
+  private static Approximation checkNextAnswer(
+      TierModel tier, Approximation previous, long minCount) {
+    Approximation recomputed = tier.approximate(minCount);
+    tier.assertBounds(recomputed, ALL_ITEMSETS);
+    Approximation next = recomputed.intersect(previous).orElseThrow();
+    tier.assertBounds(next, ALL_ITEMSETS);
+    assertTrue(next.getUnlistedBound() <= Math.max(previous.getUnlistedBound(), minCount - 1));
+    Map<String, SiteReport.Interval> intervals = TierModel.listIntervals(next);
+    TierModel.listIntervals(previous)
+        .forEach((itemset, before) -> {
+          SiteReport.Interval after = intervals.get(itemset);
+          assertTrue(
+              after == null
+                  ? tier.countInChain(itemset) < minCount
+                  : after.lower() >= before.lower() && after.upper() <= before.upper(),
+              itemset);
+        });
+    return next;
+  }
+
+  private static void checkReport(SiteReport report, List<Set<String>> baskets) {
+    for (String itemset : ALL_ITEMSETS) {
+      long count = TierModel.countBaskets(baskets, TierModel.parseItems(itemset));
+      SiteReport.Interval interval =
+          report.boundItemset(List.copyOf(TierModel.parseItems(itemset)));
+      assertTrue(interval.lower() <= count && count <= interval.upper(), itemset);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.bordermine.coordinator.engine.counts;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ExcessTableTest {
+  private static final int PARENT_COUNT = 40;
+
+  @Test
+  void sumsEqualThoseOfAMapAndCopiesStayUnchanged() {
+    Random random = new Random(1);
+    ExcessTable table = new ExcessTable();
+    table.ensureCapacity(PARENT_COUNT);
+    Map<Long, Long> expected = new TreeMap<>();
+    for (int round = 0; round < 200; round++) {
+      ExcessTable copy = table.copy();
+      Map<Long, Long> expectedInCopy = new TreeMap<>(expected);
+      long[] keys =
+          LongStream.generate(
+                  () -> Plan.createKey(random.nextInt(PARENT_COUNT), random.nextInt(30)))
+              .limit(random.nextInt(100))
+              .sorted()
+              .distinct()
+              .toArray();
+      // Sums return to 0, and exceed 32 bits.
+      long[] values =
+          Arrays.stream(keys)
+              .map(key ->
+                  (random.nextBoolean() ? 0 : random.nextLong(1L << random.nextInt(1, 35)))
+                      - expected.getOrDefault(key, 0L))
+              .toArray();
+      table.add(new SparseVector(keys, values), 1);
+      IntStream.range(0, keys.length)
+          .forEach(offset -> expected.merge(keys[offset], values[offset], Long::sum));
+      expected.values().removeIf(sum -> sum == 0);
+      assertSums(expected, table);
+      assertSums(expectedInCopy, copy);
+    }
+  }
+
+  private static void assertSums(Map<Long, Long> expected, ExcessTable table) {
+    expected.forEach((key, sum) -> assertTrue(sum <= table.getRowBound(Plan.getKeyParent(key))));
+    Map<Long, Long> visited = new TreeMap<>();
+    IntStream.range(0, PARENT_COUNT)
+        .forEach(parent ->
+            table.visitRow(
+                parent, 1, (item, sum) -> visited.put(Plan.createKey(parent, item), sum)));
+    assertEquals(expected, visited);
+    List<Map.Entry<Long, Long>> exported = new ArrayList<>();
+    table.exportParts(
+        50,
+        part ->
+            IntStream.range(0, part.size())
+                .forEach(
+                    offset -> exported.add(Map.entry(part.keys()[offset], part.values()[offset]))));
+    assertEquals(List.copyOf(expected.entrySet()), exported);
+  }
+}
