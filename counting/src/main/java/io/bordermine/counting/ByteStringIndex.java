@@ -1,5 +1,7 @@
 package io.bordermine.counting;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
@@ -169,12 +171,38 @@ final class ByteStringIndex {
   /** Adds an absent key. */
   void addKey(byte[] bytes, int offset, int length) {
     reserveKeys(1);
-    if (length > MAX_PACKED_LENGTH) {
-      longKeys[size] = Arrays.copyOfRange(bytes, offset, offset + length);
+    setKey(size++, bytes, offset, length);
+  }
+
+  /** Gives an absent key the {@code index} of a removed one. Do so before adding any other key. */
+  void setKey(int index, byte[] bytes, int offset, int length) {
+    longKeys[index] =
+        length > MAX_PACKED_LENGTH ? Arrays.copyOfRange(bytes, offset, offset + length) : null;
+    words[2 * index] = packLow(bytes, offset, length);
+    words[2 * index + 1] = packHigh(bytes, offset, length);
+    assignSlot(index);
+  }
+
+  void removeKey(int index) {
+    int mask = slots.length - 1;
+    int slot = hashWords(words[2 * index], words[2 * index + 1]);
+    while (slots[slot & mask] != index + 1) {
+      slot++;
     }
-    words[2 * size] = packLow(bytes, offset, length);
-    words[2 * size + 1] = packHigh(bytes, offset, length);
-    assignSlot(size++);
+    slots[slot++ & mask] = 0;
+    // The free slot would end the probe sequences of the keys after it.
+    for (int moved; (moved = slots[slot & mask] - 1) >= 0; slot++) {
+      slots[slot & mask] = 0;
+      assignSlot(moved);
+    }
+  }
+
+  String decodeKey(int index) {
+    if (longKeys[index] != null) {
+      return new String(longKeys[index], UTF_8);
+    }
+    byte[] bytes = new byte[2 * Long.BYTES];
+    return new String(bytes, 0, unpackKey(index, bytes, 0), UTF_8);
   }
 
   private void assignSlot(int index) {

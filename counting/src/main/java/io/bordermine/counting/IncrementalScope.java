@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Some itemsets, and the joins with an operand that a base plan does not expand. */
-final class IncrementalScope implements PlanScope {
+final class IncrementalScope implements ScanScope {
   private static final byte REPORTED = 1;
   private static final byte OPERAND = 2;
   private static final byte VISITED = 4;

@@ -2,12 +2,20 @@ package io.bordermine.counting;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.List;
 
-/** Assigns each item name a permanent code, from 1. Segments of one scan share a dictionary. */
+/**
+ * Assigns each item name a code, from 1. Segments of one scan share a dictionary.
+ *
+ * <p>Codes from {@link #FIRST_WIDE_CODE} on are reference-counted and reused, so that items that
+ * have left the window take no memory. Encoding a name adds a reference.
+ */
 public final class ItemDictionary {
+  /** The first code that does not fit in the 16 bits of a segment's entry. */
+  public static final int FIRST_WIDE_CODE = 0xFFFF;
+
   /** The code of no item. It precedes each basket in a sequence of codes. */
   static final int SEPARATOR = 0;
 
@@ -17,11 +25,14 @@ public final class ItemDictionary {
   /** A name's index is its code minus 1. */
   private final ByteStringIndex indexes = new ByteStringIndex(0);
 
-  private final List<String> names = new ArrayList<>();
+  /** Indexed by code minus {@link #FIRST_WIDE_CODE}. */
+  private final LongArrayList referenceCounts = new LongArrayList();
 
-  /** Returns the number of items. */
+  private final IntArrayList freeCodes = new IntArrayList();
+
+  /** Returns the highest code. */
   public synchronized int size() {
-    return names.size();
+    return indexes.size();
   }
 
   /** Returns the code of each name, and assigns codes to new names. */
@@ -39,7 +50,22 @@ public final class ItemDictionary {
       encodeBlock(itemNames.getBytes(), offsets, count, blockCodes);
       System.arraycopy(blockCodes, 0, codes, first, count);
     }
+    addReferences(codes, 1);
     return codes;
+  }
+
+  /** Adds {@code difference} references to each of {@code codes}, and frees those without one. */
+  public synchronized void addReferences(int[] codes, int difference) {
+    for (int code : codes) {
+      if (code >= FIRST_WIDE_CODE) {
+        long referenceCount = referenceCounts.getLong(code - FIRST_WIDE_CODE) + difference;
+        referenceCounts.set(code - FIRST_WIDE_CODE, referenceCount);
+        if (referenceCount == 0) {
+          indexes.removeKey(code - 1);
+          freeCodes.add(code);
+        }
+      }
+    }
   }
 
   private void encodeBlock(byte[] bytes, int[] offsets, int count, int[] codes) {
@@ -57,10 +83,15 @@ public final class ItemDictionary {
     if (index >= 0) {
       return index + 1;
     }
+    if (!freeCodes.isEmpty()) {
+      indexes.setKey(freeCodes.topInt() - 1, bytes, offset, length);
+      return freeCodes.popInt();
+    }
     indexes.addKey(bytes, offset, length);
-    // Sites that share a process share one copy of each name.
-    names.add(new String(bytes, offset, length, UTF_8).intern());
-    return names.size();
+    if (size() >= FIRST_WIDE_CODE) {
+      referenceCounts.add(0);
+    }
+    return size();
   }
 
   /** Returns the code of {@code name}, or 0 if it has none. */
@@ -68,7 +99,20 @@ public final class ItemDictionary {
     byte[] bytes = name.getBytes(UTF_8);
     int index = indexes.findKey(bytes, 0, bytes.length);
     // An unpaired surrogate is encoded as a question mark.
-    return index >= 0 && names.get(index).equals(name) ? index + 1 : SEPARATOR;
+    return index >= 0 && indexes.decodeKey(index).equals(name) ? index + 1 : SEPARATOR;
+  }
+
+  /** Returns the code of each name or 0, without adding a name or a reference. */
+  synchronized int[] findCodes(PackedNames names) {
+    int[] offsets = names.getOffsets();
+    int[] codes = new int[names.size()];
+    Arrays.setAll(
+        codes,
+        index ->
+            1
+                + indexes.findKey(
+                    names.getBytes(), offsets[index], offsets[index + 1] - offsets[index]));
+    return codes;
   }
 
   /** Returns the names of {@code codes} after the first, which is the separator. */
@@ -77,6 +121,6 @@ public final class ItemDictionary {
   }
 
   public synchronized String getName(int code) {
-    return names.get(code - 1);
+    return indexes.decodeKey(code - 1);
   }
 }

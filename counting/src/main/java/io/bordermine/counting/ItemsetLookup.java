@@ -53,6 +53,9 @@ public final class ItemsetLookup {
             (lookup, index) -> lookup.countPage(pages.get(index)))) {
       Arrays.setAll(totals, index -> totals[index] + part.counts[index]);
     }
+    // No page holds the baskets that a scope has emptied.
+    long basketCount = Segment.countBaskets(segments);
+    Arrays.setAll(totals, index -> itemsets.get(index).isEmpty() ? basketCount : totals[index]);
     return totals;
   }
 

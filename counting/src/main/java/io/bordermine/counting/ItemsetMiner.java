@@ -70,6 +70,7 @@ public final class ItemsetMiner {
       guide.copyParents(parents, node);
       node += guide.counts.size();
     }
+    counts[Plan.ROOT] = scan.getBasketCount();
     return new ItemsetTree(dictionary.getNames(codes), parents, ranks, counts);
   }
 

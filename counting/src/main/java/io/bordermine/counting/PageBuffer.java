@@ -13,7 +13,7 @@ import java.lang.foreign.MemorySegment;
  * follows the entries with 32 bits.
  */
 final class PageBuffer {
-  private static final int ESCAPE = 0xFFFF;
+  private static final int ESCAPE = ItemDictionary.FIRST_WIDE_CODE;
 
   private short[] narrowEntries = new short[0];
   private int[] entries = new int[0];
@@ -68,6 +68,13 @@ final class PageBuffer {
       }
     }
     return entries;
+  }
+
+  /** Returns each occurrence of a code that does not fit in 16 bits. */
+  static int[] readWideCodes(Segment.Page page) {
+    return page.memory()
+        .asSlice((long) Short.BYTES * page.entryCount())
+        .toArray(JAVA_INT_UNALIGNED);
   }
 
   private void widenEntries(int entryCount) {

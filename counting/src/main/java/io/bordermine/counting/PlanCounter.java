@@ -27,7 +27,7 @@ public final class PlanCounter {
   /** Counts all tracked itemsets and untracked items, and sends the candidates to {@code sink}. */
   public PlanCounts count(List<Segment> segments, CandidateSink sink, ScanContext context) {
     Scan scan = new Scan(segments, dictionary, context);
-    PlanCounts counts = countScope(scan, new PlanScope.Complete(plan, _ -> true), sink);
+    PlanCounts counts = countScope(scan, new ScanScope.Complete(plan, _ -> true), sink);
     int[] itemCounts = scan.countItems();
     for (int code : codes) {
       itemCounts[code] = 0;
@@ -61,7 +61,7 @@ public final class PlanCounter {
   /** Returns the non-zero counts of the candidates with {@code candidateKeys}, which ascend. */
   public CountList countCandidates(
       long[] candidateKeys, List<Segment> segments, ScanContext context) {
-    PlanScope scope = new IncrementalScope(plan, plan, new int[0], candidateKeys);
+    ScanScope scope = new IncrementalScope(plan, plan, new int[0], candidateKeys);
     CandidateCollector collector = new CandidateCollector(0);
     countScope(new Scan(segments, dictionary, context), scope, collector);
     return collector.getCandidates();
@@ -73,7 +73,7 @@ public final class PlanCounter {
   public void countRows(
       IntPredicate parents, List<Segment> segments, CandidateSink sink, ScanContext context) {
     countScope(
-        new Scan(segments, dictionary, context), new PlanScope.Complete(plan, parents), sink);
+        new Scan(segments, dictionary, context), new ScanScope.Complete(plan, parents), sink);
   }
 
   /** Returns the count of each item id of the plan. */
@@ -82,7 +82,7 @@ public final class PlanCounter {
     return Arrays.stream(codes, 1, codes.length).map(code -> itemCounts[code]).toArray();
   }
 
-  private PlanCounts countScope(Scan scan, PlanScope scope, CandidateSink sink) {
+  private PlanCounts countScope(Scan scan, ScanScope scope, CandidateSink sink) {
     PlanGuide total = new PlanGuide(plan, scope, sink);
     total.reportCount(Plan.ROOT, scan.getBasketCount());
     Extensions items = new Extensions();

@@ -12,7 +12,7 @@ final class PlanGuide implements SearchGuide {
   final CountList tracked = new CountList();
 
   private final Plan plan;
-  private final PlanScope scope;
+  private final ScanScope scope;
   private final CandidateSink sink;
   private final CountList candidates = new CountList();
   private final RowExtractor extractor = new RowExtractor();
@@ -23,7 +23,7 @@ final class PlanGuide implements SearchGuide {
   /** Keeps the compiler from removing the reads of {@link #prefetchChildren}. */
   int prefetchSum;
 
-  PlanGuide(Plan plan, PlanScope scope, CandidateSink sink) {
+  PlanGuide(Plan plan, ScanScope scope, CandidateSink sink) {
     this.plan = plan;
     this.scope = scope;
     this.sink = sink;

@@ -14,8 +14,10 @@ import java.util.function.Supplier;
  *     works too, and never waits for a task that has not started
  * @param cancelled polled by every working thread between short units of work; when it returns
  *     true, the scan throws {@link CancellationException}
+ * @param yieldHook runs before each poll, while the thread holds no lock; it may run other work
  */
-public record ScanContext(Executor executor, int parallelism, BooleanSupplier cancelled) {
+public record ScanContext(
+    Executor executor, int parallelism, BooleanSupplier cancelled, Runnable yieldHook) {
   /** Runs on the calling thread and is never cancelled. */
   public static final ScanContext SEQUENTIAL = new ScanContext(Runnable::run, 1, () -> false);
 
@@ -25,6 +27,15 @@ public record ScanContext(Executor executor, int parallelism, BooleanSupplier ca
     if (parallelism < 1) {
       throw new IllegalArgumentException("parallelism must be at least 1, but is " + parallelism);
     }
+  }
+
+  public ScanContext(Executor executor, int parallelism, BooleanSupplier cancelled) {
+    this(executor, parallelism, cancelled, () -> {});
+  }
+
+  /** Returns a context that runs on the calling thread and is never cancelled, but yields. */
+  public ScanContext toSequential() {
+    return new ScanContext(Runnable::run, 1, () -> false, yieldHook);
   }
 
   /**
@@ -42,7 +53,9 @@ public record ScanContext(Executor executor, int parallelism, BooleanSupplier ca
     }
   }
 
-  void checkCancellation() {
+  /** Yields to more urgent work, and throws if the scan has been cancelled. */
+  public void checkCancellation() {
+    yieldHook.run();
     if (cancelled.getAsBoolean()) {
       throw new CancellationException("the scan was cancelled");
     }

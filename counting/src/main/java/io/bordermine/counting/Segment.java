@@ -8,11 +8,13 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The baskets of one batch as immutable off-heap dictionary codes.
+ * Baskets, usually those of one batch, as immutable off-heap dictionary codes.
  *
  * <p>A new segment has one reference, and releasing the last reference frees its memory, or leaves
  * a small one to the garbage collector. A scan of a released segment fails with {@link
@@ -22,7 +24,7 @@ public final class Segment {
   /** The largest number of items in one basket. */
   public static final int MAX_BASKET_LENGTH = 1 << 20;
 
-  private static final int PAGE_ENTRY_COUNT = 1 << 13;
+  static final int PAGE_ENTRY_COUNT = 1 << 13;
 
   /** Adjacent baskets are correlated, so a sample skips pages only if about this many remain. */
   private static final int MIN_SAMPLED_PAGES = 2048;
@@ -41,21 +43,28 @@ public final class Segment {
   private final List<Page> pages = new ArrayList<>(1);
   private int basketCount;
 
+  /** The dictionary in which this segment holds references to its codes. */
+  private @Nullable ItemDictionary codeOwner;
+
   @SuppressWarnings("MustBeClosedChecker") // The last release or the cleaner closes the arena.
-  private Segment(boolean small) {
+  Segment(long maxItemCount) {
+    boolean small = maxItemCount < MIN_SHARED_ARENA_ITEMS;
     arena = small ? Arena.ofAuto() : Arena.ofShared();
     deallocation = small ? () -> {} : CLEANER.register(this, arena::close);
   }
 
   /** Encodes {@code batch} and adds its new items to {@code dictionary}. */
   public static Segment encode(BasketBatch batch, ItemDictionary dictionary) {
-    return encode(batch, dictionary.encodeNames(batch.packedNames()));
+    int[] codes = dictionary.encodeNames(batch.packedNames());
+    Segment segment = encode(batch, codes).retainCodes(dictionary);
+    dictionary.addReferences(codes, -1);
+    return segment;
   }
 
   /** Encodes {@code batch}, whose names have the dictionary {@code codes}. */
   public static Segment encode(BasketBatch batch, int[] codes) {
     int[] offsets = batch.offsets();
-    Segment segment = new Segment(offsets[batch.getBasketCount()] < MIN_SHARED_ARENA_ITEMS);
+    Segment segment = new Segment(offsets[batch.getBasketCount()]);
     PageBuffer buffer = new PageBuffer();
     for (int first = 0, end = 0; first < batch.getBasketCount(); first = end) {
       int entryCount = 0;
@@ -89,7 +98,7 @@ public final class Segment {
   /** Returns a new segment of evenly spaced baskets: about {@code maxBaskets}, or all. */
   public static Segment sample(List<Segment> segments, int maxBaskets) {
     long totalCount = countBaskets(segments);
-    Segment sample = new Segment(false);
+    Segment sample = new Segment(Long.MAX_VALUE);
     PageBuffer input = new PageBuffer();
     PageBuffer output = new PageBuffer();
     int entryCount = 0;
@@ -127,9 +136,67 @@ public final class Segment {
     return sample;
   }
 
-  private void addPage(PageBuffer buffer, int entryCount, int pageBasketCount) {
-    pages.add(new Page(this, buffer.writeEntries(entryCount, arena), entryCount));
+  /** Returns a new segment with the baskets of {@code segments}, in their order. */
+  public static Segment merge(List<Segment> segments, ItemDictionary dictionary) {
+    List<Page> pages = listPages(segments);
+    SegmentWriter writer = new SegmentWriter(countEntries(pages));
+    PageBuffer input = new PageBuffer();
+    pages.forEach(
+        page -> writer.addBaskets(input.readPage(page), 0, page.entryCount(), page.basketCount()));
+    return writer.finishSegment().retainCodes(dictionary);
+  }
+
+  /** Returns a new segment of the baskets with {@code indexes}. */
+  public Segment copyBaskets(BitSet indexes, ItemDictionary dictionary) {
+    SegmentWriter writer = new SegmentWriter(indexes.cardinality());
+    PageBuffer input = new PageBuffer();
+    int first = 0;
+    for (Page page : listPages(List.of(this))) {
+      BitSet selected = indexes.get(first, first + page.basketCount());
+      first += page.basketCount();
+      if (!selected.isEmpty()) {
+        int[] entries = input.readPage(page);
+        int[] starts = new int[page.basketCount() + 1 + Primitives.PADDING];
+        Primitives.getInstance().findSeparators(entries, page.entryCount(), starts);
+        selected.stream()
+            .forEach(basket -> writer.addBaskets(entries, starts[basket], starts[basket + 1], 1));
+      }
+    }
+    return writer.finishSegment().retainCodes(dictionary);
+  }
+
+  /** Returns a segment of {@code basketCount} baskets without items. */
+  static Segment createEmptyBaskets(int basketCount) {
+    Segment segment = new Segment(0);
+    segment.basketCount = basketCount;
+    return segment;
+  }
+
+  private Segment retainCodes(ItemDictionary dictionary) {
+    codeOwner = dictionary;
+    addCodeReferences(1);
+    return this;
+  }
+
+  private void addCodeReferences(int difference) {
+    for (Page page : pages) {
+      if (codeOwner != null && page.memory().byteSize() > (long) Short.BYTES * page.entryCount()) {
+        codeOwner.addReferences(PageBuffer.readWideCodes(page), difference);
+      }
+    }
+  }
+
+  void addPage(PageBuffer buffer, int entryCount, int pageBasketCount) {
+    pages.add(new Page(this, buffer.writeEntries(entryCount, arena), entryCount, pageBasketCount));
     basketCount += pageBasketCount;
+  }
+
+  static long countEntries(List<Page> pages) {
+    long entryCount = 0;
+    for (Page page : pages) {
+      entryCount += page.entryCount();
+    }
+    return entryCount;
   }
 
   /** Returns the total number of baskets in {@code segments}. */
@@ -163,6 +230,7 @@ public final class Segment {
   /** Removes a reference, and frees the memory if it was the last. */
   public void release() {
     if (addReferences(-1) == 0) {
+      addCodeReferences(-1);
       deallocation.clean();
     }
   }
@@ -181,5 +249,5 @@ public final class Segment {
    * @param owner keeps the cleaner from freeing {@code memory} during a scan
    * @param entryCount the number of items and separators
    */
-  record Page(Segment owner, MemorySegment memory, int entryCount) {}
+  record Page(Segment owner, MemorySegment memory, int entryCount, int basketCount) {}
 }

@@ -23,7 +23,8 @@ final class StoreLoader {
     this.ranks = ranks;
     this.rankCount = rankCount;
     this.context = context;
-    long threadSize = Math.max(countEntries(pages) / context.parallelism() + 1, MIN_PARTITION_SIZE);
+    long threadSize =
+        Math.max(Segment.countEntries(pages) / context.parallelism() + 1, MIN_PARTITION_SIZE);
     long partitionSize = threadSize / Math.ceilDiv(threadSize, MAX_PARTITION_SIZE);
     for (int start = 0, end = 0; start < pages.size(); start = end) {
       for (long size = 0; end < pages.size() && size <= partitionSize; end++) {
@@ -45,14 +46,14 @@ final class StoreLoader {
   /** Ignores a {@code filter} whose prefixes are larger than the pages, which bounds the memory. */
   private ProjectionStore loadStore(List<Segment.Page> pages, @Nullable PrefixFilter filter) {
     BasketSorter sorter = new BasketSorter(ranks, rankCount, filter);
-    long maxSize = filter == null ? Long.MAX_VALUE : countEntries(pages);
+    long maxSize = filter == null ? Long.MAX_VALUE : Segment.countEntries(pages);
     long expectedSize = estimateSize(pages, sorter);
     if (expectedSize > maxSize) {
       return loadStore(pages, null);
     }
     // Threads hold several ranks at a time, and the estimate for a filter is less precise.
     long reserve = expectedSize / (filter != null ? 3 : context.parallelism() > 1 ? 12 : 32);
-    long windowSize = countEntries(pages) * 33 / 32;
+    long windowSize = Segment.countEntries(pages) * 33 / 32;
     if (context.parallelism() == 1
         && expectedSize > Math.max(SpareArray.MIN_LENGTH, windowSize / 2)) {
       // A later scan at a lower threshold can then reuse the array.
@@ -87,15 +88,8 @@ final class StoreLoader {
     for (int index = 0; index < sample.size(); ) {
       index = sorter.sortBatch(sample, index, sink);
     }
-    return (long) ((sink.size + 1.0) / (countEntries(sample) + 1) * countEntries(pages));
-  }
-
-  private static long countEntries(List<Segment.Page> pages) {
-    long entryCount = 0;
-    for (Segment.Page page : pages) {
-      entryCount += page.entryCount();
-    }
-    return entryCount;
+    return (long)
+        ((sink.size + 1.0) / (Segment.countEntries(sample) + 1) * Segment.countEntries(pages));
   }
 
   /** Counts the entries of all prefixes, and drops those beyond a limit. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.protocol.wire.PlanChain;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -11,15 +12,29 @@ import java.util.stream.LongStream;
 
 /** Encodes plan deltas. */
 public final class PlanCodec {
+  // How the keys are stored: with item ids, or with sibling ranks without or with the base plan.
+  private static final int ITEM_KEYS = 0;
+  private static final int RANKED_KEYS = 1;
+  private static final int BASE_RANKED_KEYS = 2;
+
   private PlanCodec() {}
 
+  /**
+   * Encodes a delta that can be decoded without its base, and is compact only on the empty plan.
+   */
   public static ByteString encode(PlanDelta delta) {
+    return encode(Plan.EMPTY, delta);
+  }
+
+  /** Encodes a delta compactly. Decoding it needs the same {@code base}. */
+  public static ByteString encode(Plan base, PlanDelta delta) {
     return VectorCodec.writeBytes(output -> {
       output.writeDoubleNoTag(delta.quotaSupport());
       ScopeCodec.writeStrings(delta.itemNames(), output);
       Optional<long[]> rankedKeys =
-          SiblingRanks.encodeKeys(delta.candidateKeys(), delta.itemNames().size());
-      output.writeBoolNoTag(rankedKeys.isPresent());
+          SiblingRanks.encodeKeys(base, delta.candidateKeys(), delta.itemNames().size());
+      output.writeUInt32NoTag(
+          rankedKeys.isEmpty() ? ITEM_KEYS : base.size() == 1 ? RANKED_KEYS : BASE_RANKED_KEYS);
       VectorCodec.writeKeys(rankedKeys.orElse(delta.candidateKeys()), output);
       VectorCodec.writeKeys(encodeRuns(delta.expandedIndexes()), output);
       if (delta.hasTierParameters()) {
@@ -30,17 +45,28 @@ public final class PlanCodec {
     });
   }
 
-  /** Decodes a delta, or throws {@link IllegalArgumentException} if the bytes are malformed. */
+  /** Decodes a delta that was encoded without its base. */
   public static PlanDelta decode(ByteString bytes) {
+    return decode(Plan.EMPTY, bytes);
+  }
+
+  /** Decodes a delta, or throws {@link IllegalArgumentException} if the bytes are malformed. */
+  public static PlanDelta decode(Plan base, ByteString bytes) {
     return VectorCodec.readBytes(
         bytes,
         input -> {
           double quotaSupport = input.readDouble();
           List<String> itemNames = ScopeCodec.readStrings(input);
-          boolean ranked = input.readBool();
+          int keyFormat = input.readUInt32();
+          if (keyFormat < ITEM_KEYS
+              || keyFormat > (base.size() == 1 ? RANKED_KEYS : BASE_RANKED_KEYS)) {
+            throw new IOException(
+                "key format %d does not fit a base of size %d".formatted(keyFormat, base.size()));
+          }
           long[] candidateKeys = VectorCodec.readKeys(input);
-          if (ranked) {
-            SiblingRanks.decodeKeys(candidateKeys, itemNames.size());
+          if (keyFormat != ITEM_KEYS) {
+            SiblingRanks.decodeKeys(
+                keyFormat == RANKED_KEYS ? Plan.EMPTY : base, candidateKeys, itemNames.size());
           }
           int[] expandedIndexes = decodeRuns(VectorCodec.readKeys(input));
           return input.isAtEnd()
@@ -74,6 +100,15 @@ public final class PlanCodec {
         .toArray();
   }
 
+  /** Applies encoded deltas to {@code base}, in order. */
+  public static Plan extendPlan(Plan base, List<ByteString> deltas) {
+    Plan plan = base;
+    for (ByteString delta : deltas) {
+      plan = plan.extend(decode(plan, delta));
+    }
+    return plan;
+  }
+
   /** Builds the plan of a chain that starts at the empty plan. */
   public static Plan decodeChain(PlanChain chain) {
     return decodeChain(Plan.EMPTY, chain);
@@ -81,7 +116,7 @@ public final class PlanCodec {
 
   /** Builds the plan of a chain that starts at {@code base}, and verifies its version. */
   public static Plan decodeChain(Plan base, PlanChain chain) {
-    Plan plan = base.extendAll(chain.getDeltasList().stream().map(PlanCodec::decode).toList());
+    Plan plan = extendPlan(base, chain.getDeltasList());
     if (plan.getVersion() != chain.getVersion()) {
       throw new IllegalArgumentException(
           "plan chain has version %x, expected %x"

@@ -132,8 +132,45 @@ class CodecTest {
                       0.1, Collections.nCopies(itemCount, "tea"), candidateKeys, expandedIndexes)));
       assertArrayEquals(candidateKeys, actual.candidateKeys());
       assertArrayEquals(expandedIndexes, actual.expandedIndexes());
-      assertTrue(!isWholePlan || SiblingRanks.encodeKeys(candidateKeys, itemCount).isPresent());
+      assertTrue(
+          !isWholePlan
+              || SiblingRanks.encodeKeys(Plan.EMPTY, candidateKeys, itemCount).isPresent());
     }
+  }
+
+  @Test
+  void deltaOnABaseIsRankedAndNeedsThatBase() {
+    Random random = new Random(6);
+    List<String> names = LongStream.range(0, 12).mapToObj(String::valueOf).toList();
+    Plan plan = Plan.EMPTY.extend(new PlanDelta(0.1, names, new long[0], new int[0]));
+    for (int step = 0; step < 6; step++) {
+      List<String> addedNames = List.of("item-" + step);
+      long[] keys =
+          chooseJoins(plan.extend(new PlanDelta(0.1, addedNames, new long[0], new int[0])), random);
+      PlanDelta delta = new PlanDelta(0.1, addedNames, keys, new int[0]);
+      ByteString encoded = PlanCodec.encode(plan, delta);
+      assertArrayEquals(keys, PlanCodec.decode(plan, encoded).candidateKeys());
+      assertThrows(IllegalArgumentException.class, () -> PlanCodec.decode(encoded));
+      plan = plan.extend(delta);
+    }
+  }
+
+  /** Returns the keys of some untracked joins, whose operands may be among them. */
+  private static long[] chooseJoins(Plan base, Random random) {
+    LongStream.Builder keys = LongStream.builder();
+    Plan plan = base;
+    for (int parent = 1; parent < plan.size(); parent++) {
+      for (int item = 0; item < plan.getItem(parent); item++) {
+        if (plan.findChild(plan.getParent(parent), item) != Plan.ABSENT
+            && plan.findChild(parent, item) == Plan.ABSENT
+            && random.nextInt(3) == 0) {
+          long key = Plan.createKey(parent, item);
+          keys.add(key);
+          plan = plan.extend(new PlanDelta(0.1, List.of(), new long[] {key}, new int[0]));
+        }
+      }
+    }
+    return keys.build().toArray();
   }
 
   @Test

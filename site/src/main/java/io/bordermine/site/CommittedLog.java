@@ -102,13 +102,15 @@ public interface CommittedLog {
    *
    * @param position the position after the operation
    * @param batchKey the batch that is inserted or expired; an insert's key is its sequence
+   * @param epochDay the date of an inserted batch
    * @param revisions the earlier batches in which this insert replaces receipts
    */
   record Operation(
-      SitePosition position, long batchKey, int basketCount, List<Revision> revisions) {
-    public Operation(SitePosition position, long batchKey, int basketCount) {
-      this(position, batchKey, basketCount, List.of());
-    }
+      SitePosition position,
+      long batchKey,
+      int basketCount,
+      int epochDay,
+      List<Revision> revisions) {
 
     public boolean isInsert() {
       return batchKey == position.sequence();

@@ -6,6 +6,7 @@ import io.bordermine.formats.FimiParser;
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.site.CommittedLog;
+import io.bordermine.site.CommittedLog.State;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
 import java.util.ArrayList;
@@ -48,7 +49,13 @@ final class GeneratedLog implements CommittedLog {
             0,
             head.insertedBaskets() + inserted,
             head.expiredBaskets() + expired);
-    operations.add(new Operation(head, insertSequence, inserted + expired));
+    operations.add(
+        new Operation(
+            head,
+            insertSequence,
+            inserted + expired,
+            (int) (insertSequence - 1) / Chain.DAY_INTERVALS,
+            List.of()));
   }
 
   @Override

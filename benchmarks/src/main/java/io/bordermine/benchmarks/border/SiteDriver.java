@@ -8,9 +8,9 @@ import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.ActivePlans;
+import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
-import io.bordermine.protocol.wire.ExpandTask;
-import io.bordermine.protocol.wire.RefreshTask;
+import io.bordermine.protocol.wire.ForecastTask;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
@@ -22,12 +22,16 @@ import io.bordermine.site.border.BorderService;
 import io.bordermine.site.border.SharedResources;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Sends requests for one growing plan to one simulated site, and times them on the real clock. */
+/** Sends requests to one simulated site, and measures the CPU time of its one thread. */
 final class SiteDriver implements Connection.Handler {
   private static final String SITE = "site";
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -39,7 +43,7 @@ final class SiteDriver implements Connection.Handler {
   private final GeneratedLog log;
   private CompletableFuture<Reply> reply = new CompletableFuture<>();
   private Plan plan = Plan.EMPTY;
-  private SitePosition countedPosition = SitePosition.ORIGIN;
+  private final Map<Long, SitePosition> positions = new LinkedHashMap<>();
   private long lastRequestId;
 
   record TimedReply(Reply reply, double millis) {}
@@ -67,29 +71,58 @@ final class SiteDriver implements Connection.Handler {
     return plan;
   }
 
+  List<Long> listVersions() {
+    return List.copyOf(positions.keySet());
+  }
+
   TimedReply expandPlan(PlanDelta delta) {
-    ExpandTask.Builder task = ExpandTask.newBuilder().setBaseVersion(plan.getVersion());
-    plan = plan.extend(delta);
-    task.setPlanVersion(plan.getVersion())
-        .setDelta(PlanCodec.encode(delta))
-        .setMaxExcessCount(Integer.MAX_VALUE);
-    return timeRequest(Request.newBuilder().setExpand(task));
+    Plan base = plan;
+    plan = base.extend(delta);
+    return advancePlan(
+        AdvanceTask.newBuilder()
+            .setBaseVersion(base.getVersion())
+            .setPlanVersion(plan.getVersion())
+            .addDeltas(PlanCodec.encode(base, delta))
+            .build(),
+        false);
+  }
+
+  TimedReply advancePlan(AdvanceTask task, boolean keepsBase) {
+    SitePosition from = positions.getOrDefault(task.getBaseVersion(), SitePosition.ORIGIN);
+    if (!keepsBase) {
+      positions.remove(task.getBaseVersion());
+    }
+    positions.put(task.getPlanVersion(), log.getHead());
+    return timeRequest(Request.newBuilder().setAdvance(task), from, 0);
+  }
+
+  TimedReply requestForecast(long version) {
+    return timeRequest(
+        Request.newBuilder().setForecast(ForecastTask.newBuilder().setPlanVersion(version)),
+        log.getHead(),
+        0);
   }
 
   TimedReply refreshPlan() {
+    return refreshVersion(plan.getVersion(), 0);
+  }
+
+  TimedReply refreshVersion(long version, long forecastId) {
     return timeRequest(
         Request.newBuilder()
-            .setRefresh(RefreshTask.newBuilder().setPlanVersion(plan.getVersion())));
+            .setAdvance(AdvanceTask.newBuilder().setBaseVersion(version).setPlanVersion(version)),
+        Objects.requireNonNull(positions.put(version, log.getHead())),
+        forecastId);
   }
 
   /** Lets the site do its background work, and returns the milliseconds that it took. */
   double runMaintenance() {
-    long startNanos = System.nanoTime();
+    long startNanos = readCpuNanos();
     sendMessage(
         DownstreamMessage.newBuilder()
-            .setActivePlans(ActivePlans.newBuilder().addVersions(plan.getVersion())));
+            .setActivePlans(ActivePlans.newBuilder().addAllVersions(positions.keySet())));
     simulation.runFor(IDLE_TIME);
-    return (System.nanoTime() - startNanos) / 1e6;
+    return (readCpuNanos() - startNanos) / 1e6;
   }
 
   /** Describes the memory in use, and the scans so far in units of the current window. */
@@ -108,19 +141,23 @@ final class SiteDriver implements Connection.Handler {
                 .collect(Collectors.joining(", ")));
   }
 
-  private TimedReply timeRequest(Request.Builder request) {
+  private TimedReply timeRequest(Request.Builder request, SitePosition from, long forecastId) {
     request
         .setId(++lastRequestId)
         .addRangesBuilder()
         .setSite(SITE)
-        .setFrom(Positions.encode(countedPosition))
+        .setFrom(Positions.encode(from))
+        .setForecastId(forecastId)
         .setTo(Positions.encode(log.getHead()));
-    countedPosition = log.getHead();
+
     reply = new CompletableFuture<>();
-    long startNanos = System.nanoTime();
+    long startNanos = readCpuNanos();
     sendMessage(DownstreamMessage.newBuilder().setRequest(request));
-    return new TimedReply(
-        simulation.waitFor(reply, TIMEOUT), (System.nanoTime() - startNanos) / 1e6);
+    return new TimedReply(simulation.waitFor(reply, TIMEOUT), (readCpuNanos() - startNanos) / 1e6);
+  }
+
+  private static long readCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   private void sendMessage(DownstreamMessage.Builder message) {

@@ -64,12 +64,17 @@ final class SiteWorkload {
     }
   }
 
-  /** Builds the plan on a sample of the whole chain, so that it is not fitted to the timed site. */
-  private List<PlanDelta> planLevels() {
+  /** Returns a sample of the whole chain, so that no plan is fitted to the timed site. */
+  GeneratedLog createChainSample() {
     GeneratedLog log = new GeneratedLog(new Chain(seed, CHAIN_SITES, CHAIN_BASKETS));
     for (int interval = 0; interval < WINDOW_INTERVALS; interval++) {
       log.insertBatch(BatchKey.createRegular(interval % CHAIN_SITES, interval, 1));
     }
+    return log;
+  }
+
+  private List<PlanDelta> planLevels() {
+    GeneratedLog log = createChainSample();
     SiteDriver sample = new SiteDriver(log, 256 << 20);
     double pollExcess = (1 - ALPHA) * floorSupport * log.getHead().getBasketCount();
     List<PlanDelta> deltas = new ArrayList<>();

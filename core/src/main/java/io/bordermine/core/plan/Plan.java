@@ -34,37 +34,36 @@ public final class Plan {
           0,
           0,
           0,
+          0,
           PlanScope.ALL,
           List.of(),
-          new int[] {ABSENT},
-          new int[] {Integer.MAX_VALUE},
+          PrefixTree.EMPTY,
           BitSet.valueOf(new long[] {1}));
 
   /** An excess is rounded up to a power of two of at most the quota divided by this. */
   private static final int HEADROOM_DIVISOR = 8;
 
+  private static final int HASH_CHUNK_LENGTH = 1024;
+
   private final long version;
+  private final int deltaCount;
   private final double quotaSupport;
   private final int minQuota;
   private final long tierId;
   private final PlanScope scope;
   private final List<String> itemNames;
-  private final int[] parents;
-  private final int[] items;
+  private final PrefixTree tree;
   private final BitSet expanded;
-  private final int[] childOffsets;
-  private final int[] children;
-  private final int[] childItems;
 
   private Plan(
       long version,
+      int deltaCount,
       double quotaSupport,
       int minQuota,
       long tierId,
       PlanScope scope,
       List<String> itemNames,
-      int[] parents,
-      int[] items,
+      PrefixTree tree,
       BitSet expanded) {
     this.version = version;
     this.quotaSupport = quotaSupport;
@@ -72,35 +71,9 @@ public final class Plan {
     this.tierId = tierId;
     this.scope = scope;
     this.itemNames = itemNames;
-    this.parents = parents;
-    this.items = items;
+    this.deltaCount = deltaCount;
+    this.tree = tree;
     this.expanded = expanded;
-    this.childOffsets = new int[parents.length + 1];
-    this.children = new int[parents.length - 1];
-    this.childItems = new int[parents.length - 1];
-    indexChildren();
-  }
-
-  private void indexChildren() {
-    for (int index = 1; index < size(); index++) {
-      childOffsets[parents[index]]++;
-    }
-    for (int index = 0; index < size(); index++) {
-      childOffsets[index + 1] += childOffsets[index];
-    }
-    long[] entries = new long[children.length];
-    for (int index = size() - 1; index > ROOT; index--) {
-      entries[--childOffsets[parents[index]]] = (long) items[index] << 32 | index;
-    }
-    for (int index = 0; index < size(); index++) {
-      if (getChildEnd(index) - getChildStart(index) > 1) {
-        Arrays.sort(entries, getChildStart(index), getChildEnd(index));
-      }
-    }
-    for (int offset = 0; offset < entries.length; offset++) {
-      children[offset] = (int) entries[offset];
-      childItems[offset] = (int) (entries[offset] >>> 32);
-    }
   }
 
   /** Returns the successor of this plan. Existing indexes and item ids keep their meaning. */
@@ -110,68 +83,79 @@ public final class Plan {
 
   /** Applies {@code deltas} in order, without building the plans in between. */
   public Plan extendAll(List<PlanDelta> deltas) {
-    int newSize =
-        size()
-            + deltas.stream()
+    if (deltas.isEmpty()) {
+      return this;
+    }
+    long[] keys =
+        new long
+            [deltas.stream()
                 .mapToInt(delta -> delta.itemNames().size() + delta.candidateKeys().length)
-                .sum();
+                .sum()];
     List<String> newNames = new ArrayList<>(itemNames);
-    int[] newParents = Arrays.copyOf(parents, newSize);
-    int[] newItems = Arrays.copyOf(items, newSize);
     BitSet newExpanded = BitSet.valueOf(expanded.toLongArray());
     long newVersion = version;
-    int index = size();
+    int keyCount = 0;
     for (PlanDelta delta : deltas) {
       for (String name : delta.itemNames()) {
-        newItems[index++] = newNames.size();
+        keys[keyCount++] = createKey(ROOT, newNames.size());
         newNames.add(name);
       }
       for (long key : delta.candidateKeys()) {
-        int parent = getKeyParent(key);
-        int item = getKeyItem(key);
-        if (parent <= ROOT || parent >= index || item < 0 || item >= newItems[parent]) {
-          throw new IllegalArgumentException(
-              "plan index %d cannot have parent %d and item %d".formatted(index, parent, item));
-        }
-        newParents[index] = parent;
-        newItems[index++] = item;
+        checkKey(key, keys, size() + keyCount);
+        keys[keyCount++] = key;
       }
       for (int expandedIndex : delta.expandedIndexes()) {
-        if (expandedIndex < 0 || expandedIndex >= index) {
+        if (expandedIndex < 0 || expandedIndex >= size() + keyCount) {
           throw new IllegalArgumentException(
-              "expanded index %d is outside a plan of size %d".formatted(expandedIndex, index));
+              "expanded index %d is outside a plan of size %d"
+                  .formatted(expandedIndex, size() + keyCount));
         }
         newExpanded.set(expandedIndex);
       }
       newVersion = computeVersion(newVersion, delta);
     }
-    return deltas.isEmpty()
-        ? this
-        : new Plan(
-            newVersion,
-            deltas.getLast().quotaSupport(),
-            deltas.getLast().minQuota(),
-            deltas.getLast().tierId(),
-            version == EMPTY.version ? deltas.getFirst().scope() : scope,
-            List.copyOf(newNames),
-            newParents,
-            newItems,
-            newExpanded);
+    return new Plan(
+        newVersion,
+        deltaCount + deltas.size(),
+        deltas.getLast().quotaSupport(),
+        deltas.getLast().minQuota(),
+        deltas.getLast().tierId(),
+        version == EMPTY.version ? deltas.getFirst().scope() : scope,
+        newNames.size() == itemNames.size() ? itemNames : List.copyOf(newNames),
+        tree.addNodes(keys),
+        newExpanded);
+  }
+
+  private void checkKey(long key, long[] addedKeys, int index) {
+    int parent = getKeyParent(key);
+    int item = getKeyItem(key);
+    if (parent <= ROOT
+        || parent >= index
+        || item < 0
+        || item >= (parent < size() ? getItem(parent) : getKeyItem(addedKeys[parent - size()]))) {
+      throw new IllegalArgumentException(
+          "plan index %d cannot have parent %d and item %d".formatted(index, parent, item));
+    }
+  }
+
+  /** Returns whether some deltas, or none, turn this plan into {@code other}. */
+  public boolean isPredecessorOf(Plan other) {
+    return scope.equals(other.scope)
+        && tree.isPrefixOf(other.tree)
+        && itemNames.equals(other.itemNames.subList(0, itemNames.size()))
+        && findAddedExpansions(other).isEmpty();
   }
 
   private static long computeVersion(long baseVersion, PlanDelta delta) {
     int nameBytes = delta.itemNames().stream().mapToInt(name -> 4 + 2 * name.length()).sum();
-    ByteBuffer buffer =
-        ByteBuffer.allocate(
-            24 + nameBytes + 8 * delta.candidateKeys().length + 4 * delta.expandedIndexes().length);
+    ByteBuffer buffer = ByteBuffer.allocate(24 + nameBytes);
     buffer.putLong(baseVersion).putDouble(delta.quotaSupport());
     buffer.putInt(delta.itemNames().size()).putInt(delta.candidateKeys().length);
     for (String name : delta.itemNames()) {
       buffer.putInt(name.length());
       name.chars().forEach(character -> buffer.putChar((char) character));
     }
-    Arrays.stream(delta.candidateKeys()).forEach(buffer::putLong);
-    Arrays.stream(delta.expandedIndexes()).forEach(buffer::putInt);
+
     MessageDigest digest = Digests.createSha256();
     if (delta.hasTierParameters()) {
       PlanScope scope = delta.scope();
@@ -183,7 +167,28 @@ public final class Plan {
               .toList());
       ItemMapping.addStrings(digest, scope.requiredItems());
     }
-    return ByteBuffer.wrap(digest.digest(buffer.array())).getLong();
+    digest.update(buffer.array());
+    hashArrays(delta.candidateKeys(), delta.expandedIndexes(), digest);
+    return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
+  private static void hashArrays(long[] keys, int[] indexes, MessageDigest digest) {
+    ByteBuffer chunk = ByteBuffer.allocate(Long.BYTES * HASH_CHUNK_LENGTH);
+    for (int start = 0; start < keys.length; start += HASH_CHUNK_LENGTH) {
+      int length = Math.min(HASH_CHUNK_LENGTH, keys.length - start);
+      chunk.asLongBuffer().put(keys, start, length);
+      digest.update(chunk.array(), 0, Long.BYTES * length);
+    }
+    for (int start = 0; start < indexes.length; start += HASH_CHUNK_LENGTH) {
+      int length = Math.min(HASH_CHUNK_LENGTH, indexes.length - start);
+      chunk.asIntBuffer().put(indexes, start, length);
+      digest.update(chunk.array(), 0, Integer.BYTES * length);
+    }
+  }
+
+  /** Returns the number of deltas between the empty plan and this one. */
+  public int getDeltaCount() {
+    return deltaCount;
   }
 
   /** Returns a hash of the itemsets, their order and marks, the quota, the tier and the scope. */
@@ -233,7 +238,7 @@ public final class Plan {
 
   /** Returns the number of tracked itemsets, including the root. */
   public int size() {
-    return parents.length;
+    return tree.size;
   }
 
   /** Returns the name of each item id. */
@@ -242,12 +247,12 @@ public final class Plan {
   }
 
   public int getParent(int index) {
-    return parents[index];
+    return tree.parents[index];
   }
 
   /** Returns the item that the itemset adds to its parent, which is its lowest id. */
   public int getItem(int index) {
-    return items[index];
+    return tree.items[index];
   }
 
   /** Returns whether the itemset is expanded; false for an index beyond this plan. */
@@ -264,30 +269,31 @@ public final class Plan {
 
   /** Returns the offset of the first child. Children are ordered by ascending item id. */
   public int getChildStart(int index) {
-    return childOffsets[index];
+    return tree.getChildStart(index);
   }
 
   /** Returns the offset after the last child. */
   public int getChildEnd(int index) {
-    return childOffsets[index + 1];
+    return tree.getChildEnd(index);
   }
 
   /** Returns the plan index of the child at {@code offset}. */
   public int getChild(int offset) {
-    return children[offset];
+    return tree.children[offset];
   }
 
   /** Returns the item of the child at {@code offset}. */
   public int getChildItem(int offset) {
-    return childItems[offset];
+    return tree.childItems[offset];
   }
 
   /**
    * Returns the index of the itemset that adds {@code item} to {@code index}, or {@link #ABSENT}.
    */
   public int findChild(int index, int item) {
-    int offset = Arrays.binarySearch(childItems, getChildStart(index), getChildEnd(index), item);
-    return offset < 0 ? ABSENT : children[offset];
+    int offset =
+        Arrays.binarySearch(tree.childItems, getChildStart(index), getChildEnd(index), item);
+    return offset < 0 ? ABSENT : tree.children[offset];
   }
 
   public static long createKey(int parent, int item) {

@@ -2,10 +2,8 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
-import io.bordermine.counting.CountList;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.PlanCounts;
-import io.bordermine.protocol.wire.RefusalReason;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -18,7 +16,7 @@ import java.io.IOException;
  */
 final class BorderCounts {
   private final PagedCounters tracked;
-  private final PagedCounters untrackedItems;
+  private final ItemCounts untrackedItems;
   private final CandidateTable explicit;
   private final ImplicitBounds implicit;
   private long quota;
@@ -26,11 +24,11 @@ final class BorderCounts {
   /** The number of explicit candidates after the last {@link #raiseWatermark}. */
   private long retainedCount;
 
-  BorderCounts(long quota) {
+  BorderCounts(long quota, ItemDictionary dictionary) {
     this(
         quota,
         new PagedCounters(),
-        new PagedCounters(),
+        new ItemCounts(dictionary),
         new CandidateTable(),
         new ImplicitBounds());
   }
@@ -38,7 +36,7 @@ final class BorderCounts {
   private BorderCounts(
       long quota,
       PagedCounters tracked,
-      PagedCounters untrackedItems,
+      ItemCounts untrackedItems,
       CandidateTable explicit,
       ImplicitBounds implicit) {
     this.quota = quota;
@@ -78,8 +76,10 @@ final class BorderCounts {
 
   /** Stores the result of a window scan for itemsets that have no counters yet. */
   void addScanResult(PlanCounts counts) {
-    addCounts(counts.tracked(), tracked);
-    addCounts(counts.untrackedItems(), untrackedItems);
+    for (int index = 0; index < counts.tracked().size(); index++) {
+      tracked.add((int) counts.tracked().getKey(index), (int) counts.tracked().getCount(index));
+    }
+    untrackedItems.updateCounts(counts.untrackedItems(), 1, Integer.MAX_VALUE);
   }
 
   /** Stores those exact counts of implicit or new candidates that are above the watermark. */
@@ -93,12 +93,6 @@ final class BorderCounts {
     explicit.insertAll(insertions.build());
   }
 
-  private static void addCounts(CountList counts, PagedCounters target) {
-    for (int index = 0; index < counts.size(); index++) {
-      target.add((int) counts.getKey(index), (int) counts.getCount(index));
-    }
-  }
-
   /** Makes the candidates implicit that are at most {@code watermark} and the quota. */
   void raiseWatermark(int watermark) {
     // An update can lift the watermark above the quota, but a reported excess must stay explicit.
@@ -107,9 +101,9 @@ final class BorderCounts {
     retainedCount = explicit.size();
   }
 
-  /** Moves the count of the item with dictionary code {@code code} to plan index {@code index}. */
-  void trackItem(int code, int index) {
-    tracked.add(index, untrackedItems.add(code, -untrackedItems.get(code)));
+  /** Moves the count of an item to plan index {@code index}. */
+  void trackItem(String name, int index) {
+    tracked.add(index, untrackedItems.removeItem(name));
   }
 
   /** Moves a candidate's count to plan index {@code index}. Returns false if it is unknown. */
@@ -133,18 +127,9 @@ final class BorderCounts {
       tracked.add((int) differences.keys()[index], (int) differences.values()[index]);
     }
     return new Report(
-        differences, SparseVector.EMPTY, updateItems(counts.untrackedItems().toVector(), sign));
-  }
-
-  private SparseVector updateItems(SparseVector differences, int sign) {
-    VectorBuilder excessChanges = new VectorBuilder();
-    for (int index = 0; index < differences.size(); index++) {
-      int code = (int) differences.keys()[index];
-      int difference = sign * (int) differences.values()[index];
-      excessChanges.add(
-          code, computeExcessChange(untrackedItems.add(code, difference), difference));
-    }
-    return excessChanges.build();
+        differences,
+        SparseVector.EMPTY,
+        untrackedItems.updateCounts(counts.untrackedItems(), sign, quota));
   }
 
   /** Does the same as {@link #updateCounts} for candidates. */
@@ -165,7 +150,7 @@ final class BorderCounts {
       }
     }
     explicit.insertAll(insertions.build());
-    return new Report(SparseVector.EMPTY, excessChanges.build(), SparseVector.EMPTY);
+    return Report.ofExcesses(excessChanges.build());
   }
 
   private long computeExcessChange(long previous, int difference) {
@@ -183,10 +168,7 @@ final class BorderCounts {
                 ? count
                 : 0);
     addCandidates(resolved);
-    return new Report(
-        SparseVector.EMPTY,
-        resolved.mapValues((_, count) -> Plan.computeExcess(count, quota)),
-        SparseVector.EMPTY);
+    return Report.ofExcesses(resolved.mapValues((_, count) -> Plan.computeExcess(count, quota)));
   }
 
   void setQuota(long newQuota) {
@@ -214,63 +196,28 @@ final class BorderCounts {
     if (newQuota == oldQuota) {
       return Report.EMPTY;
     }
-    VectorBuilder excesses = new VectorBuilder();
-    VectorBuilder itemExcesses = new VectorBuilder();
-    long threshold = Math.min(oldQuota, newQuota);
-    explicit.visitCountsAbove(threshold, collectQuotaChanges(oldQuota, excesses));
-    untrackedItems.visitCountsAbove(threshold, collectQuotaChanges(oldQuota, itemExcesses));
-    return new Report(SparseVector.EMPTY, excesses.build(), itemExcesses.build());
-  }
-
-  private CountVisitor collectQuotaChanges(long oldQuota, VectorBuilder changes) {
-    return (key, count) ->
-        changes.add(key, Plan.computeExcess(count, quota) - Plan.computeExcess(count, oldQuota));
-  }
-
-  /**
-   * Reports the counts and excesses that {@code plan} has and {@code base} lacks. Only the empty
-   * plan lacks the root and the item excesses.
-   */
-  Report createReport(Plan base, Plan plan, long maxExcessCount) {
-    int firstIndex = base.getVersion() == Plan.EMPTY.getVersion() ? Plan.ROOT : base.size();
-    VectorBuilder counts = new VectorBuilder();
-    VectorBuilder excesses = new VectorBuilder();
-    VectorBuilder itemExcesses = new VectorBuilder();
-    for (int index = firstIndex; index < plan.size(); index++) {
-      counts.add(index, tracked.get(index));
-    }
-    explicit.visitRows(
-        PlanRelations.findExtendedRows(base, plan),
-        quota,
+    VectorBuilder changes = new VectorBuilder();
+    explicit.visitCountsAbove(
+        Math.min(oldQuota, newQuota),
         (key, count) ->
-            excesses.add(
-                key,
-                excesses.size() <= maxExcessCount && !PlanRelations.isJoin(base, key)
-                    ? Plan.computeExcess(count, quota)
-                    : 0));
-    if (firstIndex == Plan.ROOT) {
-      untrackedItems.visitCountsAbove(
-          quota, (code, count) -> itemExcesses.add(code, Plan.computeExcess(count, quota)));
-    }
-    if ((long) excesses.size() + itemExcesses.size() > maxExcessCount) {
-      throw new RefusalException(
-          RefusalReason.TOO_MANY_CANDIDATES,
-          "more than max_excess_count=%d candidates exceed the quota of %d"
-              .formatted(maxExcessCount, quota));
-    }
-    return new Report(counts.build(), excesses.build(), itemExcesses.build());
+            changes.add(
+                key, Plan.computeExcess(count, quota) - Plan.computeExcess(count, oldQuota)));
+    return new Report(
+        SparseVector.EMPTY,
+        changes.build(),
+        untrackedItems.subtractExcesses(quota, untrackedItems, oldQuota));
   }
 
-  /** Writes untracked items by name, because dictionary codes change with a restart. */
-  void writeTo(DataOutput output, ItemDictionary dictionary) throws IOException {
-    VectorBuilder builder = new VectorBuilder();
-    untrackedItems.visitCountsAbove(0, builder::add);
-    SparseVector items = builder.build();
-    output.writeInt(items.size());
-    for (int index = 0; index < items.size(); index++) {
-      output.writeUTF(dictionary.getName((int) items.keys()[index]));
-      output.writeInt((int) items.values()[index]);
-    }
+  /** Returns the report of these counts minus that of {@code base}. */
+  Report subtractReport(BorderCounts base) {
+    return new Report(
+        tracked.subtract(base.tracked),
+        explicit.subtractExcesses(quota, base.explicit, base.quota),
+        untrackedItems.subtractExcesses(quota, base.untrackedItems, base.quota));
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    untrackedItems.writeTo(output);
     output.writeLong(quota);
     tracked.writeTo(output);
     explicit.writeTo(output);
@@ -278,11 +225,7 @@ final class BorderCounts {
   }
 
   static BorderCounts readFrom(DataInput input, ItemDictionary dictionary) throws IOException {
-    PagedCounters untrackedItems = new PagedCounters();
-    for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      untrackedItems.add(
-          dictionary.encodeNames(new String[] {input.readUTF()})[0], input.readInt());
-    }
+    ItemCounts untrackedItems = ItemCounts.readFrom(input, dictionary);
     return new BorderCounts(
         input.readLong(),
         PagedCounters.readFrom(input),

@@ -50,6 +50,11 @@ final class BorderMetrics {
     getCounter("bordermine.cross.site.reply.bytes", "task", task).increment(byteCount);
   }
 
+  /** Records that a checkpoint was {@code written} or {@code restored}. */
+  void recordCheckpoint(String event) {
+    getCounter("bordermine.border.checkpoints", "event", event).increment();
+  }
+
   void recordRefusal(String reason) {
     getCounter("bordermine.cross.site.refusals", "reason", reason).increment();
   }

@@ -14,6 +14,7 @@ import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ public final class BorderService {
   /** Commits within this delay share one heartbeat. */
   private static final Duration HEARTBEAT_DELAY = Duration.ofMillis(20);
 
-  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  /** Commits and listings of the active plans within this delay share one maintenance pass. */
+  private static final Duration MAINTENANCE_DELAY = Duration.ofMillis(500);
 
   private final NodeRuntime runtime;
   private final Settings settings;
@@ -42,6 +44,7 @@ public final class BorderService {
   private SitePosition observedPosition = SitePosition.ORIGIN;
 
   private boolean heartbeatScheduled;
+  private boolean maintenanceScheduled;
   private boolean closed;
 
   /**
@@ -71,6 +74,12 @@ public final class BorderService {
     metrics.registerCounter("bordermine.cross.site.sent.bytes", uplink, Uplink::getSentBytes);
     metrics.registerCounter(
         "bordermine.cross.site.heartbeat.bytes", uplink, Uplink::getHeartbeatBytes);
+    // One meter for the process: the other copies register the same one again.
+    FunctionCounter.builder(
+            "bordermine.window.scan.preemptions",
+            settings.shared(),
+            SharedResources::getPreemptionCount)
+        .register(meters);
     metrics.registerGauge("bordermine.window.memory.bytes", () -> runner.window.getByteSize());
     metrics.registerGauge("bordermine.border.memory.bytes", () -> runner.budget.getUsedBytes());
   }
@@ -78,8 +87,7 @@ public final class BorderService {
   public void start() {
     log.addListener(this::handleLogChange);
     uplink.start();
-    scheduleMaintenance(
-        Duration.ofNanos(runtime.random().nextLong(MAINTENANCE_INTERVAL.toNanos())));
+    scheduleMaintenance();
   }
 
   public void close() {
@@ -98,18 +106,21 @@ public final class BorderService {
     runner.close();
   }
 
-  private void scheduleMaintenance(Duration delay) {
-    runtime.loop().schedule(delay, this::runMaintenance);
+  private void scheduleMaintenance() {
+    if (!maintenanceScheduled) {
+      maintenanceScheduled = true;
+      runtime.loop().schedule(MAINTENANCE_DELAY, this::runMaintenance);
+    }
   }
 
   private void runMaintenance() {
-    if (!closed) {
-      SitePosition committed = observeCommittedPosition();
-      if (committed != null) {
-        updateBudgetShare();
-        runner.maintenance.runMaintenance(committed);
+    maintenanceScheduled = false;
+    SitePosition committed = closed ? null : observeCommittedPosition();
+    if (committed != null) {
+      updateBudgetShare();
+      if (!runner.maintenance.runMaintenance(committed)) {
+        scheduleMaintenance();
       }
-      scheduleMaintenance(MAINTENANCE_INTERVAL);
     }
   }
 
@@ -118,7 +129,8 @@ public final class BorderService {
         settings
             .shared()
             .budgetShares
-            .updateShare(settings.site(), observedPosition.getBasketCount()));
+            .updateShare(settings.site(), observedPosition.getBasketCount()),
+        settings.shared().budgetShares.getCopyCount());
   }
 
   private void handleLogChange() {
@@ -129,6 +141,7 @@ public final class BorderService {
       // Recovery may replace operations that a running task is about to read.
       requests.refuseAll(createUnavailableRefusal());
     }
+    scheduleMaintenance();
     if (!heartbeatScheduled) {
       heartbeatScheduled = true;
       runtime.loop().schedule(HEARTBEAT_DELAY, this::sendScheduledHeartbeat);
@@ -149,6 +162,7 @@ public final class BorderService {
         runner = createRunner();
       }
       observedPosition = committed;
+      runner.window.observeSequence(committed.sequence());
       updateBudgetShare();
     }
     return committed;
@@ -237,7 +251,8 @@ public final class BorderService {
         case ACTIVE_PLANS -> {
           leaderLink = link;
           log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
-          runner.maintenance.acceptActivePlans(message.getActivePlans());
+          runner.registry.acceptActivePlans(message.getActivePlans());
+          scheduleMaintenance();
         }
         default -> {} // A message of a newer protocol version.
       }
@@ -252,6 +267,7 @@ public final class BorderService {
               .setNode(settings.node())
               .setEpoch(state.epoch())
               .setProblem(state.problem())
+              .setItemsetCapacity(runner.budget.getItemsetCapacity())
               .setLoggedSequence(state.loggedSequence());
       if (state.committed() != null) {
         status.setCommitted(Positions.encode(state.committed()));

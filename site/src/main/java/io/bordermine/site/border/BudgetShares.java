@@ -15,6 +15,10 @@ final class BudgetShares {
     return (double) basketCounts.getLong(site) / Math.max(1, totalBasketCount);
   }
 
+  synchronized int getCopyCount() {
+    return basketCounts.size();
+  }
+
   /** Records the window size of {@code site}, and returns its share relative to an equal one. */
   synchronized double updateShare(String site, long basketCount) {
     totalBasketCount += basketCount - basketCounts.put(site, basketCount);

@@ -7,7 +7,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * The exact counts of the explicit candidates, as compressed sparse rows of 3 or 4 bytes an entry.
@@ -83,20 +82,22 @@ final class CandidateTable {
     }
   }
 
-  /** Visits the counts above {@code threshold} of the candidates of {@code parents}. */
-  void visitRows(BitSet parents, long threshold, CountVisitor visitor) {
-    for (int parent = parents.nextSetBit(0); parent >= 0; parent = parents.nextSetBit(parent + 1)) {
-      Block block = getBlock(parent >> BLOCK_BITS);
-      int row = parent & (BLOCK_ROWS - 1);
-      for (int offset = block.offsets.get(row), end = block.offsets.get(row + 1);
-          offset < end;
-          offset++) {
-        int count = block.counts.get(offset);
-        if (count > threshold) {
-          visitor.visitCount(Plan.createKey(parent, block.items.get(offset)), count);
-        }
+  /** Returns the excesses under {@code quota} minus those of {@code base} under its quota. */
+  SparseVector subtractExcesses(long quota, CandidateTable base, long baseQuota) {
+    VectorBuilder differences = new VectorBuilder();
+    for (int blockIndex = 0;
+        blockIndex < Math.max(blocks.length, base.blocks.length);
+        blockIndex++) {
+      Block block = getBlock(blockIndex);
+      Block baseBlock = base.getBlock(blockIndex);
+      if (quota != baseQuota || !block.hasSameBytes(baseBlock)) {
+        differences.addAll(
+            block
+                .listExcesses(blockIndex, quota)
+                .subtract(baseBlock.listExcesses(blockIndex, baseQuota)));
       }
     }
+    return differences.build();
   }
 
   void writeTo(DataOutput output) throws IOException {
@@ -217,6 +218,19 @@ final class CandidateTable {
         retained.offsets.set(row + 1, next);
       }
       return retained;
+    }
+
+    boolean hasSameBytes(Block other) {
+      return counts.hasSameBytes(other.counts)
+          && items.hasSameBytes(other.items)
+          && offsets.hasSameBytes(other.offsets);
+    }
+
+    SparseVector listExcesses(int blockIndex, long quota) {
+      VectorBuilder excesses = new VectorBuilder();
+      visitCountsAbove(
+          blockIndex, quota, (key, count) -> excesses.add(key, Plan.computeExcess(count, quota)));
+      return excesses.build();
     }
 
     private void copyEntries(int start, int end, Block target, int displacement) {

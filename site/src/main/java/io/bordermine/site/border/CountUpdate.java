@@ -7,6 +7,7 @@ import io.bordermine.counting.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Applies inserted and expired baskets to counters, with one pass over each.
@@ -23,7 +24,7 @@ final class CountUpdate {
   private final BorderCounts source;
   private final BorderCounts target;
   private final BitSet omittedRows;
-  private final Runnable limitEnforcer;
+  private final LongConsumer limitEnforcer;
   private final ReportSum changes = new ReportSum();
 
   /**
@@ -33,14 +34,14 @@ final class CountUpdate {
    *     never cancelled
    * @param omittedRows the parents whose implicit candidates lack bounds until {@link
    *     #recountOmittedRows}
-   * @param limitEnforcer runs after each chunk of candidates
+   * @param limitEnforcer receives the number of changed excesses after each chunk of candidates
    */
   CountUpdate(
       PreparedPlan prepared,
       BorderCounts source,
       BorderCounts target,
       BitSet omittedRows,
-      Runnable limitEnforcer) {
+      LongConsumer limitEnforcer) {
     this.prepared = prepared;
     this.source = source;
     this.target = target;
@@ -66,7 +67,7 @@ final class CountUpdate {
             target::getWatermark,
             candidates -> {
               excesses.add(target.resolveCandidates(candidates));
-              limitEnforcer.run();
+              limitEnforcer.accept(changes.countExcesses());
             });
     prepared.counter().countRows(omittedRows::get, segments, sink, context);
     target.getImplicitBounds().removeSuspects(omittedRows);
@@ -126,7 +127,7 @@ final class CountUpdate {
       var sorted = candidates.toVector();
       synchronized (this) {
         changes.add(target.updateCandidates(sorted, sign));
-        limitEnforcer.run();
+        limitEnforcer.accept(changes.countExcesses());
       }
     }
   }

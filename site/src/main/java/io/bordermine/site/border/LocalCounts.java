@@ -14,14 +14,16 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One plan's counts at one log position, and the scans that move them to another position or a
  * larger plan. One thread uses an instance at a time.
  *
- * <p>A method that is cancelled or throws a {@link RefusalException} leaves a consistent state, and
- * may be called again.
+ * <p>A method that is cancelled or throws a {@link RefusalException} may be called again, if the
+ * counts are still {@linkplain #isConsistent consistent}.
  */
 final class LocalCounts {
 
@@ -30,10 +32,13 @@ final class LocalCounts {
 
   private final Window window;
   private final MemoryBudget budget;
-  private final BorderMetrics metrics;
+  private final CopyContext copy;
   private PreparedPlan prepared;
-  private BorderCounts counts = new BorderCounts(0);
+  private BorderCounts counts;
   private SitePosition position = SitePosition.ORIGIN;
+
+  /** False during an update in place, and after its failure. */
+  private boolean consistent = true;
 
   /** The highest quota since the last recount. */
   private long peakQuota;
@@ -50,16 +55,17 @@ final class LocalCounts {
   private ReportSum changes = new ReportSum();
 
   /** Creates the counts of the empty log. */
-  LocalCounts(PreparedPlan prepared, Window window, MemoryBudget budget, BorderMetrics metrics) {
-    this.window = window;
-    this.budget = budget;
-    this.metrics = metrics;
+  LocalCounts(PreparedPlan prepared, CopyContext copy) {
+    this.copy = copy;
+    this.window = copy.window();
+    this.budget = copy.budget();
+    this.counts = new BorderCounts(0, window.getDictionary());
     this.prepared = prepared;
   }
 
   /** Returns an independent copy that does not record changes. */
   LocalCounts fork() {
-    LocalCounts fork = new LocalCounts(prepared, window, budget, metrics);
+    LocalCounts fork = new LocalCounts(prepared, copy);
     fork.counts = counts.copy();
     fork.position = position;
     fork.peakQuota = peakQuota;
@@ -67,12 +73,13 @@ final class LocalCounts {
   }
 
   void writeTo(DataOutput output) throws IOException {
+
     output.writeLong(position.sequence());
     output.writeLong(position.chainHash());
     output.writeLong(position.insertedBaskets());
     output.writeLong(position.expiredBaskets());
     output.writeLong(peakQuota);
-    counts.writeTo(output, window.getDictionary());
+    counts.writeTo(output);
   }
 
   /** Replaces the counts by stored ones, or returns false if the log lacks their position. */
@@ -92,8 +99,21 @@ final class LocalCounts {
     return prepared.plan();
   }
 
+  boolean isConsistent() {
+    return consistent;
+  }
+
+  int getTrackedCount(int index) {
+    return counts.getTrackedCount(index);
+  }
+
   SitePosition getPosition() {
     return position;
+  }
+
+  /** Returns the number of baskets in scope. */
+  long getBasketCount() {
+    return counts.getTrackedCount(Plan.ROOT);
   }
 
   long getByteSize() {
@@ -125,28 +145,41 @@ final class LocalCounts {
     return result;
   }
 
-  private void stopRecording() {
+  /** Call it before a move that is no refresh. */
+  void stopRecording() {
     changeOrigin = null;
     changes = new ReportSum();
   }
 
   /** Makes all excesses exact at {@code target}. Returns false as {@link #refresh} returns null. */
   boolean moveTo(SitePosition target, boolean longRunning, ScanContext context) {
-    chargedBytes = getByteSize();
-    long maxBaskets =
-        Math.max(
-            budget.getTuning().shortMoveBaskets(),
-            longRunning ? target.getBasketCount() / UPDATE_COST_RATIO : 0);
-    if (countChangedBaskets(position, target) <= maxBaskets && applyOperations(target, context)) {
-      if (counts.getImplicitBounds().findMaxSuspectBound() > counts.getQuota()) {
-        resolveSuspects(context);
-      }
+    if (updateTo(target, longRunning, context)) {
       return true;
     }
     if (longRunning) {
       recount(target, context);
     }
     return longRunning;
+  }
+
+  /** Does the same, but returns false instead of recounting. */
+  private boolean updateTo(SitePosition target, boolean longRunning, ScanContext context) {
+    chargedBytes = getByteSize();
+    long maxBaskets =
+        Math.max(
+            copy.getTuning().shortMoveBaskets(),
+            longRunning ? target.getBasketCount() / UPDATE_COST_RATIO : 0);
+    if (countChangedBaskets(position, target) > maxBaskets || !applyOperations(target, context)) {
+      return false;
+    }
+    resolveOverdueSuspects(context);
+    return true;
+  }
+
+  private void resolveOverdueSuspects(ScanContext context) {
+    if (counts.getImplicitBounds().findMaxSuspectBound() > counts.getQuota()) {
+      resolveSuspects(context);
+    }
   }
 
   static long countChangedBaskets(SitePosition first, SitePosition second) {
@@ -156,58 +189,61 @@ final class LocalCounts {
 
   /** Returns false if the batches alone do not suffice to reach {@code target}. */
   private boolean applyOperations(SitePosition target, ScanContext context) {
-    long targetQuota = getPlan().getQuota(target.getBasketCount());
-    // The higher quota applies in between, which minimizes temporary excesses and suspects.
-    recordChange(counts.changeQuota(Math.max(counts.getQuota(), targetQuota)));
-    peakQuota = Math.max(peakQuota, targetQuota);
-    if (counts.getImplicitBounds().getCommonBound() > targetQuota
-        || (position.sequence() != target.sequence() && !applyDifference(target, context))
-        || counts.getImplicitBounds().getCommonBound() > targetQuota) {
-      return false;
+    if (position.sequence() == target.sequence()) {
+      return counts.getImplicitBounds().getCommonBound() <= counts.getQuota();
     }
-    recordChange(counts.changeQuota(targetQuota));
-    return true;
+    return window
+        .readDifference(
+            position.sequence(),
+            target.sequence(),
+            prepared.filter(),
+            context,
+            (added, removed) -> applyDifference(added, removed, target, context))
+        .orElse(false);
   }
 
-  /** Returns false if a batch has been reclaimed. */
-  private boolean applyDifference(SitePosition target, ScanContext context) {
-    Window.Difference difference = window.computeDifference(position.sequence(), target.sequence());
-    counts.getImplicitBounds().initializeSketch(computeSketchSize(target.getBasketCount()));
-    try {
-      position =
-          window.readBatches(
-              difference.added(),
-              context,
-              added ->
-                  window.readBatches(
-                      difference.removed(),
-                      context,
-                      removed -> {
-                        updateCounts(added, removed, target, context);
-                        return target;
-                      }));
-      return true;
-    } catch (RefusalException e) {
-      if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
-        throw e;
-      }
+  private boolean applyDifference(
+      List<Segment> added, List<Segment> removed, SitePosition target, ScanContext context) {
+    long basketCount =
+        getBasketCount() + Segment.countBaskets(added) - Segment.countBaskets(removed);
+    long targetQuota = getPlan().getQuota(basketCount);
+    if (counts.getImplicitBounds().getCommonBound() > targetQuota) {
       return false;
     }
+    counts.getImplicitBounds().initializeSketch(computeSketchSize(basketCount));
+    updateCounts(added, removed, target, targetQuota, context);
+    position = target;
+    peakQuota = Math.max(peakQuota, targetQuota);
+    return counts.getImplicitBounds().getCommonBound() <= targetQuota;
   }
 
   /** An update must apply wholly, so one that is long or reads the window works on a copy. */
   private void updateCounts(
-      List<Segment> added, List<Segment> removed, SitePosition target, ScanContext context) {
+      List<Segment> added,
+      List<Segment> removed,
+      SitePosition target,
+      long targetQuota,
+      ScanContext context) {
     long basketCount = Segment.countBaskets(added) + Segment.countBaskets(removed);
-    BitSet surgeRows = Surge.findRows(prepared, counts, added, context);
-    boolean inPlace = basketCount <= budget.getTuning().shortMoveBaskets() && surgeRows.isEmpty();
+    // The higher quota applies in between, which minimizes temporary excesses and suspects.
+    long interimQuota = Math.max(counts.getQuota(), targetQuota);
+    BitSet surgeRows = Surge.findRows(prepared, counts, interimQuota, added, context);
+    boolean inPlace = basketCount <= copy.getTuning().shortMoveBaskets() && surgeRows.isEmpty();
     BorderCounts updated = inPlace ? counts : counts.copy();
     CountUpdate update =
-        new CountUpdate(prepared, counts, updated, surgeRows, () -> enforceLimits(updated));
-    Report change = update.applyBatches(added, removed, inPlace ? ScanContext.SEQUENTIAL : context);
+        new CountUpdate(
+            prepared,
+            counts,
+            updated,
+            surgeRows,
+            excessCount -> enforceLimits(updated, excessCount));
+    ReportSum change = new ReportSum();
+    consistent = !inPlace;
+    change.add(updated.changeQuota(interimQuota));
+    change.add(update.applyBatches(added, removed, inPlace ? ScanContext.SEQUENTIAL : context));
     if (!surgeRows.isEmpty()) {
       RequiredItems items = new RequiredItems(prepared, updated, surgeRows.stream());
-      recordChange(
+      change.add(
           window.scanOccurrences(
               target.sequence(),
               items,
@@ -215,21 +251,17 @@ final class LocalCounts {
               context,
               segments -> update.recountOmittedRows(segments, context)));
     }
-    recordChange(change);
+    change.add(updated.changeQuota(targetQuota));
+    recordChange(change.computeSum());
     counts = updated;
-    metrics.recordUpdate(basketCount);
+    consistent = true;
+    copy.metrics().recordUpdate(basketCount);
   }
 
-  private void enforceLimits(BorderCounts updated) {
+  private void enforceLimits(BorderCounts updated, long changedExcessCount) {
+    budget.checkExcessCount(changedExcessCount, updated.getQuota());
     updated.getImplicitBounds().limitSuspects(budget.getSuspectLimit());
-    try {
-      budget.enforceLimit(updated, chargedBytes);
-    } catch (RefusalException e) {
-      // The counters are between two positions, so only a recount may follow.
-      updated.getImplicitBounds().discardBounds();
-      stopRecording();
-      throw e;
-    }
+    budget.enforceLimit(updated, chargedBytes);
   }
 
   private int computeSketchSize(long basketCount) {
@@ -261,19 +293,24 @@ final class LocalCounts {
 
   /** Replaces all counters by a scan of the window at {@code target}. */
   void recount(SitePosition target, ScanContext context) {
-    BorderCounts recounted = new BorderCounts(getPlan().getQuota(target.getBasketCount()));
-    ScanSink sink = prepareScan(recounted, prepared, target);
-    recounted.addScanResult(
+
+    BorderCounts recounted =
         window.scanWindow(
             target.sequence(),
+            prepared.filter(),
             "recount",
             context,
-            segments -> prepared.counter().count(segments, sink, context)));
+            segments -> {
+              long basketCount = Segment.countBaskets(segments);
+              BorderCounts result =
+                  new BorderCounts(getPlan().getQuota(basketCount), window.getDictionary());
+              result.addScanResult(
+                  prepared.counter().count(segments, prepareScan(result, basketCount), context));
+              return result;
+            });
     if (changeOrigin != null) {
-      recordChange(
-          recounted
-              .createReport(Plan.EMPTY, getPlan(), Long.MAX_VALUE)
-              .subtract(counts.createReport(Plan.EMPTY, getPlan(), Long.MAX_VALUE)));
+      checkExcessCount(recounted, Plan.EMPTY, 0);
+      recordChange(recounted.subtractReport(counts));
     }
     counts = recounted;
     position = target;
@@ -303,53 +340,55 @@ final class LocalCounts {
     }
   }
 
-  /** Changes to {@code successor}, and scans only for the counts that are not known. */
-  void extendPlan(PreparedPlan successor, ScanContext context) {
-    if (successor.plan().getVersion() == getPlan().getVersion()) {
-      return;
+  /**
+   * Changes to {@code successor} at {@code target}, and scans only for the counts that are not
+   * known. Returns false if its quota is too low for the bounds. A failure leaves the counts
+   * unusable.
+   */
+  boolean extendPlan(PreparedPlan successor, SitePosition target, ScanContext context) {
+    if (!hasMarginFor(successor.plan())
+        || !updateTo(target, true, context)
+        || !hasMarginFor(successor.plan())) {
+      return false;
     }
-    long quota = successor.plan().getQuota(position.getBasketCount());
-    if (counts.getImplicitBounds().getCommonBound() > quota) {
-      LocalCounts recounted = new LocalCounts(successor, window, budget, metrics);
-      recounted.recount(position, context);
-      prepared = successor;
-      counts = recounted.counts;
-      peakQuota = quota;
-      return;
-    }
-    BorderCounts extended = counts.copy();
-    extended.setQuota(quota);
-    peakQuota = Math.max(peakQuota, quota);
-
-    int[] unknownIndexes = trackKnownItemsets(successor.plan(), extended);
-    BitSet scannedIndexes = successor.plan().findAddedExpansions(getPlan());
+    Plan base = getPlan();
+    counts.setQuota(successor.plan().getQuota(getBasketCount()));
+    peakQuota = Math.max(peakQuota, counts.getQuota());
+    int[] unknownIndexes = trackKnownItemsets(successor.plan());
+    prepared = successor;
+    BitSet scannedIndexes = successor.plan().findAddedExpansions(base);
     Arrays.stream(unknownIndexes).forEach(scannedIndexes::set);
     if (!scannedIndexes.isEmpty()) {
-      ScanSink sink = prepareScan(extended, successor, position);
-      extended.addScanResult(
+      ScanSink sink = prepareScan(counts, getBasketCount());
+      counts.addScanResult(
           window.scanOccurrences(
               position.sequence(),
-              new RequiredItems(successor, extended, scannedIndexes.stream()),
+              new RequiredItems(successor, counts, scannedIndexes.stream()),
               "expansion",
               context,
               segments ->
-                  successor
-                      .counter()
-                      .countAdded(getPlan(), unknownIndexes, segments, sink, context)));
+                  successor.counter().countAdded(base, unknownIndexes, segments, sink, context)));
     }
-    prepared = successor;
-    counts = extended;
+    resolveOverdueSuspects(context);
+    return true;
+  }
+
+  private boolean hasMarginFor(Plan successor) {
+    long quota = successor.getQuota(getBasketCount());
+    return quota >= counts.getQuota()
+        || (counts.getImplicitBounds().getCommonBound() <= quota
+            && 8L * counts.getWatermark() <= 7 * quota);
   }
 
   /** Returns the new plan indexes whose counts are unknown. */
-  private int[] trackKnownItemsets(Plan successor, BorderCounts extended) {
+  private int[] trackKnownItemsets(Plan successor) {
     IntArrayList unknownIndexes = new IntArrayList();
     for (int index = getPlan().size(); index < successor.size(); index++) {
       long key = Plan.createKey(successor.getParent(index), successor.getItem(index));
       if (successor.getParent(index) == Plan.ROOT) {
         String name = successor.getItemNames().get(successor.getItem(index));
-        extended.trackItem(window.getDictionary().findCode(name), index);
-      } else if (!PlanRelations.isJoin(getPlan(), key) || !extended.trackCandidate(key, index)) {
+        counts.trackItem(name, index);
+      } else if (!PlanRelations.isJoin(getPlan(), key) || !counts.trackCandidate(key, index)) {
         unknownIndexes.add(index);
       }
     }
@@ -358,7 +397,13 @@ final class LocalCounts {
 
   /** Refuses if this plan has more than {@code maxExcessCount} excesses that {@code base} lacks. */
   void checkExcessCount(Plan base, long maxExcessCount) {
-    if (maxExcessCount > 0 && counts.countAddedExcesses(base) > maxExcessCount) {
+    checkExcessCount(counts, base, maxExcessCount);
+  }
+
+  private void checkExcessCount(BorderCounts checked, Plan base, long maxExcessCount) {
+    long excessCount = checked.countAddedExcesses(base);
+    budget.checkExcessCount(excessCount, checked.getQuota());
+    if (maxExcessCount > 0 && excessCount > maxExcessCount) {
       throw new RefusalException(
           RefusalReason.TOO_MANY_CANDIDATES,
           "more than max_excess_count=%d candidates exceed the quota of %d"
@@ -366,15 +411,11 @@ final class LocalCounts {
     }
   }
 
-  /** Returns the reply to an advance from the plan and the position of {@code base}. */
-  Report reportAdvance(LocalCounts base) {
-    Report report = counts.createReport(Plan.EMPTY, getPlan(), Long.MAX_VALUE);
-    Plan basePlan = base.getPlan();
-    return basePlan.getVersion() == Plan.EMPTY.getVersion()
-        ? report
-        : report
-            .add(reportPolledExcesses(basePlan))
-            .subtract(base.counts.createReport(Plan.EMPTY, basePlan, Long.MAX_VALUE));
+  /** Returns the reply to an advance from {@code base}, or from the empty plan if it is null. */
+  Report reportAdvance(@Nullable LocalCounts base) {
+    return base == null
+        ? counts.subtractReport(new BorderCounts(0, window.getDictionary()))
+        : counts.subtractReport(base.counts).add(reportPolledExcesses(base.getPlan()));
   }
 
   /**
@@ -384,30 +425,23 @@ final class LocalCounts {
     Plan plan = getPlan();
     long quota = base.getQuota(counts.getTrackedCount(Plan.ROOT));
     CountList excesses = new CountList();
-    CountList itemExcesses = new CountList();
+    SortedMap<String, Long> itemExcesses = new TreeMap<>();
     for (int index = base.size(); index < plan.size(); index++) {
       int excess = (int) Plan.computeExcess(counts.getTrackedCount(index), quota);
       long key = Plan.createKey(plan.getParent(index), plan.getItem(index));
       if (excess > 0 && plan.getParent(index) == Plan.ROOT) {
-        itemExcesses.add(
-            window.getDictionary().findCode(plan.getItemNames().get(plan.getItem(index))), excess);
+        itemExcesses.put(plan.getItemNames().get(plan.getItem(index)), (long) excess);
       } else if (excess > 0 && PlanRelations.isJoin(base, key)) {
         excesses.add(key, excess);
       }
     }
-    return new Report(SparseVector.EMPTY, excesses.toVector(), itemExcesses.toVector());
-  }
-
-  /** Reports the counts and the excesses that this plan has and {@code base} lacks. */
-  Report reportExpansion(Plan base, long maxExcessCount) {
-    return counts.createReport(base, getPlan(), maxExcessCount);
+    return new Report(SparseVector.EMPTY, excesses.toVector(), itemExcesses);
   }
 
   /** Returns a sink that adds candidates to {@code target} within the budget. */
-  private ScanSink prepareScan(
-      BorderCounts target, PreparedPlan plan, SitePosition scannedPosition) {
+  private ScanSink prepareScan(BorderCounts target, long basketCount) {
     chargedBytes = getByteSize();
-    budget.prepareScan(target, plan.joinCount(), scannedPosition.getBasketCount(), chargedBytes);
+    budget.prepareScan(target, prepared.joinCount(), basketCount, chargedBytes);
     return new ScanSink(
         target::getWatermark,
         candidates -> {

@@ -22,25 +22,87 @@ final class MemoryBudget {
   /** A low estimate of the distinct candidates in a basket, for a large plan. */
   private static final int CANDIDATES_PER_BASKET = 32;
 
+  /** The counts of two versions of a tier, for each tracked itemset. */
+  private static final int COUNT_BYTES_PER_ITEMSET = 24;
+
+  /** Plans and reports lie outside the budget, in a part of the heap that is proportional to it. */
+  private static final int PLAN_BYTES_PER_ITEMSET = 48;
+
+  private static final int BYTES_PER_EXCESS = 40;
+
+  /** This many itemsets or excesses fit in the smallest heap that a node runs in. */
+  private static final long MIN_LIMIT = 1 << 20;
+
+  private final int parallelism;
   private final long equalShareBytes;
   private final BorderTuning tuning;
   private volatile long budgetBytes;
+  private volatile int copyCount = 1;
   private volatile long usedBytes;
   private volatile long budgetedBytes;
 
-  MemoryBudget(long equalShareBytes, BorderTuning tuning) {
+  MemoryBudget(long equalShareBytes, int parallelism, BorderTuning tuning) {
+    this.parallelism = parallelism;
     this.tuning = tuning;
     this.equalShareBytes = equalShareBytes;
     this.budgetBytes = equalShareBytes;
   }
 
   /** Sets the budget to a multiple of an equal share of the process's memory. */
-  void setShare(double share) {
+  void setShare(double share, int processCopyCount) {
+    copyCount = processCopyCount;
     budgetBytes = (long) (share * equalShareBytes);
   }
 
-  BorderTuning getTuning() {
-    return tuning;
+  /**
+   * Returns how many tracked itemsets fit, in all tiers together. It has three significant bits.
+   */
+  long getItemsetCapacity() {
+    long capacity =
+        Math.max(
+            MIN_LIMIT,
+            Math.min(
+                budgetBytes / COUNT_BYTES_PER_ITEMSET, getProcessBytes() / PLAN_BYTES_PER_ITEMSET));
+    return capacity & -(Long.highestOneBit(capacity) / 4);
+  }
+
+  /** Refuses a plan that would not fit even without the other tiers. */
+  void checkPlanSize(long itemsetCount) {
+    long limit = Math.max(MIN_LIMIT, getProcessBytes() / PLAN_BYTES_PER_ITEMSET * 5 / 4);
+    if (itemsetCount > limit) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "the plan has %d itemsets, but the site's heap holds %d".formatted(itemsetCount, limit));
+    }
+  }
+
+  /** Refuses a report with more excesses than the heap holds while every thread builds one. */
+  void checkExcessCount(long excessCount, long quota) {
+    if (excessCount > getExcessLimit()) {
+      throw createRefusal(excessCount, quota);
+    }
+  }
+
+  private long getExcessLimit() {
+    return Math.max(
+        MIN_LIMIT, Math.max(budgetBytes, getProcessBytes() / parallelism) / BYTES_PER_EXCESS);
+  }
+
+  private long getMaxEntries() {
+    return Math.min(
+        tuning.maxExplicitCandidates(),
+        Math.max(budgetBytes / SMALL_QUOTA_BYTES_PER_ENTRY, 2 * getExcessLimit()));
+  }
+
+  private long getProcessBytes() {
+    return equalShareBytes * copyCount;
+  }
+
+  private static RefusalException createRefusal(long excessCount, long quota) {
+    return new RefusalException(
+        RefusalReason.TOO_MANY_CANDIDATES,
+        "%d candidates exceed the quota of %d, more than the site's heap holds"
+            .formatted(excessCount, quota));
   }
 
   long getUsedBytes() {
@@ -80,7 +142,7 @@ final class MemoryBudget {
         counts.getWatermark() < counts.getQuota()
             ? limit
             : Math.max(limit, 2 * counts.getRetainedCount());
-    if (counts.getExplicitCount() <= Math.min(trigger, tuning.maxExplicitCandidates())) {
+    if (counts.getExplicitCount() <= Math.min(trigger, getMaxEntries())) {
       return;
     }
     counts.raiseWatermark(counts.getWatermark());
@@ -88,11 +150,8 @@ final class MemoryBudget {
         && counts.getWatermark() < counts.getQuota()) {
       counts.raiseWatermark(getNextWatermark(counts));
     }
-    if (counts.getExplicitCount() > tuning.maxExplicitCandidates() * 7 / 8) {
-      throw new RefusalException(
-          RefusalReason.TOO_MANY_CANDIDATES,
-          "%d candidates exceed the quota of %d"
-              .formatted(counts.getExplicitCount(), counts.getQuota()));
+    if (counts.getExplicitCount() > getMaxEntries() * 7 / 8) {
+      throw createRefusal(counts.getExplicitCount(), counts.getQuota());
     }
   }
 

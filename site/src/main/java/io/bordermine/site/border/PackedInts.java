@@ -6,8 +6,14 @@ import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
-/** A fixed number of non-negative ints in 1, 2 or 4 bytes each. It widens on demand. */
+/**
+ * A fixed number of non-negative ints in 1, 2 or 4 bytes each. It widens on demand, and copies
+ * share their memory until one of them changes.
+ */
 final class PackedInts {
   private static final VarHandle CHARS =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
@@ -16,6 +22,9 @@ final class PackedInts {
   private static final int OBJECT_OVERHEAD_BYTES = 40;
 
   private byte[] bytes;
+
+  /** The number of instances that may read {@link #bytes}; null if this is the only one. */
+  private @Nullable AtomicInteger ownerCount;
 
   /** The base-2 logarithm of the bytes per element. */
   private int shift;
@@ -58,6 +67,12 @@ final class PackedInts {
     }
     if (value > getMaxValue()) {
       widen(value);
+    } else if (ownerCount != null && ownerCount.get() > 1) {
+      bytes = bytes.clone();
+    }
+    if (ownerCount != null) {
+      ownerCount.decrementAndGet();
+      ownerCount = null;
     }
     switch (shift) {
       case 0 -> bytes[index] = (byte) value;
@@ -105,7 +120,17 @@ final class PackedInts {
   }
 
   PackedInts copy() {
-    return new PackedInts(bytes.clone(), shift);
+    if (ownerCount == null) {
+      ownerCount = new AtomicInteger(1);
+    }
+    ownerCount.incrementAndGet();
+    PackedInts copy = new PackedInts(bytes, shift);
+    copy.ownerCount = ownerCount;
+    return copy;
+  }
+
+  boolean hasSameBytes(PackedInts other) {
+    return shift == other.shift && Arrays.equals(bytes, other.bytes);
   }
 
   long getByteSize() {

@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import io.bordermine.core.plan.SparseVector;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class PagedCounters {
   private static final int PAGE_BITS = 11;
   private static final int PAGE_SIZE = 1 << PAGE_BITS;
+
+  private static final PackedInts ZERO_PAGE = new PackedInts(PAGE_SIZE, 0);
 
   private @Nullable PackedInts[] pages = new PackedInts[0];
 
@@ -36,8 +39,30 @@ final class PagedCounters {
     return previous;
   }
 
-  void visitCountsAbove(long threshold, CountVisitor visitor) {
-    for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+  /** Returns these counters minus {@code base}. */
+  SparseVector subtract(PagedCounters base) {
+    VectorBuilder differences = new VectorBuilder();
+    for (int pageIndex = 0; pageIndex < Math.max(pages.length, base.pages.length); pageIndex++) {
+      PackedInts page = getPage(pageIndex);
+      PackedInts basePage = base.getPage(pageIndex);
+      if (!page.hasSameBytes(basePage)) {
+        for (int offset = 0; offset < PAGE_SIZE; offset++) {
+          differences.add(
+              (long) pageIndex * PAGE_SIZE + offset, page.get(offset) - basePage.get(offset));
+        }
+      }
+    }
+    return differences.build();
+  }
+
+  private PackedInts getPage(int pageIndex) {
+    return Objects.requireNonNullElse(
+        pageIndex < pages.length ? pages[pageIndex] : null, ZERO_PAGE);
+  }
+
+  /** Starts at the page of {@code firstIndex}. */
+  void visitCountsAbove(int firstIndex, long threshold, CountVisitor visitor) {
+    for (int pageIndex = firstIndex >> PAGE_BITS; pageIndex < pages.length; pageIndex++) {
       PackedInts page = pages[pageIndex];
       for (int offset = 0; page != null && offset < PAGE_SIZE; offset++) {
         if (page.get(offset) > threshold) {

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /** The plans that any copy in the process uses, each fetched and decoded once. Thread-safe. */
 final class PlanCache {
-  private static final Duration FIRST_FETCH_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration FIRST_FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
   private final Map<Long, Reference> references = new HashMap<>();

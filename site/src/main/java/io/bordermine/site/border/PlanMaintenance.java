@@ -1,185 +1,192 @@
 package io.bordermine.site.border;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.ScanContext;
-import io.bordermine.protocol.wire.ActivePlans;
-import io.bordermine.runtime.NodeRuntime;
-import io.bordermine.site.border.ScanScheduler.Job;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work that no request waits for: it caches the window, keeps a standby copy's counts current,
- * tightens bounds before they reach the quota, writes checkpoints and drops unused plans. Confined
- * to the event loop.
+ * tightens bounds before they reach the quota, and writes checkpoints. Confined to the event loop.
  */
 final class PlanMaintenance {
+  /** After a request the counts stay at its position, where the next refresh will start. */
+  private static final Duration HOLD_AFTER_REQUEST = Duration.ofHours(1);
+
+  /** Leaves the time for a request to arrive, and for a short-lived plan to be replaced. */
+  private static final Duration HOLD_AFTER_ACTIVATION = Duration.ofSeconds(1);
 
   /** A checkpoint is replaced once the baskets changed since are this fraction of the window. */
   private static final double MAX_CHECKPOINT_LAG = 0.004;
 
-  private final NodeRuntime runtime;
-  private final String site;
-  private final SharedResources shared;
-  private final Window window;
+  private final CopyContext copy;
+  private final BorderTuning tuning;
   private final PlanRegistry registry;
+  private final PlanOperations operations;
+  private final Map<PlanSlot, SlotMaintenance> slots = new LinkedHashMap<>();
   private CompletableFuture<?> windowUpdate = completedFuture(true);
   private long cachedSequence;
 
-  PlanMaintenance(
-      NodeRuntime runtime,
-      String site,
-      SharedResources shared,
-      Window window,
-      PlanRegistry registry) {
-    this.runtime = runtime;
-    this.site = site;
-    this.shared = shared;
-    this.window = window;
+  PlanMaintenance(CopyContext copy, PlanRegistry registry, PlanOperations operations) {
+    this.copy = copy;
+    this.tuning = copy.getTuning();
     this.registry = registry;
+    this.operations = operations;
   }
 
-  /** Plans are dropped only here, so all counts survive an outage of the coordinators. */
-  void acceptActivePlans(ActivePlans plans) {
-    plans.getVersionsList().forEach(registry::openSlot);
-    long now = runtime.loop().nanoTime();
-    for (PlanSlot slot : registry.listSlots()) {
-      if (slot.active || plans.getPendingVersionsList().contains(slot.version)) {
-        slot.lastUseNanos = now;
-      }
-      slot.active = plans.getVersionsList().contains(slot.version);
-      slot.everActive |= slot.active;
-      Duration gracePeriod =
-          slot.superseded || registry.isRedundant(slot)
-              ? shared.tuning.supersededGracePeriod()
-              : shared.tuning.gracePeriod();
-      if (!slot.active && slot.userCount == 0 && now - slot.lastUseNanos > gracePeriod.toNanos()) {
-        registry.dropSlot(slot);
-      }
-    }
-  }
-
-  /** Starts the work that is due. */
-  void runMaintenance(SitePosition committed) {
+  /** Starts the work that is due. Returns false if the window has yet to follow the commit. */
+  boolean runMaintenance(SitePosition committed) {
     updateWindow(committed.sequence());
+    forgetDroppedSlots();
     for (PlanSlot slot : registry.listSlots()) {
-      if (slot.active && slot.maintenanceJob == null && slot.userCount == 0 && slot.isIdle()) {
-        maintainSlot(slot, committed);
+      // A site can be ahead of its tier's active version for as long as a slow site needs.
+      if ((slot.usage.isActive()
+              || (slot.usage.isReached()
+                  && slot.isCounted()
+                  && slot.usage.wasAnsweredWithin(tuning.gracePeriod())))
+          && !slot.usage.isInUse()
+          && !registry.isSuperseded(slot)) {
+        slots.computeIfAbsent(slot, SlotMaintenance::new).startDueJob(committed);
       }
     }
+    return cachedSequence == committed.sequence();
+  }
+
+  void forgetDroppedSlots() {
+    slots.forEach((slot, maintenance) -> {
+      if (slot.isDropped() && maintenance.runningJob != null) {
+        maintenance.runningJob.cancel();
+      }
+    });
+    slots.keySet().removeIf(PlanSlot::isDropped);
   }
 
   private void updateWindow(long sequence) {
     if (windowUpdate.isDone() && sequence != cachedSequence) {
       cachedSequence = sequence;
-      Job job = shared.createJob(runtime, site, true);
+      Job job = copy.createBackgroundJob();
       // A batch that fails to load is read again by the scan that needs it.
       windowUpdate =
-          supplyAsync(() -> window.evictExpired(sequence), runtime.workers())
+          job.submitUpdate(0, _ -> copy.window().evictExpired())
               .thenCompose(missing ->
-                  job.submitScan(context -> window.readBatches(missing, context, List::size)));
+                  job.submitScan(0, context -> copy.window().loadBatches(missing, context)));
     }
   }
 
-  private void maintainSlot(PlanSlot slot, SitePosition committed) {
-    LocalCounts counts = slot.counts;
-    long now = runtime.loop().nanoTime();
-    boolean held = now - slot.holdUntilNanos < 0;
-    if (counts != null && counts.hasLooseBounds()) {
-      SitePosition target = held ? counts.getPosition() : committed;
-      startJob(slot, job -> tightenBounds(slot, target, job));
-    } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {
-      slot.holdUntilNanos = now + shared.tuning.standbyInterval().toNanos();
-      startJob(
-          slot,
-          job ->
-              counts == null
-                  ? buildCounts(slot, committed, job)
-                  : advanceCounts(slot, counts, committed, job));
-    } else if (counts != null && isCheckpointDue(slot, counts.getPosition(), now)) {
-      slot.checkpointPosition = counts.getPosition();
-      slot.checkpointNanos = now;
-      startJob(slot, job -> writeCheckpoint(slot, job));
+  private final class SlotMaintenance {
+    private final PlanSlot slot;
+    private @Nullable Job runningJob;
+    private long nextAdvanceNanos = copy.getLoop().nanoTime() + HOLD_AFTER_ACTIVATION.toNanos();
+    private long checkpointNanos = copy.getLoop().nanoTime();
+    private SitePosition checkpointPosition = SitePosition.ORIGIN;
+
+    SlotMaintenance(PlanSlot slot) {
+      this.slot = slot;
     }
-  }
 
-  private boolean isCheckpointDue(PlanSlot slot, SitePosition position, long nowNanos) {
-    return position.getBasketCount() >= shared.tuning.minCheckpointBaskets()
-        && nowNanos - slot.checkpointNanos > shared.tuning.minCheckpointInterval().toNanos()
-        && LocalCounts.countChangedBaskets(slot.checkpointPosition, position)
-            > MAX_CHECKPOINT_LAG * position.getBasketCount();
-  }
+    void startDueJob(SitePosition committed) {
+      LocalCounts counts = slot.findIdleCounts();
+      if (runningJob != null || (counts == null && (slot.isCounted() || isAnySlotCounting()))) {
+        return;
+      }
+      long now = copy.getLoop().nanoTime();
+      boolean held =
+          now - nextAdvanceNanos < 0
+              || (counts != null && slot.usage.wasAnsweredWithin(HOLD_AFTER_REQUEST));
+      if (counts != null && counts.hasLooseBounds()) {
+        SitePosition target = held ? counts.getPosition() : committed;
+        startJob(job -> tightenBounds(target, job));
+      } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {
+        nextAdvanceNanos = now + tuning.standbyInterval().toNanos();
+        startJob(job ->
+            counts == null
+                ? operations.ensureCounted(slot, committed, job)
+                : advanceCounts(committed, job));
+      } else if (counts != null && isCheckpointDue(counts.getPosition(), now)) {
+        checkpointPosition = counts.getPosition();
+        checkpointNanos = now;
+        startJob(this::writeCheckpoint);
+      }
+    }
 
-  private CompletableFuture<?> writeCheckpoint(PlanSlot slot, Job job) {
-    List<Long> versions = registry.listSlots().stream().map(other -> other.version).toList();
-    return runOnFork(
-        slot, job, (fork, _) -> new CheckpointStore(runtime.disk()).saveCounts(fork, versions));
-  }
+    /** The version in progress may be a predecessor, whose counts would save a recount. */
+    private boolean isAnySlotCounting() {
+      return registry.listSlots().stream().anyMatch(PlanSlot::isCounting);
+    }
 
-  private void startJob(PlanSlot slot, Function<Job, CompletableFuture<?>> operation) {
-    Job job = shared.createJob(runtime, site, true);
-    slot.maintenanceJob = job;
-    var _ =
-        operation
-            .apply(job)
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  registry.updateUsedBytes();
-                  if (failure == null) {
-                    slot.maintenanceJob = null;
-                  } else {
-                    Failures.logIfUnexpected(failure);
-                    runtime
-                        .loop()
-                        .schedule(
-                            shared.tuning.standbyInterval(), () -> slot.maintenanceJob = null);
-                  }
-                },
-                runtime.loop());
-  }
+    private boolean isCheckpointDue(SitePosition position, long nowNanos) {
+      return position.getBasketCount() >= tuning.minCheckpointBaskets()
+          && nowNanos - checkpointNanos > tuning.minCheckpointInterval().toNanos()
+          && LocalCounts.countChangedBaskets(checkpointPosition, position)
+              > MAX_CHECKPOINT_LAG * position.getBasketCount();
+    }
 
-  private CompletableFuture<?> buildCounts(PlanSlot slot, SitePosition target, Job job) {
-    return registry
-        .fetchPlan(slot)
-        .thenCompose(plan -> registry.buildCounts(plan, target, job))
-        .thenComposeAsync(counts -> registry.installCounts(slot, counts), runtime.loop());
-  }
+    private void startJob(Function<Job, CompletableFuture<?>> operation) {
+      runningJob = copy.createBackgroundJob();
+      var _ =
+          operation
+              .apply(runningJob)
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      runningJob = null;
+                    } else {
+                      Failures.logIfUnexpected(failure);
+                      copy.getLoop().schedule(tuning.standbyInterval(), () -> runningJob = null);
+                    }
+                  },
+                  copy.getLoop());
+    }
 
-  private CompletableFuture<?> advanceCounts(
-      PlanSlot slot, LocalCounts counts, SitePosition target, Job job) {
-    return slot.runExclusively(() ->
-            supplyAsync(
-                () -> counts.refresh(target, target, false, ScanContext.SEQUENTIAL) != null,
-                runtime.workers()))
-        .thenCompose(
-            advanced -> advanced ? completedFuture(true) : tightenBounds(slot, target, job));
-  }
+    private CompletableFuture<?> writeCheckpoint(Job job) {
+      List<Long> versions = registry.listSlots().stream().map(other -> other.version).toList();
+      return runOnFork(
+          job,
+          (fork, _) -> {
+            new CheckpointStore(copy.runtime().disk()).saveCounts(fork, versions);
+            copy.metrics().recordCheckpoint("written");
+          });
+    }
 
-  private CompletableFuture<Boolean> tightenBounds(PlanSlot slot, SitePosition target, Job job) {
-    return runOnFork(slot, job, (fork, context) -> fork.tightenBounds(target, context))
-        .thenComposeAsync(counts -> registry.installCounts(slot, counts), runtime.loop())
-        .thenApply(_ -> true);
-  }
+    private CompletableFuture<?> advanceCounts(SitePosition target, Job job) {
+      return slot.useCounts(
+              job,
+              counts ->
+                  job.submitUpdate(
+                      counts.getPlan().size(),
+                      context -> {
+                        counts.stopRecording();
+                        return counts.moveTo(target, false, context);
+                      }))
+          .thenCompose(advanced -> advanced ? completedFuture(true) : tightenBounds(target, job));
+    }
 
-  /**
-   * Applies {@code action} to a fork, so that refreshes continue on the slot's counts meanwhile.
-   */
-  private CompletableFuture<LocalCounts> runOnFork(
-      PlanSlot slot, Job job, BiConsumer<LocalCounts, ScanContext> action) {
-    return registry
-        .forkCounts(slot)
-        .thenApply(Optional::orElseThrow)
-        .thenCompose(fork ->
-            job.submitScan(context -> {
-              action.accept(fork, context);
-              return fork;
-            }));
+    private CompletableFuture<Boolean> tightenBounds(SitePosition target, Job job) {
+      return runOnFork(job, (fork, context) -> fork.tightenBounds(target, context))
+          .thenComposeAsync(counts -> slot.replaceCounts(job, counts), copy.getLoop())
+          .thenApply(_ -> true);
+    }
+
+    /** Applies {@code action} to a fork, so that refreshes continue on the slot's counts. */
+    private CompletableFuture<LocalCounts> runOnFork(
+        Job job, BiConsumer<LocalCounts, ScanContext> action) {
+      return operations
+          .forkCounts(slot, job)
+          .thenCompose(fork ->
+              job.submitScan(
+                  fork.getPlan().size(),
+                  context -> {
+                    action.accept(fork, context);
+                    return fork;
+                  }));
+    }
   }
 }

@@ -1,8 +1,6 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
-import java.util.BitSet;
-import java.util.List;
 
 /** Predicates that relate a plan to its successors. */
 final class PlanRelations {
@@ -25,41 +23,5 @@ final class PlanRelations {
     return plan.getTierId() != 0
         ? plan.getTierId()
         : Double.doubleToLongBits(plan.getQuotaSupport());
-  }
-
-  /** Returns whether some deltas, or none, turn {@code base} into {@code plan}. */
-  static boolean isPredecessor(Plan base, Plan plan) {
-    List<String> names = base.getItemNames();
-    if (!base.getScope().equals(plan.getScope())
-        || base.size() > plan.size()
-        || names.size() > plan.getItemNames().size()
-        || !names.equals(plan.getItemNames().subList(0, names.size()))) {
-      return false;
-    }
-    for (int index = 0; index < base.size(); index++) {
-      if (base.getParent(index) != plan.getParent(index)
-          || base.getItem(index) != plan.getItem(index)) {
-        return false;
-      }
-    }
-    return base.findAddedExpansions(plan).isEmpty();
-  }
-
-  /**
-   * Returns a superset of the parents of the joins that {@code plan} has and {@code base} lacks.
-   */
-  static BitSet findExtendedRows(Plan base, Plan plan) {
-    BitSet prefixes = new BitSet();
-    plan.findAddedExpansions(base).stream().map(plan::getParent).forEach(prefixes::set);
-    BitSet rows = new BitSet();
-    prefixes.stream()
-        .forEach(prefix -> {
-          for (int offset = plan.getChildStart(prefix);
-              offset < plan.getChildEnd(prefix);
-              offset++) {
-            rows.set(plan.getChild(offset));
-          }
-        });
-    return rows;
   }
 }

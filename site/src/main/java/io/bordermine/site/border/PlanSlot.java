@@ -1,92 +1,175 @@
 package io.bordermine.site.border;
 
-import io.bordermine.core.SitePosition;
-import io.bordermine.runtime.EventLoop;
-import java.time.Duration;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.bordermine.core.plan.Plan;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One copy's state for one plan version. Confined to the event loop. */
+/**
+ * One copy's counts of one plan version. Confined to the event loop, on which all of its futures
+ * complete.
+ *
+ * <pre>
+ * Uncounted -> Counting -> Counted    a failure returns to Uncounted; any state can become Dropped
+ * </pre>
+ */
 final class PlanSlot {
-  /** After a request the counts stay at its position, where the next refresh will start. */
-  private static final Duration HOLD_AFTER_REQUEST = Duration.ofHours(1);
+  private sealed interface State {}
 
-  /** Leaves the time for a request to arrive, and for a short-lived plan to be replaced. */
-  private static final Duration HOLD_AFTER_CREATION = Duration.ofSeconds(2);
+  private record Uncounted() implements State {}
 
-  final long version;
-  final PlanCache.Reference reference;
+  /** The job belongs to the slot, so it outlasts the requests that wait for it. */
+  private record Counting(Job job, CompletableFuture<?> completion) implements State {}
 
-  /** Other threads use the counts only within {@link #runExclusively}. */
-  @Nullable LocalCounts counts;
-
-  long byteSize;
-
-  /** The requests that use this slot, which keep it from being dropped. */
-  int userCount;
-
-  /** When a request last used the plan or the coordinator last listed it. */
-  long lastUseNanos;
-
-  /** Until this time, background maintenance neither builds the counts nor advances them. */
-  long holdUntilNanos;
-
-  /** The position of the last checkpoint, and when it was written or the slot was created. */
-  SitePosition checkpointPosition = SitePosition.ORIGIN;
-
-  long checkpointNanos;
-
-  boolean active;
-  boolean everActive;
-
-  /** Whether the counts of a successor have been derived from these. */
-  boolean superseded;
-
-  /** The attempt for which a timer requests the plan's chain. */
-  @Nullable CompletableFuture<PreparedPlan> awaitedPlan;
-
-  boolean dropped;
-  ScanScheduler.@Nullable Job maintenanceJob;
-
-  private final EventLoop loop;
-  private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(null);
-
-  PlanSlot(long version, PlanCache.Reference reference, EventLoop loop) {
-    this.version = version;
-    this.reference = reference;
-    this.loop = loop;
-    this.checkpointNanos = loop.nanoTime();
-    this.holdUntilNanos = loop.nanoTime() + HOLD_AFTER_CREATION.toNanos();
-  }
-
-  void recordRequestEnd() {
-    userCount--;
-    lastUseNanos = loop.nanoTime();
-    if (counts != null) {
-      holdUntilNanos = lastUseNanos + HOLD_AFTER_REQUEST.toNanos();
+  private record Counted(LocalCounts counts, long byteSize) implements State {
+    Counted(LocalCounts counts) {
+      this(counts, counts.getByteSize());
     }
   }
 
-  /** Starts {@code operation} after all earlier ones. Its result completes on the event loop. */
-  <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> operation) {
-    CompletableFuture<T> result =
-        lastOperation
-            .thenCompose(_ -> operation.get())
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  if (failure != null && !Failures.isExpected(failure)) {
-                    counts = null; // An update may have been applied in part.
-                  }
-                  byteSize = counts == null ? 0 : counts.getByteSize();
-                },
-                loop);
-    lastOperation = result.handle((_, _) -> true);
-    return result;
+  private record Dropped() implements State {}
+
+  private record Operation(Job job, CompletableFuture<?> completion) {}
+
+  final long version;
+  final PlanCache.Reference reference;
+  final PlanUsage usage;
+
+  private final CopyContext copy;
+  private final Runnable sizeListener;
+  private State state = new Uncounted();
+  private @Nullable Operation lastOperation;
+
+  PlanSlot(long version, CopyContext copy, Runnable sizeListener) {
+    this.version = version;
+    this.copy = copy;
+    this.sizeListener = sizeListener;
+    this.reference = copy.shared().plans.acquireReference(version);
+    this.usage = new PlanUsage(copy.getLoop());
   }
 
-  /** Returns whether no exclusive operation is running or queued. */
-  boolean isIdle() {
-    return lastOperation.isDone();
+  /** Returns the plan, or null until it has been decoded. */
+  @Nullable PreparedPlan findPlan() {
+    CompletableFuture<PreparedPlan> plan = reference.getPlan();
+    return plan.state() == Future.State.SUCCESS ? plan.resultNow() : null;
+  }
+
+  /** Returns the plan of a slot that is counted or counting. */
+  Plan getPlan() {
+    return reference.getPlan().resultNow().plan();
+  }
+
+  boolean isCounting() {
+    return state instanceof Counting;
+  }
+
+  boolean isCounted() {
+    return state instanceof Counted;
+  }
+
+  boolean isDropped() {
+    return state instanceof Dropped;
+  }
+
+  long getByteSize() {
+    return state instanceof Counted counted ? counted.byteSize : 0;
+  }
+
+  /** Returns the counts for reading on the loop, or null if they are absent or in use. */
+  @Nullable LocalCounts findIdleCounts() {
+    return state instanceof Counted counted
+            && (lastOperation == null || lastOperation.completion.isDone())
+        ? counted.counts
+        : null;
+  }
+
+  /**
+   * Lets {@code waiter} wait until the slot is counted, and starts {@code builder} if necessary.
+   */
+  CompletableFuture<?> awaitCounts(
+      Job waiter, Function<Job, CompletableFuture<LocalCounts>> builder) {
+    if (state instanceof Uncounted && !waiter.isCancelled()) {
+      Job job = copy.createBackgroundJob();
+      changeState(
+          new Counting(
+              job,
+              builder
+                  .apply(job)
+                  .whenCompleteAsync(
+                      (counts, failure) ->
+                          changeState(failure == null ? new Counted(counts) : new Uncounted()),
+                      copy.getLoop())));
+    }
+    return switch (state) {
+      case Counted _ -> completedFuture(true);
+      case Counting counting -> waiter.awaitJob(counting.job, counting.completion);
+      case Uncounted _, Dropped _ -> CompletableFuture.failedFuture(new CancellationException());
+    };
+  }
+
+  /** Gives {@code operation} exclusive use of the counts, after all earlier operations. */
+  <T> CompletableFuture<T> useCounts(
+      Job job, Function<LocalCounts, CompletableFuture<T>> operation) {
+    CompletableFuture<?> turn =
+        lastOperation == null || lastOperation.completion.isDone()
+            ? completedFuture(true)
+            : job.awaitJob(lastOperation.job, lastOperation.completion);
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    lastOperation = new Operation(job, completion);
+    return turn.thenCompose(_ ->
+            state instanceof Counted counted
+                ? operation.apply(counted.counts)
+                : CompletableFuture.<T>failedFuture(new CancellationException()))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (state instanceof Counted counted) {
+                boolean intact =
+                    counted.counts.isConsistent()
+                        && (failure == null || Failures.isExpected(failure));
+                changeState(intact ? new Counted(counted.counts) : new Uncounted());
+              }
+              completion.complete(true);
+            },
+            copy.getLoop());
+  }
+
+  CompletableFuture<?> replaceCounts(Job job, LocalCounts replacement) {
+    return useCounts(
+        job,
+        _ -> {
+          changeState(new Counted(replacement));
+          return completedFuture(true);
+        });
+  }
+
+  /** Frees the counts. An operation that is using them still finishes. */
+  void drop() {
+    State previous = state;
+    changeState(new Dropped());
+    if (previous instanceof Counting counting) {
+      counting.job.cancel();
+    }
+    copy.shared().plans.releaseReference(reference);
+  }
+
+  private void changeState(State next) {
+    boolean valid =
+        switch (next) {
+          case Counting _ -> state instanceof Uncounted;
+          case Counted _, Uncounted _ -> !(state instanceof Uncounted);
+          case Dropped _ -> !isDropped();
+        };
+    if (!valid) {
+      throw new IllegalStateException(
+          "plan version %x cannot change from %s to %s".formatted(version, state, next));
+    }
+    if (!isDropped()) {
+      state = next;
+      sizeListener.run();
+    }
   }
 }

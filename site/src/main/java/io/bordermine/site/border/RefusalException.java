@@ -11,6 +11,12 @@ final class RefusalException extends RuntimeException {
     this.reason = reason;
   }
 
+  static RefusalException forReclaimedSequence(long sequence) {
+    return new RefusalException(
+        RefusalReason.HISTORY_RECLAIMED,
+        "the batch of sequence %d has been reclaimed".formatted(sequence));
+  }
+
   RefusalReason getReason() {
     return reason;
   }

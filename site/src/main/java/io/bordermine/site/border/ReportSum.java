@@ -16,6 +16,10 @@ final class ReportSum {
     stack.push(sum);
   }
 
+  long countExcesses() {
+    return stack.stream().mapToLong(report -> report.excesses().size()).sum();
+  }
+
   Report computeSum() {
     Report sum = stack.stream().reduce(Report.EMPTY, Report::add);
     stack.clear();

@@ -8,7 +8,6 @@ import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
-import io.bordermine.site.border.ScanScheduler.Job;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -19,6 +18,9 @@ import java.util.function.Function;
 
 /** Sends the outcome of each request, and drops redundant repeats. Confined to the event loop. */
 final class RequestTracker {
+  /** A shorter reply delays a probe by at most 30 ms on the slowest link. */
+  private static final int MIN_BULK_BYTES = 8 << 10;
+
   private static final int LARGE_REPLY_BYTES = 64 << 10;
 
   /** A large reply is presumed in transit for this long plus its time on a 1 Mbit/s link. */
@@ -59,9 +61,7 @@ final class RequestTracker {
     Attempt running = attempts.get(key);
     if (running != null) {
       attempts.put(key, new Attempt(link, request, running.job));
-      if (!request.getBackground()) {
-        running.job.promoteToForeground();
-      }
+      running.job.promoteTo(WorkClass.classifyRequest(request));
       return;
     }
     SentReply sent = sentReplies.get(key);
@@ -70,7 +70,7 @@ final class RequestTracker {
         && runtime.loop().nanoTime() - sent.arrivalNanos < 0) {
       return;
     }
-    Job job = shared.createJob(runtime, site, request.getBackground());
+    Job job = shared.createJob(runtime, site, WorkClass.classifyRequest(request));
     attempts.put(key, new Attempt(link, request, job));
     var _ =
         task.apply(job)
@@ -111,14 +111,13 @@ final class RequestTracker {
         UpstreamMessage.newBuilder().setReply(reply.setRequestId(request.getId())).build();
     int byteCount = message.getSerializedSize();
     metrics.recordReply(formatTag(request.getTaskCase()), byteCount);
-    boolean large = byteCount >= LARGE_REPLY_BYTES;
-    if (large) {
+    if (byteCount >= LARGE_REPLY_BYTES) {
       long transitNanos = MIN_TRANSIT_TIME.toNanos() + byteCount * TRANSIT_NANOS_PER_BYTE;
       sentReplies.put(
           new Key(request), new SentReply(link, runtime.loop().nanoTime() + transitNanos));
     }
-    if (large || (request.getBackground() && !request.hasProbe())) {
-      link.sendBulk(message);
+    if (byteCount >= MIN_BULK_BYTES || (request.getBackground() && !request.hasProbe())) {
+      link.sendBulk(message, WorkClass.classifyRequest(request).getUplinkPriority(byteCount));
     } else {
       link.send(message);
     }

@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import java.util.BitSet;
 import java.util.List;
@@ -27,6 +28,10 @@ final class RequiredItems {
     this.prepared = prepared;
     this.counts = counts;
     indexes.map(this::findRarestItemIndex).forEach(itemIndexes::set);
+  }
+
+  ScopeFilter getFilter() {
+    return prepared.filter();
   }
 
   private int findRarestItemIndex(int index) {

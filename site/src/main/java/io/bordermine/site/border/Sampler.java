@@ -1,12 +1,15 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.ItemsetMiner;
 import io.bordermine.counting.ItemsetTree;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.PlanCodec;
+import io.bordermine.protocol.ScopeCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SampleTask;
@@ -33,7 +36,7 @@ final class Sampler {
     this.range = range;
   }
 
-  CompletableFuture<Reply.Builder> submitTo(ScanScheduler.Job job) {
+  CompletableFuture<Reply.Builder> submitTo(Job job) {
     return job.submitScan(
         task.getSketchSize() > 0 ? 0 : Integer.toUnsignedLong(task.getMaxItemsets()),
         this::createReply);
@@ -41,19 +44,31 @@ final class Sampler {
 
   private Reply.Builder createReply(ScanContext context) {
     int maxBaskets = Math.clamp(Integer.toUnsignedLong(task.getMaxBaskets()), 0, Integer.MAX_VALUE);
-    Segment sample =
-        window.scanWindow(
-            range.getTo().getSequence(),
-            "sample",
-            context,
-            segments -> Segment.sample(segments, maxBaskets));
-    try {
-      return task.getSketchSize() > 0
-          ? encodeSketch(mineSample(sample, 1, context))
-          : encodeItemsets(mineSample(sample, Integer.MAX_VALUE, context));
-    } finally {
-      sample.release();
-    }
+    PlanScope scope = ScopeCodec.decode(task.getScope());
+    ScopeFilter filter = new ScopeFilter(scope, window.getDictionary());
+    // The items are filtered after sampling, so that the sample counts the emptied baskets too.
+    PlanScope dates = new PlanScope(scope.fromDate(), scope.toDate(), null, List.of());
+    return window.scanWindow(
+        range.getTo().getSequence(),
+        new ScopeFilter(dates, window.getDictionary()),
+        "sample",
+        context,
+        segments -> {
+          Segment sample = Segment.sample(segments, maxBaskets);
+          try {
+            return filter.readFiltered(
+                List.of(sample), context, baskets -> summarizeSample(baskets, context));
+          } finally {
+            sample.release();
+          }
+        });
+  }
+
+  private Reply.Builder summarizeSample(List<Segment> sample, ScanContext context) {
+    int maxLength = task.getMaxLength() > 0 ? task.getMaxLength() : Integer.MAX_VALUE;
+    return task.getSketchSize() > 0
+        ? encodeSketch(mineSample(sample, 1, context))
+        : encodeItemsets(mineSample(sample, maxLength, context));
   }
 
   private Reply.Builder encodeSketch(ItemsetTree.CountedPlan items) {
@@ -79,14 +94,15 @@ final class Sampler {
         .setCounts(VectorCodec.encode(SparseVector.fromDense(counts, 0)));
   }
 
-  private ItemsetTree.CountedPlan mineSample(Segment sample, int maxLength, ScanContext context) {
+  private ItemsetTree.CountedPlan mineSample(
+      List<Segment> sample, int maxLength, ScanContext context) {
     long minCount =
         Math.max(
             Math.max(1, Integer.toUnsignedLong(task.getMinCount())),
-            (long) Math.ceil(task.getMinSupport() * sample.getBasketCount()));
+            (long) Math.ceil(task.getMinSupport() * Segment.countBaskets(sample)));
     long maxItemsets = Integer.toUnsignedLong(task.getMaxItemsets());
     return ItemsetMiner.mine(
-            List.of(sample), window.getDictionary(), minCount, maxLength, maxItemsets, context)
+            sample, window.getDictionary(), minCount, maxLength, maxItemsets, context)
         .toPlan();
   }
 }

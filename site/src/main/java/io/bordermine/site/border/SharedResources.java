@@ -2,15 +2,24 @@ package io.bordermine.site.border;
 
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.runtime.NodeRuntime;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** What all site copies of one process share: item names, decoded plans and the scan queue. */
+/** What all site copies of one process share: item names, decoded plans and the task queues. */
 public final class SharedResources {
+  /**
+   * A scan gets this multiple of its copy's share of the threads: half of the copies are standbys,
+   * and the largest scan should not finish last. More threads would only cost CPU time.
+   */
+  private static final int THREAD_OVERCOMMIT = 3;
 
   final ItemDictionary dictionary = new ItemDictionary();
   final PlanCache plans = new PlanCache(dictionary);
-  final ScanScheduler scheduler = new ScanScheduler();
   final BudgetShares budgetShares = new BudgetShares();
   final BorderTuning tuning;
+  final ScanScheduler scans;
+  final ScanScheduler updates;
+
+  private final AtomicLong jobCount = new AtomicLong();
 
   public SharedResources() {
     this(BorderTuning.DEFAULT);
@@ -18,9 +27,18 @@ public final class SharedResources {
 
   public SharedResources(BorderTuning tuning) {
     this.tuning = tuning;
+    scans = new ScanScheduler(NodeRuntime::backgroundWorkers, tuning.timeSlice());
+    updates = new ScanScheduler(NodeRuntime::workers, tuning.timeSlice());
   }
 
-  ScanScheduler.Job createJob(NodeRuntime runtime, String site, boolean background) {
-    return scheduler.createJob(runtime, budgetShares.getBasketFraction(site), background);
+  long getPreemptionCount() {
+    return scans.getPreemptionCount() + updates.getPreemptionCount();
+  }
+
+  Job createJob(NodeRuntime runtime, String site, WorkClass workClass) {
+    double threadShare =
+        THREAD_OVERCOMMIT * budgetShares.getBasketFraction(site) * runtime.parallelism();
+    int threadCount = Math.clamp((long) Math.ceil(threadShare), 1, runtime.parallelism());
+    return new Job(this, runtime, threadCount, jobCount.incrementAndGet(), workClass);
   }
 }

@@ -25,7 +25,11 @@ final class Surge {
 
   /** Returns the plan indexes whose rows are cheaper to recount than to update by {@code added}. */
   static BitSet findRows(
-      PreparedPlan prepared, BorderCounts counts, List<Segment> added, ScanContext context) {
+      PreparedPlan prepared,
+      BorderCounts counts,
+      long quota,
+      List<Segment> added,
+      ScanContext context) {
     long windowBaskets = counts.getTrackedCount(Plan.ROOT);
     long minOccurrenceCount = windowBaskets / BASKETS_PER_OCCURRENCE;
     BitSet rows = new BitSet();
@@ -41,7 +45,7 @@ final class Surge {
     for (int item = 0; item < addedCounts.length; item++) {
       int index = plan.findChild(Plan.ROOT, item);
       if (plan.isExpanded(index)
-          && addedCounts[item] >= MIN_QUOTA_RATIO * counts.getQuota()
+          && addedCounts[item] >= MIN_QUOTA_RATIO * quota
           && addedCounts[item] >= minShare * counts.getTrackedCount(index)) {
         occurrenceCount += addedCounts[item];
         addSubtree(plan, index, rows);

@@ -1,24 +1,18 @@
 package io.bordermine.site.border;
 
-import io.bordermine.core.SitePosition;
-import io.bordermine.core.plan.SparseVector;
-import io.bordermine.counting.ItemsetLookup;
-import io.bordermine.counting.ScanContext;
+import io.bordermine.core.plan.Plan;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.VectorCodec;
-import io.bordermine.protocol.wire.ItemNames;
-import io.bordermine.protocol.wire.LookupTask;
+import io.bordermine.protocol.wire.AdvanceTask;
+import io.bordermine.protocol.wire.ExpandTask;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
-import io.bordermine.site.border.ScanScheduler.Job;
+import io.bordermine.site.border.PlanOperations.Advance;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -29,7 +23,9 @@ final class TaskRunner {
   final PlanRegistry registry;
   final PlanMaintenance maintenance;
 
-  private final NodeRuntime runtime;
+  private final PlanOperations operations;
+  private final Lookups lookups;
+  private final Forecasts forecasts;
 
   TaskRunner(
       NodeRuntime runtime,
@@ -38,37 +34,61 @@ final class TaskRunner {
       BorderMetrics metrics,
       LongConsumer chainRequester) {
     SharedResources shared = settings.shared();
-    this.runtime = runtime;
-    window = new Window(log, shared.dictionary, metrics);
-    budget = new MemoryBudget(settings.memoryBudgetBytes(), shared.tuning);
-    registry = new PlanRegistry(runtime, shared.plans, window, budget, metrics, chainRequester);
-    maintenance = new PlanMaintenance(runtime, settings.site(), shared, window, registry);
+    window = new Window(log, shared.dictionary, shared.tuning, metrics);
+    budget = new MemoryBudget(settings.memoryBudgetBytes(), runtime.parallelism(), shared.tuning);
+    CopyContext copy = new CopyContext(runtime, settings.site(), shared, window, budget, metrics);
+    registry = new PlanRegistry(copy, chainRequester);
+    operations = new PlanOperations(copy, registry);
+    maintenance = new PlanMaintenance(copy, registry, operations);
+    lookups = new Lookups(copy, registry);
+    forecasts = new Forecasts(copy);
   }
 
   /** Starts any task but a probe, on the event loop. The log must contain {@code range}. */
   CompletableFuture<Reply.Builder> runTask(Request request, SiteRange range, Job job) {
-    SitePosition from = Positions.decode(range.getFrom());
-    SitePosition to = Positions.decode(range.getTo());
     return switch (request.getTaskCase()) {
-      case REFRESH ->
-          registry
-              .refreshPlan(request.getRefresh().getPlanVersion(), from, to, job)
-              .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
-      case ADVANCE ->
-          registry
-              .advancePlan(request.getAdvance(), from, to, job)
-              .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
+      case ADVANCE -> advancePlan(request.getAdvance(), range, job);
+      case REFRESH -> {
+        long version = request.getRefresh().getPlanVersion();
+        yield advancePlan(
+            AdvanceTask.newBuilder().setBaseVersion(version).setPlanVersion(version).build(),
+            range,
+            job);
+      }
+      case EXPAND -> {
+        ExpandTask task = request.getExpand();
+        yield advancePlan(
+            AdvanceTask.newBuilder()
+                .setBaseVersion(task.getBaseVersion())
+                .setPlanVersion(task.getPlanVersion())
+                .addDeltas(task.getDelta())
+                .setMaxExcessCount(task.getMaxExcessCount())
+                .build(),
+            range.toBuilder().setFrom(range.getTo()).build(),
+            job);
+      }
       case DRIFT ->
-          new DriftReporter(registry, runtime.workers())
+          new DriftReporter(operations)
               .reportDrift(request.getDrift(), range, job)
-              .thenApplyAsync(
-                  report -> encodeReport(report, range.toBuilder().clearTo().build()),
-                  runtime.workers());
-      case EXPAND ->
-          registry
-              .expandPlan(request.getExpand(), to, job)
-              .thenApplyAsync(report -> encodeReport(report, range), runtime.workers());
-      case LOOKUP -> job.submitScan(context -> lookUpItemsets(request.getLookup(), range, context));
+              .thenCompose(report ->
+                  job.submitPass(
+                      report.size(), () -> encodeReport(report, range.toBuilder().clearTo())));
+      case FORECAST ->
+          registry.useSlot(
+              request.getForecast().getPlanVersion(),
+              slot ->
+                  registry
+                      .fetchPlan(slot)
+                      .thenCompose(plan ->
+                          job.submitScan(
+                              plan.plan().size(),
+                              context -> forecasts.createForecast(plan, range, context))));
+      case LOOKUP ->
+          lookups
+              .countItemsets(request.getLookup(), Positions.decode(range.getTo()), job)
+              .thenApply(counts ->
+                  Reply.newBuilder()
+                      .addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts))));
       case SAMPLE -> new Sampler(window, request.getSample(), range).submitTo(job);
       default ->
           CompletableFuture.failedFuture(
@@ -77,36 +97,35 @@ final class TaskRunner {
     };
   }
 
-  private Reply.Builder encodeReport(Report report, SiteRange range) {
-    Reply.Builder reply =
-        Reply.newBuilder()
-            .addRanges(range)
-            .setCounts(VectorCodec.encode(report.counts()))
-            .setExcesses(VectorCodec.encode(report.excesses()));
-    SparseVector items = report.itemExcesses();
-    // Sorted by name, because dictionary order would list new items basket by basket.
-    SortedMap<String, Long> excessesByName = new TreeMap<>();
-    for (int index = 0; index < items.size(); index++) {
-      excessesByName.put(
-          window.getDictionary().getName((int) items.keys()[index]), items.values()[index]);
-    }
-    return reply.putAllItemExcesses(excessesByName);
+  private CompletableFuture<Reply.Builder> advancePlan(AdvanceTask task, SiteRange range, Job job) {
+    return operations
+        .advancePlan(task, Positions.decode(range.getFrom()), Positions.decode(range.getTo()), job)
+        .thenCompose(advance ->
+            job.submitPass(advance.report().size(), () -> encodeAdvance(task, advance, range)));
   }
 
-  private Reply.Builder lookUpItemsets(LookupTask task, SiteRange range, ScanContext context) {
-    List<? extends List<String>> itemsets =
-        task.getItemsetsList().stream().map(ItemNames::getNamesList).toList();
-    long[] counts =
-        window.scanWindow(
-            range.getTo().getSequence(),
-            "lookup",
-            context,
-            segments -> ItemsetLookup.count(segments, window.getDictionary(), itemsets, context));
-    return Reply.newBuilder().addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts)));
+  private Reply.Builder encodeAdvance(AdvanceTask task, Advance advance, SiteRange range) {
+    SiteRange.Builder replyRange = range.toBuilder().setBasketCount(advance.basketCount());
+    Report forecast =
+        task.getPrepareOnly() || task.getBaseVersion() == Plan.EMPTY.getVersion()
+            ? null
+            : forecasts.findExpiredForecast(range);
+    return forecast == null
+        ? encodeReport(advance.report(), replyRange.clearForecastId())
+        : encodeReport(advance.report().add(forecast), replyRange);
+  }
+
+  private static Reply.Builder encodeReport(Report report, SiteRange.Builder range) {
+    return Reply.newBuilder()
+        .addRanges(range)
+        .setCounts(VectorCodec.encode(report.counts()))
+        .setExcesses(VectorCodec.encode(report.excesses()))
+        .putAllItemExcesses(report.itemExcesses());
   }
 
   void close() {
     registry.listSlots().forEach(registry::dropSlot);
+    maintenance.forgetDroppedSlots();
     window.close();
   }
 }

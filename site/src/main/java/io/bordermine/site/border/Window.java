@@ -1,69 +1,48 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.SitePosition;
-import io.bordermine.counting.BasketBatch;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.CommittedLog;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.LongStream;
 
-/**
- * The baskets of a log at any recent sequence. Unexpired batches are cached as off-heap segments,
- * and others are read from the log by the thread that needs them. Thread-safe.
- */
+/** The baskets of a log in any scope, at any recent sequence. Thread-safe. */
 final class Window {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Window.class);
-
   private final CommittedLog log;
   private final ItemDictionary dictionary;
   private final BorderMetrics metrics;
-  private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
+  private final SegmentCache cache;
 
-  /** The insert sequences of the batches in the window at {@link #evictionSequence}. */
-  private final LongSet retainedBatches = new LongOpenHashSet();
+  /** The sequence whose window the cache retains. */
+  private long cachedSequence;
 
-  private final LongList newlyCachedBatches = new LongArrayList();
-  private long evictionSequence;
-  private long byteSize;
-  private boolean closed;
+  private volatile long observedSequence;
 
-  /** The insert sequences of the batches that enter and leave the window between two sequences. */
-  record Difference(LongSet added, LongSet removed) {
-    void applyTo(LongSet batches) {
-      batches.addAll(added);
-      removed.longStream().forEach(batches::remove);
-    }
-  }
+  /** The batches that enter and leave the window between two sequences. */
+  record Difference(BatchSet added, BatchSet removed) {}
 
-  Window(CommittedLog log, ItemDictionary dictionary, BorderMetrics metrics) {
+  Window(CommittedLog log, ItemDictionary dictionary, BorderTuning tuning, BorderMetrics metrics) {
     this.log = log;
     this.dictionary = dictionary;
     this.metrics = metrics;
+    this.cache = new SegmentCache(log, dictionary, tuning.smallBatchBaskets());
   }
 
   ItemDictionary getDictionary() {
     return dictionary;
   }
 
-  /** Returns the position of a committed sequence. */
-  SitePosition getPosition(long sequence) {
-    return sequence == 0 ? SitePosition.ORIGIN : log.getOperation(sequence).position();
+  /** Records the committed sequence, once its history is known to continue the previous one. */
+  void observeSequence(long sequence) {
+    observedSequence = sequence;
   }
 
   /** Returns whether the committed log contains {@code position}, chain hash included. */
@@ -71,16 +50,18 @@ final class Window {
     SitePosition committed = log.getState().committed();
     return committed != null
         && position.sequence() <= committed.sequence()
-        && getPosition(position.sequence()).equals(position);
+        && (position.sequence() > log.getBaseSequence()
+            ? log.getOperation(position.sequence()).position().equals(position)
+            : position.equals(SitePosition.ORIGIN));
   }
 
   /** Compares the windows at two sequences, of which either may be the higher. */
   Difference computeDifference(long fromSequence, long toSequence) {
-    LongSet inserted = new LongOpenHashSet();
-    LongSet expired = new LongOpenHashSet();
+    BatchSet inserted = new BatchSet();
+    BatchSet expired = new BatchSet();
     long last = Math.max(fromSequence, toSequence);
     for (long sequence = Math.min(fromSequence, toSequence) + 1; sequence <= last; sequence++) {
-      CommittedLog.Operation operation = log.getOperation(sequence);
+      CommittedLog.Operation operation = getOperation(sequence);
       if (operation.isInsert()) {
         inserted.add(sequence);
       } else if (!inserted.remove(operation.batchKey())) {
@@ -98,135 +79,145 @@ final class Window {
         : new Difference(expired, inserted);
   }
 
-  /** Applies {@code scanner} to the whole window at {@code sequence}. */
-  <T> T scanWindow(
-      long sequence, String cause, ScanContext context, Function<List<Segment>, T> scanner) {
-    return scanSegments(sequence, cause, context, UnaryOperator.identity(), scanner);
+  /**
+   * Applies {@code reader} to the baskets in scope that are added and to those that are removed.
+   * Returns nothing if a batch has been reclaimed.
+   */
+  <T> Optional<T> readDifference(
+      long fromSequence,
+      long toSequence,
+      ScopeFilter filter,
+      ScanContext context,
+      BiFunction<List<Segment>, List<Segment>, T> reader) {
+    try {
+      Difference difference = computeDifference(fromSequence, toSequence);
+      return Optional.of(
+          readBatches(
+              difference.added,
+              filter,
+              context,
+              added ->
+                  readBatches(
+                      difference.removed,
+                      filter,
+                      context,
+                      removed -> reader.apply(added, removed))));
+    } catch (RefusalException e) {
+      if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
-  /** Applies {@code scanner} to a part of that window with all occurrences of {@code items}. */
+  /** Applies {@code scanner} to all baskets in scope at {@code sequence}. */
+  <T> T scanWindow(
+      long sequence,
+      ScopeFilter filter,
+      String cause,
+      ScanContext context,
+      Function<List<Segment>, T> scanner) {
+    return readBatches(
+        listBatches(sequence),
+        filter,
+        context,
+        segments -> scanner.apply(recordScan(cause, segments)));
+  }
+
+  /** Applies {@code scanner} to a part of those baskets with all occurrences of {@code items}. */
   <T> T scanOccurrences(
       long sequence,
       RequiredItems items,
       String cause,
       ScanContext context,
       Function<List<Segment>, T> scanner) {
-    return scanSegments(
-        sequence, cause, context, batches -> items.selectSegments(batches, context), scanner);
-  }
-
-  private <T> T scanSegments(
-      long sequence,
-      String cause,
-      ScanContext context,
-      UnaryOperator<List<Segment>> selector,
-      Function<List<Segment>, T> scanner) {
     return readBatches(
         listBatches(sequence),
+        items.getFilter(),
         context,
-        batches -> {
-          List<Segment> selected = selector.apply(batches);
-          metrics.recordScan(cause, Segment.countBaskets(selected));
-          return scanner.apply(selected);
-        });
+        segments -> scanner.apply(recordScan(cause, items.selectSegments(segments, context))));
   }
 
-  /** Applies {@code reader} to the segments of {@code batches}, in log order. */
-  <T> T readBatches(LongSet batches, ScanContext context, Function<List<Segment>, T> reader) {
-    long[] sequences = batches.toLongArray();
-    Arrays.sort(sequences);
-    Segment[] retained = new Segment[sequences.length];
-    try {
-      context.runLoop(
-          sequences.length,
-          () -> retained,
-          (target, index) -> target[index] = retainSegment(sequences[index]));
-      return reader.apply(Arrays.asList(retained));
-    } finally {
-      Arrays.stream(retained).filter(Objects::nonNull).forEach(Segment::release);
+  private List<Segment> recordScan(String cause, List<Segment> segments) {
+    metrics.recordScan(cause, Segment.countBaskets(segments));
+    return segments;
+  }
+
+  /** Applies {@code reader} to those of {@code batches} that are in scope, oldest first. */
+  <T> T readBatches(
+      BatchSet batches,
+      ScopeFilter filter,
+      ScanContext context,
+      Function<List<Segment>, T> reader) {
+    PlanScope scope = filter.getScope();
+    long firstDay = scope.fromDate().toEpochDay();
+    long lastDay = scope.toDate().toEpochDay();
+    LongStream keys = batches.streamKeys();
+    if (scope.limitsDates()) {
+      keys =
+          keys.filter(key -> {
+            int day = getInsert(key).epochDay();
+            return firstDay <= day && day <= lastDay;
+          });
     }
+    return cache.readBatches(
+        keys.toArray(), context, segments -> filter.readFiltered(segments, context, reader));
+  }
+
+  /** Frees the expired batches. Returns those that {@link #loadBatches} should read. */
+  long[] evictExpired() {
+    followLog();
+    return cache.takeMissingBatches();
+  }
+
+  int loadBatches(long[] keys, ScanContext context) {
+    return cache.readBatches(keys, context, List::size);
   }
 
   /**
-   * Frees the batches outside the window at {@code sequence}. Returns those that have entered the
-   * window since the last call.
+   * No batch at or below the log's base is in the current window, so the replay may start there.
    */
-  synchronized LongSet evictExpired(long sequence) {
-    Difference difference = computeDifference(evictionSequence, sequence);
-    evictionSequence = sequence;
-    difference.applyTo(retainedBatches);
-    newlyCachedBatches.addAll(difference.removed());
-    newlyCachedBatches
-        .longStream()
-        .filter(batch -> !retainedBatches.contains(batch))
-        .forEach(this::evictSegment);
-    newlyCachedBatches.clear();
-    return difference.added();
+  private synchronized void followLog() {
+    long baseSequence = log.getBaseSequence();
+    long sequence = observedSequence;
+    Difference difference = computeDifference(Math.max(cachedSequence, baseSequence), sequence);
+    cache.updateLiveBatches(
+        difference.added,
+        cachedSequence < baseSequence ? cache.copyLiveBatches() : difference.removed,
+        sequence);
+    cachedSequence = sequence;
   }
 
-  synchronized long getByteSize() {
-    return byteSize;
-  }
-
-  synchronized void close() {
-    closed = true;
-    Arrays.stream(segments.keySet().toLongArray()).forEach(this::evictSegment);
-  }
-
-  private void evictSegment(long sequence) {
-    Segment segment = segments.remove(sequence);
-    if (segment != null) {
-      byteSize -= segment.getByteSize();
-      segment.release();
+  synchronized BatchSet listBatches(long sequence) {
+    if (sequence == 0) {
+      return new BatchSet();
     }
-  }
-
-  private synchronized LongSet listBatches(long sequence) {
-    LongSet batches = new LongOpenHashSet(retainedBatches);
-    computeDifference(evictionSequence, sequence).applyTo(batches);
+    if (cachedSequence < log.getBaseSequence()) {
+      followLog();
+    }
+    Difference difference = computeDifference(cachedSequence, sequence);
+    BatchSet batches = cache.copyLiveBatches();
+    batches.addAll(difference.added);
+    batches.removeAll(difference.removed);
     return batches;
   }
 
-  private Segment retainSegment(long sequence) {
-    Segment cached = retainCachedSegment(sequence);
-    if (cached != null) {
-      return cached;
-    }
-    Segment segment = Segment.encode(readBatch(sequence), dictionary);
-    cacheSegment(sequence, segment);
-    return segment;
+  CommittedLog.Operation getInsert(long batchKey) {
+    return getOperation(CommittedLog.getInsertSequence(batchKey));
   }
 
-  private synchronized @Nullable Segment retainCachedSegment(long sequence) {
-    Segment segment = segments.get(sequence);
-    if (segment != null) {
-      segment.retain();
+  private CommittedLog.Operation getOperation(long sequence) {
+    if (sequence <= log.getBaseSequence()) {
+      throw RefusalException.forReclaimedSequence(sequence);
     }
-    return segment;
+    return log.getOperation(sequence);
   }
 
-  private synchronized void cacheSegment(long sequence, Segment segment) {
-    if (!closed && segments.putIfAbsent(sequence, segment) == null) {
-      segment.retain();
-      byteSize += segment.getByteSize();
-      newlyCachedBatches.add(sequence);
-    }
+  long getByteSize() {
+    return cache.getByteSize();
   }
 
-  private BasketBatch readBatch(long sequence) {
-    BasketBatch batch;
-    try {
-      batch = log.readBatch(sequence);
-    } catch (IOException e) {
-      LOGGER.warn("Cannot read the batch of sequence {}: {}", sequence, e.toString());
-      throw new RefusalException(
-          RefusalReason.UNAVAILABLE, "cannot read the batch of sequence " + sequence);
-    }
-    if (batch == null) {
-      throw new RefusalException(
-          RefusalReason.HISTORY_RECLAIMED,
-          "the batch of sequence %d has been reclaimed".formatted(sequence));
-    }
-    return batch;
+  void close() {
+    cache.close();
   }
 }

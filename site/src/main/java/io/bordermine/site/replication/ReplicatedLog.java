@@ -153,7 +153,8 @@ public final class ReplicatedLog implements CommittedLog {
     }
     int revisionCount = header.isInsert() ? 0 : index.getRevisions(header.insertSequence()).size();
     long batchKey = CommittedLog.createBatchKey(header.insertSequence(), revisionCount);
-    return new Operation(header.position(), batchKey, header.summary().basketCount(), revisions);
+    return new Operation(
+        header.position(), batchKey, header.summary().basketCount(), header.epochDay(), revisions);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.ItemDictionary;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -15,7 +16,7 @@ class BorderCountsTest {
   private static final SparseVector CANDIDATE =
       new SparseVector(new long[] {Plan.createKey(2, 0)}, new long[] {QUOTA + 1});
 
-  private final BorderCounts counts = new BorderCounts(QUOTA);
+  private final BorderCounts counts = new BorderCounts(QUOTA, new ItemDictionary());
 
   @Test
   void reportedExcessSurvivesAWatermarkAboveTheQuota() {

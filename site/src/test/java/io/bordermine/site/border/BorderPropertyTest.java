@@ -4,10 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.ScopeCodec;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.ItemNames;
 import io.bordermine.protocol.wire.LookupTask;
@@ -18,6 +21,7 @@ import io.bordermine.protocol.wire.SampleTask;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.site.border.TestCoordinator.Step;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -161,18 +165,35 @@ class BorderPropertyTest {
       expectReport(request, coordinator.computeAdvance(base, from, step.plan(), to));
     }
 
+    private PlanScope createScope() {
+      if (random.nextBoolean()) {
+        return PlanScope.ALL;
+      }
+      Map<String, String> values = new HashMap<>();
+      // Values are named like items, which must not confuse the two.
+      itemNames.stream()
+          .filter(_ -> random.nextInt(5) > 0)
+          .forEach(name -> values.put(name, chooseElement(itemNames)));
+      return new PlanScope(
+          random.nextBoolean() ? LocalDate.MIN : LocalDate.ofEpochDay(random.nextInt(4)),
+          random.nextBoolean() ? LocalDate.MAX : LocalDate.ofEpochDay(random.nextInt(2, 10)),
+          random.nextBoolean() ? null : new ItemMapping(values),
+          Stream.generate(() -> chooseElement(itemNames)).limit(random.nextInt(3)).toList());
+    }
+
     /** Returns a delta of up to three levels. */
     private PlanDelta createDelta(Plan base) {
       double quotaSupport =
           base.getVersion() == 0 || random.nextInt(6) == 0
               ? chooseElement(List.of(0.0, 0.02, 0.1, 0.2, 0.4))
               : base.getQuotaSupport() * chooseElement(List.of(1.0, 1.0, 0.9, 0.7));
+      PlanScope scope = base.getVersion() == 0 ? createScope() : PlanScope.ALL;
       long tierId =
           base.getVersion() == 0 || random.nextInt(6) == 0 ? random.nextLong() : base.getTierId();
       int minQuota = random.nextInt(4) == 0 ? random.nextInt(17) : base.getMinQuota();
       if (base.getVersion() != 0 && random.nextInt(8) == 0) {
         return new PlanDelta(
-            quotaSupport, List.of(), new long[0], new int[0], tierId, minQuota, base.getScope());
+            quotaSupport, List.of(), new long[0], new int[0], tierId, minQuota, scope);
       }
       List<String> names =
           itemNames.stream()
@@ -192,7 +213,7 @@ class BorderPropertyTest {
                 expandedIndexes.stream().mapToInt(Integer::intValue).toArray(),
                 tierId,
                 minQuota,
-                base.getScope());
+                scope);
         if (remainingLevels == 0) {
           return delta;
         }
@@ -230,11 +251,14 @@ class BorderPropertyTest {
 
     private void sendLookup() {
       SitePosition position = choosePosition();
-      LookupTask.Builder task = LookupTask.newBuilder();
+      PlanScope scope = random.nextBoolean() ? createScope() : chooseStep().plan().getScope();
+      LookupTask.Builder task = LookupTask.newBuilder().setScope(ScopeCodec.encode(scope));
       List<Long> expected = new ArrayList<>();
-      for (Set<String> itemset : List.of(createBasket(), createBasket(), Set.of("absent"))) {
+      for (Set<String> itemset :
+          List.of(createBasket(), createBasket(), Set.of("absent"), Set.<String>of())) {
         task.addItemsets(ItemNames.newBuilder().addAllNames(itemset));
-        expected.add(ReferenceReport.createCounter(log.listBaskets(position)).applyAsLong(itemset));
+        expected.add(
+            ReferenceReport.createCounter(log.listBaskets(position, scope)).applyAsLong(itemset));
       }
       sendRequest(
           coordinator.createRequest(position, position).setLookup(task),
@@ -244,12 +268,17 @@ class BorderPropertyTest {
     /** Samples the whole window, so that the reply must be its frequent itemsets. */
     private void sendSample() {
       SitePosition position = choosePosition();
-      List<Set<String>> baskets = log.listBaskets(position);
+      PlanScope scope = createScope();
+      int maxLength = random.nextInt(4);
+      List<Set<String>> baskets = log.listBaskets(position, scope);
       Map<Set<String>, Long> expected = new HashMap<>();
       mineItemsets(Set.of(), 0, baskets, Math.max(30, Math.ceilDiv(baskets.size(), 4)), expected);
+      expected.keySet().removeIf(itemset -> maxLength > 0 && itemset.size() > maxLength);
       expected.replaceAll((_, count) -> (count + 1) / 4 * 4);
       SampleTask.Builder task =
           SampleTask.newBuilder()
+              .setScope(ScopeCodec.encode(scope))
+              .setMaxLength(maxLength)
               .setMinSupport(0.25)
               .setMinCount(30)
               .setMaxBaskets(100_000)
@@ -299,7 +328,9 @@ class BorderPropertyTest {
                         .clearFrom()
                         .setEpoch(InMemoryLog.EPOCH)
                         .build()),
-                reply.getRangesList());
+                reply.getRangesList().stream()
+                    .map(range -> range.toBuilder().clearBasketCount().build())
+                    .toList());
           });
     }
 

@@ -87,7 +87,7 @@ class BorderServiceTest {
   @Test
   void deltaWithAnotherVersionIsRefused() {
     Request.Builder request = coordinator.createExpansion(step, first);
-    request.getExpandBuilder().setPlanVersion(5);
+    request.getAdvanceBuilder().setPlanVersion(5);
     coordinator.assertRefusal(RefusalReason.UNAVAILABLE, request);
   }
 
@@ -130,9 +130,9 @@ class BorderServiceTest {
   @Test
   void outputLimitsAreEnforced() {
     Request.Builder expansion = coordinator.createExpansion(step, first);
-    expansion.getExpandBuilder().setMaxExcessCount(2);
+    expansion.getAdvanceBuilder().setMaxExcessCount(2);
     coordinator.assertRefusal(RefusalReason.TOO_MANY_CANDIDATES, expansion);
-    expansion.getExpandBuilder().setMaxExcessCount(3);
+    expansion.getAdvanceBuilder().setMaxExcessCount(3);
     assertEquals(3, ReferenceReport.decode(coordinator.requestReply(expansion)).excesses().size());
 
     SampleTask.Builder sample = SampleTask.newBuilder().setMaxBaskets(5).setMaxItemsets(6);
@@ -200,7 +200,7 @@ class BorderServiceTest {
     assertEquals(1, coordinator.getScanCount());
     assertTrue(
         coordinator.meters.get("bordermine.cross.site.sent.bytes").functionCounter().count()
-            > coordinator.getCounter("bordermine.cross.site.reply.bytes", "task", "expand"));
+            > coordinator.getCounter("bordermine.cross.site.reply.bytes", "task", "advance"));
   }
 
   @Test

@@ -1,10 +1,14 @@
 package io.bordermine.site.border;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.site.CommittedLog;
+import io.bordermine.site.CommittedLog.State;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,11 +18,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A log whose operations commit at once, with injectable faults. */
 final class InMemoryLog implements CommittedLog {
   static final long EPOCH = 7;
+  static final int SEQUENCES_PER_DAY = 4;
 
   @Nullable Exception readFailure;
   @Nullable SiteAssignment assignment;
@@ -30,6 +36,7 @@ final class InMemoryLog implements CommittedLog {
   private final Set<Long> reclaimedBatches = new HashSet<>();
   private Runnable listener = () -> {};
   private boolean serving = true;
+  private long baseSequence;
 
   SitePosition insertBatch(List<Set<String>> baskets) {
     batches.put(operations.size() + 1L, baskets);
@@ -48,7 +55,13 @@ final class InMemoryLog implements CommittedLog {
             31 * (previous.chainHash() + insertSequence) + getBaskets(insertSequence).hashCode(),
             previous.insertedBaskets() + insertedCount,
             previous.expiredBaskets() + expiredCount);
-    operations.add(new Operation(position, insertSequence, insertedCount + expiredCount));
+    operations.add(
+        new Operation(
+            position,
+            insertSequence,
+            insertedCount + expiredCount,
+            getEpochDay(insertSequence),
+            List.of()));
     listener.run();
     return position;
   }
@@ -63,6 +76,16 @@ final class InMemoryLog implements CommittedLog {
     operations.stream()
         .filter(operation -> !operation.isInsert())
         .forEach(operation -> reclaimedBatches.add(operation.batchKey()));
+  }
+
+  void dropOperations(long newBaseSequence) {
+    reclaimExpiredBatches();
+    baseSequence = newBaseSequence;
+  }
+
+  @Override
+  public long getBaseSequence() {
+    return baseSequence;
   }
 
   void setServing(boolean newServing) {
@@ -92,6 +115,32 @@ final class InMemoryLog implements CommittedLog {
     return listLiveBatches(position).stream().flatMap(batch -> getBaskets(batch).stream()).toList();
   }
 
+  /** Returns the baskets in {@code scope}, with its items. */
+  List<Set<String>> listBaskets(SitePosition position, PlanScope scope) {
+    Map<String, String> mapping =
+        scope.mapping() == null ? null : scope.mapping().getValuesByItem();
+    return listLiveBatches(position).stream()
+        .filter(batch ->
+            getEpochDay(batch) >= scope.fromDate().toEpochDay()
+                && getEpochDay(batch) <= scope.toDate().toEpochDay())
+        .flatMap(batch -> getBaskets(batch).stream())
+        .map(basket ->
+            mapping == null
+                ? basket
+                : basket.stream()
+                    .map(mapping::get)
+                    .filter(Objects::nonNull)
+                    .collect(Collectors.toSet()))
+        .map(basket -> basket.containsAll(scope.requiredItems()) ? basket : Set.<String>of())
+        .toList();
+  }
+
+  /** A day has {@link #SEQUENCES_PER_DAY} sequences, and every seventh batch is two days late. */
+  static int getEpochDay(long insertSequence) {
+    return (int)
+        Math.max(0, insertSequence / SEQUENCES_PER_DAY - (insertSequence % 7 == 0 ? 2 : 0));
+  }
+
   private List<Set<String>> getBaskets(long insertSequence) {
     return Objects.requireNonNull(batches.get(insertSequence));
   }
@@ -119,6 +168,7 @@ final class InMemoryLog implements CommittedLog {
 
   @Override
   public Operation getOperation(long sequence) {
+    assertTrue(sequence > baseSequence, "the operation has been dropped");
     return operations.get((int) sequence - 1);
   }
 

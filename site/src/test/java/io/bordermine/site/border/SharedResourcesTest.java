@@ -10,7 +10,6 @@ import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.Simulation;
-import io.bordermine.site.border.ScanScheduler.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,36 +42,38 @@ class SharedResourcesTest {
         Stream.of("small", "large")
             .map(site ->
                 simulation.waitFor(
-                    shared.createJob(parallel, site, false).submitScan(ScanContext::parallelism),
+                    shared
+                        .createJob(parallel, site, WorkClass.WARM)
+                        .submitScan(0, ScanContext::parallelism),
                     TestCoordinator.TIMEOUT))
             .toList());
   }
 
   @Test
   void foregroundAndPromotedScansRunFirst() {
-    Job promoted = shared.createJob(runtime, "site", true);
-    Job cancelled = shared.createJob(runtime, "site", false);
+    Job promoted = shared.createJob(runtime, "site", WorkClass.BACKGROUND);
+    Job cancelled = shared.createJob(runtime, "site", WorkClass.WARM);
     List<CompletableFuture<Boolean>> results =
         List.of(
-            submitEvent(shared.createJob(runtime, "site", true), "background"),
+            submitEvent(shared.createJob(runtime, "site", WorkClass.BACKGROUND), "background"),
             submitEvent(cancelled, "cancelled"),
             submitEvent(promoted, "promoted"),
-            submitEvent(shared.createJob(runtime, "site", false), "foreground"));
-    promoted.promoteToForeground();
+            submitEvent(shared.createJob(runtime, "site", WorkClass.WARM), "foreground"));
+    promoted.promoteTo(WorkClass.WARM);
     cancelled.cancel();
     assertTrue(results.get(1).isCancelled());
     simulation.waitFor(results.getFirst(), TestCoordinator.TIMEOUT);
-    assertEquals(List.of("foreground", "promoted", "background"), events);
+    assertEquals(List.of("promoted", "foreground", "background"), events);
   }
 
   @Test
-  void foregroundScanPreemptsARunningBackgroundScan() {
-    Job background = shared.createJob(runtime, "site", true);
+  void preemptedBackgroundScanResumes() {
+    Job background = shared.createJob(runtime, "site", WorkClass.BACKGROUND);
     simulation.waitFor(
         background.submitScan(
-            context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index))),
+            0, context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index))),
         TestCoordinator.TIMEOUT);
-    assertEquals(List.of("unit 0", "foreground", "unit 0", "unit 1"), events);
+    assertEquals(List.of("unit 0", "foreground", "unit 1"), events);
   }
 
   @Test
@@ -90,7 +91,7 @@ class SharedResourcesTest {
   private void runForegroundUnits(long itemsetCount) {
     var _ =
         shared
-            .createJob(runtime, "site", false)
+            .createJob(runtime, "site", WorkClass.WARM)
             .submitScan(
                 itemsetCount,
                 context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index)));
@@ -101,7 +102,7 @@ class SharedResourcesTest {
     events.add("unit " + index);
     if (events.size() == 1) {
       CompletableFuture<Boolean> foreground =
-          submitEvent(shared.createJob(runtime, "site", false), "foreground");
+          submitEvent(shared.createJob(runtime, "site", WorkClass.WARM), "foreground");
       simulation.runFor(Duration.ofMillis(50));
       assertFalse(foreground.isDone());
     }
@@ -124,6 +125,6 @@ class SharedResourcesTest {
   }
 
   private CompletableFuture<Boolean> submitEvent(Job job, String event) {
-    return job.submitScan(_ -> events.add(event));
+    return job.submitScan(0, _ -> events.add(event));
   }
 }

@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,10 +15,8 @@ import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
-import io.bordermine.protocol.wire.ExpandTask;
 import io.bordermine.protocol.wire.Heartbeat;
 import io.bordermine.protocol.wire.PlanChain;
-import io.bordermine.protocol.wire.RefreshTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
@@ -40,6 +39,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one {@link BorderService} over a simulated network. */
@@ -61,6 +62,7 @@ final class TestCoordinator implements Connection.Handler {
   private final BorderTuning tuning;
   private @Nullable Connection connection;
   private long lastRequestId;
+  private CompletableFuture<Boolean> scanGate = completedFuture(true);
 
   /** A plan with the delta that produced it. */
   record Step(Plan base, PlanDelta delta, Plan plan) {}
@@ -111,7 +113,22 @@ final class TestCoordinator implements Connection.Handler {
     var settings =
         new BorderService.Settings(
             SITE, "node-1", parents, budgetBytes, new SharedResources(tuning));
-    new BorderService(siteNode.start(), settings, log, meters).start();
+    NodeRuntime node = siteNode.start();
+    Executor scanPool =
+        task -> {
+          var _ = scanGate.thenRunAsync(task, node.backgroundWorkers());
+        };
+    NodeRuntime runtime =
+        new NodeRuntime(
+            node.loop(),
+            node.network(),
+            node.disk(),
+            node.diskExecutor(),
+            node.workers(),
+            scanPool,
+            1,
+            node.random());
+    new BorderService(runtime, settings, log, meters).start();
     simulation.waitUntil(() -> !Objects.equals(connection, previous), TIMEOUT);
   }
 
@@ -123,7 +140,7 @@ final class TestCoordinator implements Connection.Handler {
         chain
             .setVersion(plan.getVersion())
             .addBaseVersions(base.getVersion())
-            .addDeltas(PlanCodec.encode(delta))
+            .addDeltas(PlanCodec.encode(base, delta))
             .build());
     return new Step(base, delta, plan);
   }
@@ -143,18 +160,11 @@ final class TestCoordinator implements Connection.Handler {
   }
 
   Request.Builder createRefresh(Plan plan, SitePosition from, SitePosition to) {
-    return createRequest(from, to)
-        .setRefresh(RefreshTask.newBuilder().setPlanVersion(plan.getVersion()));
+    return createAdvance(plan, from, plan, to);
   }
 
   Request.Builder createExpansion(Step step, SitePosition position) {
-    return createRequest(position, position)
-        .setExpand(
-            ExpandTask.newBuilder()
-                .setBaseVersion(step.base.getVersion())
-                .setPlanVersion(step.plan.getVersion())
-                .setDelta(PlanCodec.encode(step.delta))
-                .setMaxExcessCount(1_000_000));
+    return createAdvance(step.base, position, step.plan, position);
   }
 
   Request.Builder createAdvance(Plan base, SitePosition from, Plan plan, SitePosition to) {
@@ -169,7 +179,8 @@ final class TestCoordinator implements Connection.Handler {
   }
 
   ReferenceReport computeAdvance(Plan base, SitePosition from, Plan plan, SitePosition to) {
-    return ReferenceReport.computeAdvance(base, log.listBaskets(from), plan, log.listBaskets(to));
+    return ReferenceReport.computeAdvance(
+        base, log.listBaskets(from, plan.getScope()), plan, log.listBaskets(to, plan.getScope()));
   }
 
   void assertRefresh(Plan plan, SitePosition from, SitePosition to) {
@@ -179,8 +190,7 @@ final class TestCoordinator implements Connection.Handler {
   }
 
   ReferenceReport computeRefresh(Plan plan, SitePosition from, SitePosition to) {
-    return ReferenceReport.compute(Plan.EMPTY, plan, log.listBaskets(to))
-        .subtract(ReferenceReport.compute(Plan.EMPTY, plan, log.listBaskets(from)));
+    return computeAdvance(plan, from, plan, to);
   }
 
   /** Checks the expansion of {@code base} at the log's head, and returns the new plan. */
@@ -232,6 +242,19 @@ final class TestCoordinator implements Connection.Handler {
   long getCounter(String name, String... tags) {
     Counter counter = meters.find(name).tags(tags).counter();
     return counter == null ? 0 : (long) counter.count();
+  }
+
+  /** Keeps scans in their queue until {@link #releaseScans}. */
+  void holdScans() {
+    scanGate = new CompletableFuture<>();
+  }
+
+  void releaseScans() {
+    scanGate.complete(true);
+  }
+
+  long getScannedBaskets(String cause) {
+    return getCounter("bordermine.window.scanned.baskets", "cause", cause);
   }
 
   long getScanCount() {

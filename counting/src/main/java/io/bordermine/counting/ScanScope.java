@@ -5,7 +5,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a plan that one scan counts. Arguments are plan indexes. */
-interface PlanScope {
+interface ScanScope {
   /** Returns whether the scan reports the itemset's count. */
   boolean isReported(int index);
 
@@ -25,7 +25,7 @@ interface PlanScope {
   @Nullable PrefixFilter getPrefixFilter();
 
   /** All items, and all extensions of the {@code visited} itemsets. */
-  record Complete(Plan plan, IntPredicate visited) implements PlanScope {
+  record Complete(Plan plan, IntPredicate visited) implements ScanScope {
     @Override
     public @Nullable PrefixFilter getPrefixFilter() {
       return null;

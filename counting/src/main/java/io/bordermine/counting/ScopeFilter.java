@@ -1,0 +1,146 @@
+package io.bordermine.counting;
+
+import static io.bordermine.counting.ItemDictionary.SEPARATOR;
+
+import io.bordermine.core.plan.PlanScope;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Applies the item mapping and the required items of a scope to segments. Thread-safe. */
+public final class ScopeFilter {
+  private final PlanScope scope;
+  private final ItemDictionary dictionary;
+  private final PackedNames mappedNames;
+
+  /** The code of the value of each of {@link #mappedNames}. */
+  private final int[] valueCodes;
+
+  public ScopeFilter(PlanScope scope, ItemDictionary dictionary) {
+    this.scope = scope;
+    this.dictionary = dictionary;
+    Map<String, String> values =
+        scope.mapping() == null ? Map.of() : scope.mapping().getValuesByItem();
+    mappedNames = PackedNames.of(values.keySet().toArray(new String[0]));
+    valueCodes = dictionary.encodeNames(values.values().toArray(new String[0]));
+  }
+
+  public PlanScope getScope() {
+    return scope;
+  }
+
+  /** Applies {@code reader} to as many baskets as {@code segments} have, with the scope's items. */
+  public <T> T readFiltered(
+      List<Segment> segments, ScanContext context, Function<List<Segment>, T> reader) {
+    if (segments.isEmpty() || (scope.mapping() == null && scope.requiredItems().isEmpty())) {
+      return reader.apply(segments);
+    }
+    // Codes can be reused, so they are valid only while the caller retains the segments.
+    int[] requiredCodes = scope.requiredItems().stream().mapToInt(dictionary::findCode).toArray();
+    int[] mapping = scope.mapping() == null ? new int[0] : createMapping();
+    List<Segment.Page> pages =
+        Arrays.stream(requiredCodes).anyMatch(code -> code == SEPARATOR)
+            ? List.of()
+            : Segment.listPages(segments);
+    List<Segment> filtered = new ArrayList<>();
+    try {
+      context
+          .runLoop(
+              pages.size(),
+              () -> new PageFilter(mapping, requiredCodes, Segment.countEntries(pages)),
+              (filter, index) -> filter.addPage(pages.get(index)))
+          .forEach(filter -> filtered.add(filter.writer.finishSegment()));
+      filtered.addFirst(
+          Segment.createEmptyBaskets(
+              Math.toIntExact(Segment.countBaskets(segments) - Segment.countBaskets(filtered))));
+      return reader.apply(filtered);
+    } finally {
+      filtered.forEach(Segment::release);
+    }
+  }
+
+  private int[] createMapping() {
+    int[] itemCodes = dictionary.findCodes(mappedNames);
+    int[] mapping = Entries.createMapping(dictionary.size() + 1);
+    for (int index = 0; index < itemCodes.length; index++) {
+      mapping[itemCodes[index]] = valueCodes[index];
+    }
+    mapping[SEPARATOR] = SEPARATOR;
+    return mapping;
+  }
+
+  /** The state of one thread. An empty {@code mapping} keeps the items. */
+  private static final class PageFilter {
+    private final PageBuffer buffer = new PageBuffer();
+    private final int[] mapping;
+    private final int[] requiredCodes;
+    private final SegmentWriter writer;
+
+    /** The number of the last basket in which each value occurred. */
+    private final int[] lastBaskets;
+
+    private int basketCount;
+
+    PageFilter(int[] mapping, int[] requiredCodes, long maxEntryCount) {
+      this.mapping = mapping;
+      this.requiredCodes = requiredCodes;
+      this.writer = new SegmentWriter(maxEntryCount);
+      this.lastBaskets = new int[mapping.length];
+    }
+
+    void addPage(Segment.Page page) {
+      int[] entries = buffer.readPage(page);
+      int size = page.entryCount();
+      if (mapping.length > 0) {
+        size = removeDuplicates(entries, Entries.mapEntries(entries, size, mapping));
+      }
+      if (requiredCodes.length == 0) {
+        writer.addBaskets(entries, 0, size, page.basketCount());
+      } else {
+        addMatchingBaskets(entries, size);
+      }
+    }
+
+    private int removeDuplicates(int[] entries, int size) {
+      int keptCount = 0;
+      int basket = basketCount;
+      for (int index = 0; index < size; index++) {
+        int entry = entries[index];
+        basket -= Entries.getSeparatorMask(entry);
+        entries[keptCount] = entry;
+        keptCount += (lastBaskets[entry] - basket) >>> 31;
+        lastBaskets[entry] = basket;
+      }
+      basketCount = basket;
+      return keptCount;
+    }
+
+    private void addMatchingBaskets(int[] entries, int size) {
+      for (int start, end = 0; (start = findEntry(entries, end, size, requiredCodes[0])) < size; ) {
+        end = findEntry(entries, start, size, SEPARATOR);
+        while (entries[start] != SEPARATOR) {
+          start--;
+        }
+        boolean matches = true;
+        for (int index = 1; matches && index < requiredCodes.length; index++) {
+          matches = findEntry(entries, start, end, requiredCodes[index]) < end;
+        }
+        if (matches) {
+          writer.addBaskets(entries, start, end, 1);
+        }
+      }
+    }
+
+    /** Returns the first index of {@code code} from {@code start} on, or {@code end}. */
+    private static int findEntry(int[] entries, int start, int end, int code) {
+      for (int index = start; index < end; index++) {
+        if (entries[index] == code) {
+          return index;
+        }
+      }
+      return end;
+    }
+  }
+}

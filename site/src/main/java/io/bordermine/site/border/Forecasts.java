@@ -1,0 +1,102 @@
+package io.bordermine.site.border;
+
+import com.google.protobuf.ByteString;
+import io.bordermine.core.Digests;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.CandidateCollector;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.SiteRange;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counts of the next expiry, sent ahead of it. A forecast's id is a hash of its counts, so a
+ * reply is right whichever batches expire; they only decide whether it becomes smaller.
+ * Thread-safe.
+ */
+final class Forecasts {
+  private static final int CAPACITY = 8;
+
+  /** A date with more than the window's baskets divided by this is a bulk load and no day. */
+  private static final int MAX_SHARE_DIVISOR = 20;
+
+  /** The expiry of fewer small batches than this costs no more than an ordinary refresh. */
+  private static final int MIN_SMALL_BATCHES = 8;
+
+  private final CopyContext copy;
+  private final Map<Long, Forecast> forecasts =
+      Collections.synchronizedMap(new RecentMap<>(CAPACITY));
+
+  private record Forecast(BatchSet batches, long basketCount, ByteString counts) {}
+
+  Forecasts(CopyContext copy) {
+    this.copy = copy;
+  }
+
+  Reply.Builder createForecast(PreparedPlan plan, SiteRange range, ScanContext context) {
+    Window window = copy.window();
+    BatchSet batches = selectOldestDate(window.listBatches(range.getTo().getSequence()));
+    long basketCount = countBaskets(batches.streamKeys());
+    ByteString counts = ByteString.EMPTY;
+    if (basketCount >= (long) MIN_SMALL_BATCHES * copy.getTuning().smallBatchBaskets()
+        && basketCount <= Positions.decode(range.getTo()).getBasketCount() / MAX_SHARE_DIVISOR) {
+      CandidateCollector noCandidates = new CandidateCollector(Integer.MAX_VALUE);
+      counts =
+          VectorCodec.encode(
+              window.readBatches(
+                  batches,
+                  plan.filter(),
+                  context,
+                  segments ->
+                      plan.counter().count(segments, noCandidates, context).tracked().toVector()));
+    }
+    long id =
+        counts.isEmpty()
+            ? 0
+            : ByteBuffer.wrap(Digests.createSha256().digest(counts.toByteArray())).getLong() | 1;
+    if (id != 0) {
+      forecasts.put(id, new Forecast(batches, basketCount, counts));
+    }
+    return Reply.newBuilder().addRanges(range.toBuilder().setForecastId(id)).setCounts(counts);
+  }
+
+  /** Returns the forecast that {@code range} names, if most of its baskets expire in that range. */
+  @Nullable Report findExpiredForecast(SiteRange range) {
+    Forecast forecast = forecasts.get(range.getForecastId());
+    if (forecast == null) {
+      return null;
+    }
+    BatchSet removed =
+        copy.window()
+            .computeDifference(range.getFrom().getSequence(), range.getTo().getSequence())
+            .removed();
+    return 2 * countBaskets(removed.streamKeys().filter(forecast.batches::contains))
+            > forecast.basketCount
+        ? new Report(
+            VectorCodec.decode(forecast.counts), SparseVector.EMPTY, Collections.emptySortedMap())
+        : null;
+  }
+
+  private BatchSet selectOldestDate(BatchSet batches) {
+    int oldestDay = batches.streamKeys().mapToInt(this::getEpochDay).min().orElse(0);
+    BatchSet oldest = new BatchSet();
+    batches.streamKeys().filter(key -> getEpochDay(key) == oldestDay).forEach(oldest::add);
+    return oldest;
+  }
+
+  private int getEpochDay(long batchKey) {
+    return copy.window().getInsert(batchKey).epochDay();
+  }
+
+  /** Includes the baskets that revisions have replaced. */
+  private long countBaskets(LongStream batchKeys) {
+    return batchKeys.map(key -> copy.window().getInsert(key).basketCount()).sum();
+  }
+}

@@ -1,0 +1,118 @@
+package io.bordermine.site.border;
+
+import io.bordermine.counting.ScanContext;
+import io.bordermine.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The priority and the cancellation of one request or maintenance operation. A job inherits the
+ * class of the jobs that wait for it. Any thread may submit a task; the other mutators are confined
+ * to the copy's event loop.
+ */
+final class Job {
+  /** A pass over this many itemsets takes a few milliseconds. */
+  private static final long MAX_SHORT_PASS_ITEMSETS = 200_000;
+
+  final NodeRuntime runtime;
+  final int threadCount;
+
+  /** Ascends with the time of creation. */
+  final long number;
+
+  private final SharedResources shared;
+  private final List<Job> waiters = new ArrayList<>();
+  private final List<Job> awaitedJobs = new ArrayList<>();
+  private WorkClass ownClass;
+  private volatile WorkClass workClass;
+  private volatile boolean cancelled;
+
+  Job(
+      SharedResources shared,
+      NodeRuntime runtime,
+      int threadCount,
+      long number,
+      WorkClass workClass) {
+    this.shared = shared;
+    this.runtime = runtime;
+    this.threadCount = threadCount;
+    this.number = number;
+    this.ownClass = workClass;
+    this.workClass = workClass;
+  }
+
+  WorkClass getWorkClass() {
+    return workClass;
+  }
+
+  boolean isCancelled() {
+    return cancelled;
+  }
+
+  /**
+   * Queues work that may read the whole window.
+   *
+   * @param itemsetCount the size of the plan, as an estimate of the cost
+   */
+  <T> CompletableFuture<T> submitScan(long itemsetCount, Function<ScanContext, T> body) {
+    return shared.scans.submitTask(this, itemsetCount, threadCount, body);
+  }
+
+  /** Queues work on a few batches, for threads that the operating system prefers to scans. */
+  <T> CompletableFuture<T> submitUpdate(long itemsetCount, Function<ScanContext, T> body) {
+    return shared.updates.submitTask(this, itemsetCount, 1, body);
+  }
+
+  /** Queues a pass over itemsets. It cannot yield, so a long one must not delay the updates. */
+  <T> CompletableFuture<T> submitPass(long itemsetCount, Supplier<T> body) {
+    return itemsetCount <= MAX_SHORT_PASS_ITEMSETS
+        ? submitUpdate(0, _ -> body.get())
+        : submitScan(0, _ -> body.get());
+  }
+
+  void promoteTo(WorkClass newClass) {
+    ownClass = selectMoreUrgent(ownClass, newClass);
+    updateWorkClass();
+  }
+
+  /** Passes this job's class on to {@code other} until {@code result} completes on the loop. */
+  <T> CompletableFuture<T> awaitJob(Job other, CompletableFuture<T> result) {
+    awaitedJobs.add(other);
+    other.waiters.add(this);
+    other.updateWorkClass();
+    return result.whenComplete((_, _) -> {
+      awaitedJobs.remove(other);
+      other.waiters.remove(this);
+      other.updateWorkClass();
+    });
+  }
+
+  /** Fails the queued tasks now. A running task fails when it next yields. */
+  void cancel() {
+    cancelled = true;
+    shared.scans.cancelTasks(this);
+    shared.updates.cancelTasks(this);
+    awaitedJobs.forEach(Job::updateWorkClass);
+  }
+
+  private void updateWorkClass() {
+    WorkClass updated =
+        waiters.stream()
+            .filter(waiter -> !waiter.cancelled)
+            .map(Job::getWorkClass)
+            .reduce(ownClass, Job::selectMoreUrgent);
+    if (updated != workClass) {
+      workClass = updated;
+      shared.scans.reorderTasks(this);
+      shared.updates.reorderTasks(this);
+      awaitedJobs.forEach(Job::updateWorkClass);
+    }
+  }
+
+  private static WorkClass selectMoreUrgent(WorkClass first, WorkClass second) {
+    return first.compareTo(second) <= 0 ? first : second;
+  }
+}

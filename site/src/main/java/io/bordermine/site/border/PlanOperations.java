@@ -1,0 +1,202 @@
+package io.bordermine.site.border;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.protocol.wire.AdvanceTask;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Builds, moves and compares the counts of plan versions. Confined to the event loop. */
+final class PlanOperations {
+  private final CopyContext copy;
+  private final PlanRegistry registry;
+
+  /** The reply to an advance, and the baskets in scope at its end. */
+  record Advance(Report report, long basketCount) {}
+
+  /** A move of counts. It returns null if it needs a scan and {@code longRunning} is false. */
+  private interface Move<T> {
+    @Nullable T applyMove(boolean longRunning, ScanContext context);
+  }
+
+  PlanOperations(CopyContext copy, PlanRegistry registry) {
+    this.copy = copy;
+    this.registry = registry;
+  }
+
+  /** Returns the report at {@code to} minus that at {@code from}. */
+  CompletableFuture<Advance> refreshPlan(
+      long version, SitePosition from, SitePosition to, Job job) {
+    return registry.useSlot(
+        version,
+        slot -> {
+          slot.usage.markReached();
+          return ensureCounted(slot, from, job)
+              .thenCompose(_ ->
+                  slot.useCounts(
+                      job,
+                      counts ->
+                          runMove(
+                                  counts,
+                                  job,
+                                  (longRunning, context) ->
+                                      counts.refresh(from, to, longRunning, context))
+                              .thenApply(report -> new Advance(report, counts.getBasketCount()))));
+        });
+  }
+
+  CompletableFuture<Advance> advancePlan(
+      AdvanceTask task, SitePosition from, SitePosition to, Job job) {
+    if (task.getBaseVersion() == task.getPlanVersion() && !task.getPrepareOnly()) {
+      return refreshPlan(task.getPlanVersion(), from, to, job);
+    }
+    return registry.useSlot(
+        task.getBaseVersion(),
+        base ->
+            registry.useSlot(
+                task.getPlanVersion(),
+                slot -> {
+                  slot.usage.recordBase(base.version);
+                  if (!task.getPrepareOnly()) {
+                    base.usage.markReached();
+                  }
+                  registry.dropSupersededSlots();
+                  return countVersions(base, slot, task, from, to, job)
+                      .thenCompose(_ -> compareVersions(base, slot, task, from, to, job));
+                }));
+  }
+
+  private CompletableFuture<?> countVersions(
+      PlanSlot base, PlanSlot slot, AdvanceTask task, SitePosition from, SitePosition to, Job job) {
+    return registry
+        .fetchPlan(base)
+        .thenCompose(plan ->
+            task.getDeltasCount() == 0
+                ? registry.fetchPlan(slot)
+                : registry.decodePlan(slot, plan.plan(), task.getDeltasList()))
+        // A preparation counts the base too, because the advance that follows must not scan.
+        .thenCompose(_ ->
+            isEmpty(base)
+                ? completedFuture(true)
+                : ensureCounted(base, task.getPrepareOnly() ? to : from, job))
+        .thenCompose(_ -> ensureCounted(slot, to, job));
+  }
+
+  /** The base stays at its position, so that its refreshes and a repeat cost no further move. */
+  private CompletableFuture<Advance> compareVersions(
+      PlanSlot base, PlanSlot slot, AdvanceTask task, SitePosition from, SitePosition to, Job job) {
+    CompletableFuture<Optional<LocalCounts>> baseCounts =
+        task.getPrepareOnly() || isEmpty(base)
+            ? completedFuture(Optional.empty())
+            : forkCounts(base, job)
+                .thenCompose(fork -> moveCounts(fork, from, job))
+                .thenApply(Optional::of);
+    return baseCounts.thenComposeAsync(
+        earlier ->
+            slot.useCounts(
+                job,
+                counts ->
+                    moveCounts(counts, to, job)
+                        .thenCompose(_ ->
+                            job.submitPass(
+                                counts.getPlan().size(),
+                                () -> {
+                                  counts.checkExcessCount(
+                                      base.getPlan(),
+                                      Integer.toUnsignedLong(task.getMaxExcessCount()));
+                                  return new Advance(
+                                      task.getPrepareOnly()
+                                          ? Report.EMPTY
+                                          : counts.reportAdvance(earlier.orElse(null)),
+                                      counts.getBasketCount());
+                                }))),
+        copy.getLoop());
+  }
+
+  private static CompletableFuture<LocalCounts> moveCounts(
+      LocalCounts counts, SitePosition target, Job job) {
+    counts.stopRecording();
+    return runMove(
+        counts,
+        job,
+        (longRunning, context) -> counts.moveTo(target, longRunning, context) ? counts : null);
+  }
+
+  private static <T> CompletableFuture<T> runMove(LocalCounts counts, Job job, Move<T> move) {
+    int itemsetCount = counts.getPlan().size();
+    return job.submitUpdate(
+            itemsetCount, context -> Optional.ofNullable(move.applyMove(false, context)))
+        .thenCompose(result ->
+            result.isPresent()
+                ? completedFuture(result.get())
+                : job.submitScan(
+                    itemsetCount,
+                    context -> Objects.requireNonNull(move.applyMove(true, context))));
+  }
+
+  CompletableFuture<LocalCounts> forkCounts(PlanSlot slot, Job job) {
+    return slot.useCounts(job, counts -> job.submitUpdate(0, _ -> counts.fork()));
+  }
+
+  /** Completes on the loop once the slot has counts, which may be at another position. */
+  CompletableFuture<Boolean> ensureCounted(PlanSlot slot, SitePosition position, Job job) {
+    return registry
+        .fetchPlan(slot)
+        .thenCompose(plan -> slot.awaitCounts(job, builder -> buildCounts(plan, position, builder)))
+        .thenApply(_ -> true);
+  }
+
+  /** Starts from a checkpoint, else from the closest counted predecessor, else from nothing. */
+  private CompletableFuture<LocalCounts> buildCounts(
+      PreparedPlan plan, SitePosition position, Job job) {
+    List<PlanSlot> countedSlots = registry.listCountedSlots();
+    return job.submitUpdate(0, _ -> findPredecessor(countedSlots, plan.plan()))
+        .thenComposeAsync(
+            source ->
+                source.isEmpty()
+                    ? completedFuture(Optional.<LocalCounts>empty())
+                    : forkCounts(source.get(), job).handle((fork, _) -> Optional.ofNullable(fork)),
+            copy.getLoop())
+        .thenCompose(fork ->
+            job.submitScan(
+                plan.plan().size(),
+                context -> scanCounts(plan, fork.orElse(null), position, context)));
+  }
+
+  private static Optional<PlanSlot> findPredecessor(List<PlanSlot> countedSlots, Plan plan) {
+    return countedSlots.stream()
+        .sorted(
+            Comparator.comparingInt((PlanSlot slot) -> -slot.getPlan().size())
+                .thenComparingInt(slot -> -slot.getPlan().getDeltaCount()))
+        .filter(slot -> slot.getPlan().isPredecessorOf(plan))
+        .findFirst();
+  }
+
+  private LocalCounts scanCounts(
+      PreparedPlan plan,
+      @Nullable LocalCounts predecessor,
+      SitePosition position,
+      ScanContext context) {
+    LocalCounts counts = new LocalCounts(plan, copy);
+    if (new CheckpointStore(copy.runtime().disk()).restoreCounts(counts)) {
+      copy.metrics().recordCheckpoint("restored");
+      counts.moveTo(position, true, context);
+    } else if (predecessor != null && predecessor.extendPlan(plan, position, context)) {
+      return predecessor;
+    } else {
+      counts.recount(position, context);
+    }
+    return counts;
+  }
+
+  private static boolean isEmpty(PlanSlot slot) {
+    return slot.version == Plan.EMPTY.getVersion();
+  }
+}
