@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NativeLibrariesTest {
-  /** A missing directory fails like one that is mounted noexec, and needs no privilege. */
+  /** A regular file fails like a directory that is mounted noexec, and needs no privilege. */
   @Test
   void siteAcceptsWritesWithAnUnusableTemporaryDirectory(@TempDir Path directory) throws Exception {
     try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
         BordermineClient client = cluster.createClient()) {
       cluster.killProcess("site-000-primary");
       List<String> command =
-          LocalCluster.createJavaCommand("-Djava.io.tmpdir=" + directory.resolve("missing"));
+          LocalCluster.createJavaCommand("-DZstdTempFolder=" + cluster.getClusterFile());
       command.addAll(
           List.of("node", "--cluster=" + cluster.getClusterFile(), "--id=site-000-primary"));
       Process primary =
