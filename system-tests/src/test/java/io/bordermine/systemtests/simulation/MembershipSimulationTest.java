@@ -78,6 +78,13 @@ class MembershipSimulationTest {
     simulation.runFor(Duration.ofSeconds(3));
   }
 
+  /** A spare that followed the log would repair a corrupt batch. */
+  private void keepSpareEmpty() {
+    site.getCopies()
+        .forEach(copy ->
+            simulation.getNetwork().cutLink(copy.machine.getHost(), spare.machine.getHost()));
+  }
+
   private void replaceNode(Copy copy) {
     callService(service -> service.replaceNode(site.id(), copy.machine.getHost(), null));
   }
@@ -99,10 +106,7 @@ class MembershipSimulationTest {
 
   @Test
   void deadCopyIsNotReplacedWhileTheSurvivorHasUndetectedCorruption() {
-    // A spare that had the batch would repair it.
-    site.getCopies()
-        .forEach(copy ->
-            simulation.getNetwork().cutLink(copy.machine.getHost(), spare.machine.getHost()));
+    keepSpareEmpty();
     client.insertBatch(0, "tea");
     simulation.runFor(Duration.ofSeconds(5));
     corruptLastBatch(firstReplica);
@@ -115,6 +119,7 @@ class MembershipSimulationTest {
 
   @Test
   void siteResumesOnceTheBatchThatBothCopiesLostIsExpired() {
+    keepSpareEmpty();
     client.insertBatch(0, "jam");
     String batchId = client.insertBatch(0, "tea");
     simulation.runFor(Duration.ofSeconds(5));
