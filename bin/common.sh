@@ -53,6 +53,12 @@ run_maven() {
   fi
   (
     cd "${root:?}" || exit
+    # The protobuf plugin would keep the classes of deleted messages.
+    for proto in */src/main/proto/*.proto; do
+      if [[ $proto -nt ${proto%%/*}/target/generated-sources ]]; then
+        rm -rf "${proto%%/*}"/target/{generated-sources,protobuf-maven-plugin}
+      fi
+    done
     MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
 -XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" mvn --batch-mode --no-transfer-progress "$@"
   )

@@ -24,7 +24,7 @@ paths:
           content:
             application/x-ndjson:
               schema:
-                oneOf: [{$ref: "#/components/schemas/Answer"}, {$ref: "#/components/schemas/Error"}]
+                oneOf: [{$ref: "#/components/schemas/Answer"}, {$ref: "#/components/schemas/Heartbeat"}, {$ref: "#/components/schemas/Error"}]
         default: {$ref: "#/components/responses/Error"}
   /v1/results/{resultId}:
     get:
@@ -58,7 +58,7 @@ paths:
   /v1/results/{resultId}/rules:
     get:
       tags: [coordinator]
-      summary: Generate the association rules of an exact answer
+      summary: Generate the association rules of an answer
       parameters:
         - {$ref: "#/components/parameters/resultId"}
         - {$ref: "#/components/parameters/format"}
@@ -86,7 +86,9 @@ paths:
         "200":
           description: Rules in descending order of `sort`
           content:
-            application/x-ndjson: {schema: {$ref: "#/components/schemas/Rule"}}
+            application/x-ndjson:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/Rule"}, {$ref: "#/components/schemas/ApproximateRule"}]
             text/csv: {}
             text/plain: {}
             application/vnd.apache.parquet: {}
@@ -373,11 +375,14 @@ components:
         timeoutMs: {type: integer, minimum: 1, default: 300000}
         allowLag: {enum: [none, slow, unreachable], default: slow}
         exactOnly: {type: boolean, default: false}
+        stopWhenConverged: {type: boolean, default: false}
+        heartbeats: {type: boolean, default: false}
     WatchRequest:
       description: Needs minSupport or minCount, but not both.
       allOf: [{$ref: "#/components/schemas/Selection"}]
       properties:
         resumeToken: {type: string}
+        allowLag: {enum: [none, slow, unreachable], default: slow}
     CutFields:
       type: object
       required: [cut, cutAgeMs, membership, basketCount]
@@ -395,6 +400,8 @@ components:
       allOf: [{$ref: "#/components/schemas/CutFields"}]
       required: [minCount, laggingSites, unreachableSites]
       properties:
+        converged: {type: boolean, description: Only in an approximate answer}
+        unlistedUpperBound: {type: integer, format: int64, description: Only in an approximate answer}
         minCount: {type: integer, format: int64}
         laggingSites: {type: array, items: {type: string}}
         unreachableSites: {type: array, items: {type: string}}
@@ -405,7 +412,6 @@ components:
         status: {enum: [approximate, exact]}
         resultId: {type: string}
         itemsetCount: {type: integer}
-        unlistedUpperBound: {type: integer, format: int64}
         itemsets: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
     Itemset:
       description: An exact itemset has count, an approximate one has the bounds and estimate, and a removed one neither.
@@ -434,6 +440,14 @@ components:
         lift: {type: number}
         leverage: {type: number}
         conviction: {oneOf: [{type: number}, {const: Infinity}, {type: "null"}]}
+    ApproximateRule:
+      type: object
+      required: [antecedent, consequent, countLowerBound, countUpperBound]
+      patternProperties:
+        "^(antecedent|consequent)(Names)?$": {type: array, items: {type: string}}
+        "^(count|antecedentCount|consequentCount)(Lower|Upper)Bound$": {type: integer, format: int64}
+        "^(support|confidence|lift|leverage|conviction)(Lower|Upper)Bound$":
+          oneOf: [{type: number}, {const: Infinity}, {type: "null"}]
     WatchEvent:
       allOf: [{$ref: "#/components/schemas/AnswerFields"}]
       required: [status, resumeToken, added, removed]
@@ -442,7 +456,12 @@ components:
         resumeToken: {type: string}
         added: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
         removed: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
-    Heartbeat: {type: object, required: [status], properties: {status: {const: heartbeat}}}
+    Heartbeat:
+      type: object
+      required: [status]
+      properties:
+        status: {const: heartbeat}
+        unreachableSites: {type: array, items: {type: string}, description: The sites that a watch waits for}
     CountRequest:
       type: object
       required: [itemsets]

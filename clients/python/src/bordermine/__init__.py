@@ -9,13 +9,14 @@ from bordermine.errors import (
     ResultExpiredError,
     UnavailableError,
 )
-from bordermine.records import Change, ItemsetCounts, LogEntry, WriteReply
+from bordermine.records import Change, Interval, ItemsetCounts, LogEntry, WriteReply
 
 __all__ = [
     "Answer",
     "BordermineError",
     "Change",
     "Client",
+    "Interval",
     "InvalidInputError",
     "ItemsetCounts",
     "LogEntry",

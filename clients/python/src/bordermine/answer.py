@@ -1,6 +1,7 @@
 """One answer of a query, and its itemsets and rules as data frames."""
 
 import gc
+import re
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, Unpack
@@ -12,18 +13,10 @@ import pyarrow.parquet
 from bordermine.records import ResultOptions, RuleOptions, encode_options
 from bordermine.transport import NodeGroup
 
-# The names that mlxtend uses, and otherwise snake case.
-_COLUMN_NAMES = {
-    "items": "itemsets",
-    "lowerBound": "lower_bound",
-    "upperBound": "upper_bound",
-    "antecedent": "antecedents",
-    "consequent": "consequents",
-    "antecedentCount": "antecedent_count",
-    "consequentCount": "consequent_count",
-    "antecedentNames": "antecedent_names",
-    "consequentNames": "consequent_names",
-}
+# The server is silent while it generates rules.
+_READ_TIMEOUT_SECONDS = 300.0
+# The names that mlxtend uses.
+_COLUMN_NAMES = {"items": "itemsets", "antecedent": "antecedents", "consequent": "consequents"}
 
 
 @dataclass(frozen=True)
@@ -31,6 +24,7 @@ class Answer:
     """An exact or approximate answer. Its result expires 60 seconds after its last use."""
 
     is_exact: bool
+    is_converged: bool
     result_id: str
     basket_count: int
     min_count: int
@@ -54,19 +48,23 @@ class Answer:
         return frame
 
     def fetch_rules(self, **options: Unpack[RuleOptions]) -> pd.DataFrame:
-        """Download the association rules of an exact answer, filtered and sorted by the server."""
+        """Download the association rules, filtered and sorted by the server.
+
+        An approximate answer has two columns for each number, such as ``lift_lower_bound`` and
+        ``lift_upper_bound``.
+        """
         return self._fetch_frame(f"/v1/results/{self.result_id}/rules", encode_options(options))
 
     def _fetch_frame(self, path: str, parameters: dict[str, Any]) -> pd.DataFrame:
         body = self._coordinators.fetch_bytes(
-            "GET", path, params=parameters | {"format": "parquet"}
+            "GET",
+            path,
+            params=parameters | {"format": "parquet"},
+            read_timeout=_READ_TIMEOUT_SECONDS,
         )
         table = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(body)).read()
         frame = pd.DataFrame(
-            {
-                _COLUMN_NAMES.get(name, name): _convert_column(table[name])
-                for name in table.column_names
-            }
+            {_convert_name(name): _convert_column(table[name]) for name in table.column_names}
         )
         frame.attrs.update(cut=self.cut, basket_count=self.basket_count, min_count=self.min_count)
         return frame
@@ -75,6 +73,7 @@ class Answer:
 def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
     return Answer(
         is_exact=line["status"] == "exact",
+        is_converged=line.get("converged", False),
         result_id=line["resultId"],
         basket_count=line["basketCount"],
         min_count=line["minCount"],
@@ -85,6 +84,10 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         cut=line["cut"],
         _coordinators=coordinators,
     )
+
+
+def _convert_name(name: str) -> str:
+    return _COLUMN_NAMES.get(name) or re.sub("[A-Z]", r"_\g<0>", name).lower()
 
 
 def _convert_column(column: Any) -> Any:

@@ -2,10 +2,11 @@
 
 import datetime
 import json
+import logging
 import os
 import ssl
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import repeat
@@ -31,17 +32,24 @@ from bordermine.concurrency import run_sequences
 from bordermine.errors import InvalidInputError, create_input_error
 from bordermine.records import (
     Change,
+    CountOptions,
     ItemsetCounts,
     LogEntry,
     QueryOptions,
     WatchOptions,
     WriteReply,
     encode_options,
+    parse_count,
 )
-from bordermine.transport import NodeGroup, iter_json_lines
+from bordermine.transport import KEEPALIVE_OPTIONS, NodeGroup, iter_json_lines
 
 _DEFAULT_QUERY_TIMEOUT_MS = 300_000
 _DEFAULT_RETRY_SECONDS = 60.0
+_TIMEOUT_MARGIN_SECONDS = 10.0
+# Three missed heartbeats.
+_HEARTBEAT_TIMEOUT_SECONDS = 1.5
+
+_logger = logging.getLogger("bordermine")
 
 
 class Client:
@@ -70,8 +78,11 @@ class Client:
             raise create_input_error("token must be one line of ASCII text")
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"} if token else {},
-            verify=ssl.create_default_context(
-                cafile=ca_file or os.environ.get("BORDERMINE_CA_FILE")
+            transport=httpx.HTTPTransport(
+                verify=ssl.create_default_context(
+                    cafile=ca_file or os.environ.get("BORDERMINE_CA_FILE")
+                ),
+                socket_options=KEEPALIVE_OPTIONS,
             ),
             # HTTP_PROXY would send baskets out of their site.
             trust_env=False,
@@ -183,39 +194,58 @@ class Client:
         ]
 
     def run_query(self, **options: Unpack[QueryOptions]) -> Answer:
-        """Wait for the exact answer. Pass ``min_support``, ``min_count`` or ``top_k``."""
-        answers = self._stream_answers(encode_options(options) | {"exactOnly": True})
-        return deque(answers, maxlen=1).pop()
+        """Wait for the exact answer, or with ``stop_when_converged`` for a converged one.
+
+        Pass ``min_support``, ``min_count`` or ``top_k``.
+        """
+        awaited_sites: list[str] = []
+        for answer in self.iter_answers(**options):
+            if answer.is_converged and not options.get("stop_when_converged"):
+                awaited_sites = _log_awaited_sites(answer.unreachable_sites, awaited_sites)
+        return answer
 
     def iter_answers(self, **options: Unpack[QueryOptions]) -> Generator[Answer, None, None]:
         """Yield improving approximate answers, then the exact one. Closing cancels the query."""
         return self._stream_answers(encode_options(options))
 
-    def count_itemsets(self, itemsets: Baskets) -> ItemsetCounts:
-        """Count itemsets exactly, frequent or not, in total and per site."""
-        request = {"itemsets": [format_items(itemset) for itemset in itemsets]}
-        reply = self._coordinators.fetch_json("POST", "/v1/counts", json=request)
+    def count_itemsets(self, itemsets: Baskets, **options: Unpack[CountOptions]) -> ItemsetCounts:
+        """Count itemsets, frequent or not, in total and per site."""
+        request = {"timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | encode_options(options)
+        request["itemsets"] = [format_items(itemset) for itemset in itemsets]
+        read_timeout = max(0.0, float(request["timeoutMs"]) / 1000) + _TIMEOUT_MARGIN_SECONDS
+        reply = self._coordinators.fetch_json(
+            "POST", "/v1/counts", json=request, read_timeout=read_timeout
+        )
         rows = {frozenset(row["items"]): row for row in reply["itemsets"]}
         return ItemsetCounts(
             cut=reply["cut"],
             basket_count=reply["basketCount"],
             site_basket_counts=reply["siteBasketCounts"],
-            counts={itemset: row["count"] for itemset, row in rows.items()},
+            counts={itemset: parse_count(row) for itemset, row in rows.items()},
             site_counts=pd.DataFrame(
-                [row["siteCounts"] for row in rows.values()], index=list(rows)
+                [
+                    {site: parse_count(count) for site, count in row["siteCounts"].items()}
+                    for row in rows.values()
+                ],
+                index=list(rows),
             ),
+            lagging_sites=reply["laggingSites"],
+            unreachable_sites=reply["unreachableSites"],
         )
 
     def watch_itemsets(self, **options: Unpack[WatchOptions]) -> Generator[Change, None, None]:
         """Yield the frequent itemsets as one change, then every later change, across failures."""
         request = encode_options(options)
         frequent: set[frozenset[str]] = set()
+        awaited_sites: list[str] = []
+        last_state: tuple[bool, list[str]] | None = None
         for line in self._coordinators.stream_values(
             "POST", "/v1/watch", lambda: {"json": request}, iter_json_lines
         ):
             if line["status"] == "heartbeat":
+                awaited_sites = _log_awaited_sites(line.get("unreachableSites", []), awaited_sites)
                 continue
-            listed = {frozenset(row["items"]): row["count"] for row in line["added"]}
+            listed = {frozenset(row["items"]): parse_count(row) for row in line["added"]}
             added = {itemset: count for itemset, count in listed.items() if itemset not in frequent}
             if line["status"] == "snapshot":
                 removed = frequent - listed.keys()
@@ -223,10 +253,11 @@ class Client:
                 removed = {frozenset(row["items"]) for row in line["removed"]}
             frequent.difference_update(removed)
             frequent.update(added)
-            is_first_line = "resumeToken" not in request
             request["resumeToken"] = line["resumeToken"]
-            if is_first_line or added or removed:
-                yield Change(line["cut"], added, removed)
+            state = ("converged" not in line, line["unreachableSites"])
+            if state != last_state or added or removed:
+                last_state = state
+                yield Change(line["cut"], added, removed, *state)
 
     def get_status(self) -> dict[str, Any]:
         """Return the reply of ``GET /v1/status``."""
@@ -257,7 +288,7 @@ class Client:
         self.close()
 
     def _stream_answers(self, fields: dict[str, Any]) -> Generator[Answer, None, None]:
-        request = {"limit": 0, "timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | fields
+        request = {"limit": 0, "heartbeats": True, "timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | fields
         start_time: float | None = None
 
         def get_arguments() -> dict[str, Any]:
@@ -270,11 +301,15 @@ class Client:
 
         def read_answers(response: httpx.Response) -> Iterator[Answer]:
             for line in iter_json_lines(response):
+                if line["status"] == "heartbeat":
+                    continue
                 yield (answer := parse_answer(line, self._coordinators))
-                if answer.is_exact:
+                if answer.is_exact or (answer.is_converged and request.get("stopWhenConverged")):
                     return
 
-        return self._coordinators.stream_values("POST", "/v1/queries", get_arguments, read_answers)
+        return self._coordinators.stream_values(
+            "POST", "/v1/queries", get_arguments, read_answers, _HEARTBEAT_TIMEOUT_SECONDS
+        )
 
     def _get_site(self, site: str) -> NodeGroup:
         if site not in self._sites:
@@ -317,3 +352,10 @@ class Client:
             reply.get("skippedCount", 0),
             reply.get("replacedCount", 0),
         )
+
+
+def _log_awaited_sites(sites: list[str], logged_sites: list[str]) -> list[str]:
+    """Log a warning if ``sites`` differ from ``logged_sites``, and return them."""
+    if sites and sites != logged_sites:
+        _logger.warning("waiting for unreachable sites: %s", ", ".join(sites))
+    return sites

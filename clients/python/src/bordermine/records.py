@@ -1,7 +1,7 @@
 """Keyword arguments and replies. Names are those of the HTTP API in snake case."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 from numbers import Integral
 from typing import Any, Literal, TypedDict
@@ -11,6 +11,7 @@ import pandas as pd
 from bordermine.baskets import format_items
 
 Item = str | int
+AllowLag = Literal["none", "slow", "unreachable"]
 Number = float | Decimal | str
 """A string may be a percentage such as ``"0.05%"``."""
 
@@ -29,12 +30,18 @@ class Filters(TypedDict, total=False):
 class WatchOptions(Filters, total=False):
     min_support: Number
     min_count: int
+    allow_lag: AllowLag
 
 
 class QueryOptions(WatchOptions, total=False):
     top_k: int
     timeout_ms: int
-    allow_lag: Literal["none", "slow", "unreachable"]
+    stop_when_converged: bool
+
+
+class CountOptions(TypedDict, total=False):
+    timeout_ms: int
+    allow_lag: AllowLag
 
 
 class ResultOptions(Filters, total=False):
@@ -103,20 +110,43 @@ class LogEntry:
 
 
 @dataclass(frozen=True)
+class Interval:
+    """Inclusive bounds on a count that is masked or lacks a site."""
+
+    lower_bound: int
+    upper_bound: int
+
+
+def parse_count(value: int | Mapping[str, Any]) -> int | Interval:
+    """Convert a number, an object with ``count``, or an object with bounds."""
+    if isinstance(value, int):
+        return value
+    return (
+        int(value["count"])
+        if "count" in value
+        else Interval(value["lowerBound"], value["upperBound"])
+    )
+
+
+@dataclass(frozen=True)
 class Change:
     """The itemsets that became frequent, with their counts at ``cut``, or ceased to be."""
 
     cut: dict[str, int]
-    added: dict[frozenset[str], int]
+    added: dict[frozenset[str], int | Interval]
     removed: set[frozenset[str]]
+    is_exact: bool = True
+    unreachable_sites: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True, eq=False)
 class ItemsetCounts:
-    """Exact counts at ``cut``. ``site_counts`` has a row per itemset and a column per site."""
+    """Counts at ``cut``. ``site_counts`` has a row per itemset and a column per site."""
 
     cut: dict[str, int]
     basket_count: int
     site_basket_counts: dict[str, int]
-    counts: dict[frozenset[str], int]
+    counts: dict[frozenset[str], int | Interval]
     site_counts: pd.DataFrame
+    lagging_sites: list[str]
+    unreachable_sites: list[str]

@@ -4,6 +4,7 @@ import ipaddress
 import itertools
 import json
 import random
+import socket
 import ssl
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
@@ -17,10 +18,16 @@ from bordermine.errors import BordermineError, UnavailableError, create_input_er
 T = TypeVar("T")
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
-# Above the heartbeat interval of a watch. It doubles after each timeout, so a slow query ends.
+# Above the heartbeat interval of a watch. A read timeout doubles after each expiry.
 _INITIAL_READ_TIMEOUT_SECONDS = 15.0
 _MAX_BACKOFF_SECONDS = 0.5
 _MAX_REDIRECTS = 3
+# These detect a machine that has lost power during a long read. Not every system has all of them.
+KEEPALIVE_OPTIONS = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
+    (socket.IPPROTO_TCP, getattr(socket, name), 3)
+    for name in ("TCP_KEEPIDLE", "TCP_KEEPINTVL", "TCP_KEEPCNT")
+    if hasattr(socket, name)
+]
 
 
 class NodeGroup:
@@ -32,9 +39,18 @@ class NodeGroup:
         self._retry_seconds = retry_seconds
         self._preferred_index = 0
 
-    def fetch_bytes(self, method: str, path: str, **arguments: Any) -> bytes:
+    def fetch_bytes(
+        self,
+        method: str,
+        path: str,
+        *,
+        read_timeout: float = _INITIAL_READ_TIMEOUT_SECONDS,
+        **arguments: Any,
+    ) -> bytes:
         """Return the response body. ``arguments`` are those of ``httpx.Client.build_request``."""
-        (body,) = self.stream_values(method, path, lambda: arguments, lambda reply: [reply.read()])
+        (body,) = self.stream_values(
+            method, path, lambda: arguments, lambda reply: [reply.read()], read_timeout
+        )
         return body
 
     def fetch_json(self, method: str, path: str, **arguments: Any) -> dict[str, Any]:
@@ -47,11 +63,11 @@ class NodeGroup:
         path: str,
         get_arguments: Callable[[], dict[str, Any]],
         read_response: Callable[[httpx.Response], Iterable[T]],
+        read_timeout: float = _INITIAL_READ_TIMEOUT_SECONDS,
     ) -> Generator[T, None, None]:
         """Yield from ``read_response``. Both callbacks are called again for each attempt."""
         if not self._urls:
             raise create_input_error("query_urls is empty")
-        read_timeout = _INITIAL_READ_TIMEOUT_SECONDS
         failure_count = 0
         deadline = 0.0
         for url_index in itertools.count(self._preferred_index):

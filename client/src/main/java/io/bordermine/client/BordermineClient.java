@@ -32,6 +32,9 @@ public final class BordermineClient implements AutoCloseable {
   private static final Duration SITE_IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final int MAX_DOWNLOAD_ATTEMPTS = 3;
 
+  /** Three missed heartbeats. */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(1500);
+
   private final ClientSettings settings;
   private final HttpTransport transport;
   private final Consumer<BordermineException> failureListener;
@@ -129,7 +132,8 @@ public final class BordermineClient implements AutoCloseable {
 
   /**
    * Returns the exact answer. If the stream breaks, the query is sent to another coordinator with
-   * the remainder of its {@code timeoutMs}.
+   * the remainder of its {@code timeoutMs}. With {@code heartbeats}, a silent stream counts as
+   * broken.
    *
    * @param query the fields of the request, such as {@code Map.of("minSupport", "0.05%")}
    * @param onAnswer receives every answer as it arrives, the exact one too
@@ -150,10 +154,15 @@ public final class BordermineClient implements AutoCloseable {
           }
           return new ApiRequest("POST", "/v1/queries", RequestBody.ofJson(fields));
         },
-        timeout.plus(QUERY_TIMEOUT_MARGIN),
+        Boolean.TRUE.equals(query.get("heartbeats"))
+            ? HEARTBEAT_TIMEOUT
+            : timeout.plus(QUERY_TIMEOUT_MARGIN),
         body -> {
           JsonLineReader reader = new JsonLineReader(body);
           for (JsonNode line = reader.readLine(); line != null; line = reader.readLine()) {
+            if (line.path("status").asString().equals("heartbeat")) {
+              continue;
+            }
             QueryAnswer answer = Json.MAPPER.treeToValue(line, QueryAnswer.class);
             onAnswer.accept(answer);
             if (answer.isExact()

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,11 +23,13 @@ public final class ItemsetWatch {
   /** The {@code items} arrays of the frequent itemsets; null before the first snapshot. */
   private @Nullable Set<JsonNode> frequent;
 
+  private List<JsonNode> unreachableSites = List.of();
+
   /**
    * Creates a watch.
    *
-   * @param onLine receives at most one {@code snapshot} line, and the non-empty {@code change}
-   *     lines
+   * @param onLine receives at most one {@code snapshot} line, the non-empty {@code change} lines,
+   *     and each line, a heartbeat too, whose {@code unreachableSites} have changed
    */
   public ItemsetWatch(BordermineClient client, Map<String, ?> fields, Consumer<JsonNode> onLine) {
     this.client = client;
@@ -53,6 +56,8 @@ public final class ItemsetWatch {
         lineCount++;
         if (line.has("resumeToken")) {
           applyLine((ObjectNode) line);
+        } else if (updateSites(line)) {
+          onLine.accept(line);
         }
       }
       throw new EOFException("the watch stream ended");
@@ -76,9 +81,18 @@ public final class ItemsetWatch {
       frequent.addAll(line.path("added").findValues("items"));
       line.path("removed").findValues("items").forEach(frequent::remove);
     }
-    if (firstSnapshot || !line.path("added").isEmpty() || !line.path("removed").isEmpty()) {
+    if (updateSites(line)
+        || firstSnapshot
+        || !line.path("added").isEmpty()
+        || !line.path("removed").isEmpty()) {
       onLine.accept(line);
     }
+  }
+
+  private boolean updateSites(JsonNode line) {
+    List<JsonNode> previous = unreachableSites;
+    unreachableSites = line.path("unreachableSites").valueStream().toList();
+    return !unreachableSites.equals(previous);
   }
 
   private static void convertToChange(ObjectNode snapshot, Set<JsonNode> previous) {

@@ -74,15 +74,19 @@ final class MonitoredExchange implements AutoCloseable {
   }
 
   private void monitorServer(HttpRequest request, Duration idleTimeout) {
+    // A health check would only delay a short timeout.
+    boolean needsHealthCheck =
+        idleTimeout.compareTo(HEALTH_CHECK_INTERVAL.plus(HEALTH_CHECK_TIMEOUT)) > 0;
     try {
       while (!timedOut) {
-        Thread.sleep(HEALTH_CHECK_INTERVAL);
+        Thread.sleep(needsHealthCheck ? HEALTH_CHECK_INTERVAL : idleTimeout.dividedBy(10));
         long startNanos = waitStartNanos;
         long idleNanos = System.nanoTime() - startNanos;
         timedOut =
             waiting
                 && idleNanos > HEALTH_CHECK_INTERVAL.toNanos() / 2
-                && (idleNanos > idleTimeout.toNanos() || !isResponding(request))
+                && (idleNanos > idleTimeout.toNanos()
+                    || (needsHealthCheck && !isResponding(request)))
                 && waiting
                 && waitStartNanos == startNanos;
       }

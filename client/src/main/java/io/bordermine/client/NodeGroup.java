@@ -5,6 +5,7 @@ import io.bordermine.core.ErrorCode;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.http.HttpTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class NodeGroup {
   private static final long MIN_BACKOFF_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 400;
+  private static final Duration IDLE_TIMEOUT_STEP = Duration.ofSeconds(3);
 
   /** The attempt, after about 3 seconds of backoff, whose failure is logged. */
   private static final int LOGGED_ATTEMPT = 14;
@@ -56,6 +58,8 @@ final class NodeGroup {
     long deadlineNanos = 0;
     BordermineException[] failures = new BordermineException[urls.size()];
     long backoffMillis = MIN_BACKOFF_MILLIS;
+    int timeoutCount = 0;
+    Duration extraIdleTime = Duration.ZERO;
     try {
       for (int attempt = 0; ; attempt++) {
         URI url = urls.get((firstIndex + attempt) % urls.size());
@@ -63,7 +67,7 @@ final class NodeGroup {
         long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
         try {
           return transport.sendRequest(
-              url, requestFactory.get(), idleTimeout, this::preferNode, reader);
+              url, requestFactory.get(), idleTimeout.plus(extraIdleTime), this::preferNode, reader);
         } catch (ApiException e) {
           if (!e.isTransient()) {
             throw e;
@@ -75,6 +79,10 @@ final class NodeGroup {
           }
         } catch (IOException e) {
           failure = describeFailure(url, e);
+          // If no node replies in time, the timeout is too short for this link or machine.
+          if (e instanceof HttpTimeoutException && ++timeoutCount % urls.size() == 0) {
+            extraIdleTime = extraIdleTime.plus(IDLE_TIMEOUT_STEP);
+          }
           if (failure.getCode() != ErrorCode.UNAVAILABLE) {
             throw failure;
           }

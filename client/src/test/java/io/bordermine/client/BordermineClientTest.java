@@ -62,6 +62,24 @@ final class BordermineClientTest {
   }
 
   @Test
+  void leavesALeaderWhoseHeartbeatsStop() throws IOException {
+    String heartbeat = "{\"status\":\"heartbeat\"}\n";
+    // This server still answers health checks.
+    URI silent =
+        startServer(exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(heartbeat.getBytes(UTF_8));
+          exchange.getResponseBody().flush();
+        });
+    List<String> statuses = new ArrayList<>();
+    try (BordermineClient client =
+        createClient(silent, startServer(createReply(200, heartbeat + EXACT)))) {
+      client.runQuery(Map.of("heartbeats", true), answer -> statuses.add(answer.status()));
+    }
+    assertEquals(List.of("exact"), statuses);
+  }
+
+  @Test
   void doesNotRepeatPermanentError() throws IOException {
     URI url =
         startServer(

@@ -25,6 +25,11 @@ public record ItemsetTable(
     return counts.length;
   }
 
+  /** Returns the bounds, which equal the counts in an exact table. */
+  public Bounds getIntervals() {
+    return bounds == null ? new Bounds(counts, counts) : bounds;
+  }
+
   /** Returns the item names of one row. */
   public List<String> getItems(int row) {
     return Arrays.stream(items, offsets[row], offsets[row + 1])

@@ -29,4 +29,18 @@ public enum OutputFormat {
       case PARQUET -> ParquetRows.writeRows(columns, output);
     }
   }
+
+  /** Returns whether {@link #appendRows} can continue the output. */
+  public boolean isAppendable() {
+    return this == NDJSON || this == CSV;
+  }
+
+  /** Writes further rows after {@link #write}. */
+  public void appendRows(ResultColumns columns, OutputStream output) throws IOException {
+    switch (this) {
+      case NDJSON -> write(columns, output);
+      case CSV -> RowEncoder.forCsv(columns).writeRows(false, output);
+      case TABLE, PARQUET -> throw new IllegalStateException(this + " is not appendable");
+    }
+  }
 }

@@ -46,15 +46,28 @@ public final class ResultColumns {
     ResultColumns result = new ResultColumns(rules.getRowCount());
     result.addItemLists("antecedent", "antecedentNames", rules.antecedents(), catalog);
     result.addItemLists("consequent", "consequentNames", rules.consequents(), catalog);
-    result.addColumn(new Column.Counts("count", rules.counts()));
-    result.addColumn(new Column.Counts("antecedentCount", rules.antecedents().counts()));
-    result.addColumn(new Column.Counts("consequentCount", rules.consequents().counts()));
+    result.addCounts("count", rules.counts(), rules.isExact());
+    result.addCounts("antecedentCount", rules.antecedents().getIntervals(), rules.isExact());
+    result.addCounts("consequentCount", rules.consequents().getIntervals(), rules.isExact());
     for (RuleMeasure measure : RuleMeasure.values()) {
+      String name = measure.name().toLowerCase(Locale.ROOT);
       result.addColumn(
           new Column.Ratios(
-              measure.name().toLowerCase(Locale.ROOT), row -> rules.computeMeasure(measure, row)));
+              rules.isExact() ? name : name + "LowerBound",
+              row -> rules.computeLowerBound(measure, row)));
+      if (!rules.isExact()) {
+        result.addColumn(
+            new Column.Ratios(name + "UpperBound", row -> rules.computeUpperBound(measure, row)));
+      }
     }
     return result;
+  }
+
+  private void addCounts(String name, ItemsetTable.Bounds bounds, boolean exact) {
+    addColumn(new Column.Counts(exact ? name : name + "LowerBound", bounds.lower()));
+    if (!exact) {
+      addColumn(new Column.Counts(name + "UpperBound", bounds.upper()));
+    }
   }
 
   private void addItemLists(

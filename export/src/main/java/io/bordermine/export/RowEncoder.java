@@ -1,11 +1,11 @@
 package io.bordermine.export;
 
+import io.bordermine.core.WeakCache;
 import io.bordermine.export.TextBuffer.Fragment;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -16,8 +16,16 @@ import tools.jackson.core.io.JsonStringEncoder;
  * reads it neither as a formula nor as a number, and no item text needs to be altered.
  */
 public final class RowEncoder {
-  static final int BLOCK_BYTES = 1 << 18;
+  static final int BLOCK_BYTES = 1 << 16;
   private static final int ESTIMATED_ROW_BYTES = 64;
+
+  /** The blocks of a result, and the results of one plan, have the same array of labels. */
+  private static final WeakCache<String[], ItemFragments> JSON_ITEMS =
+      new WeakCache<>(labels -> new ItemFragments(labels.length, RowEncoder::encodeItem));
+
+  private static final WeakCache<String[], ItemFragments> CSV_ITEMS =
+      new WeakCache<>(
+          labels -> new ItemFragments(labels.length, label -> escapeForCsv(encodeItem(label))));
 
   private final int rowCount;
   private final Column[] columns;
@@ -30,8 +38,7 @@ public final class RowEncoder {
   private final Fragment rowSuffix;
   private final Fragment lastRowSuffix;
 
-  /** Escaped items by column and id, filled on demand. A race only encodes an item twice. */
-  private final @Nullable Fragment[][] encodedItems;
+  private final ItemFragments[] encodedItems;
 
   private final CellCache[] ratioCaches;
 
@@ -56,7 +63,7 @@ public final class RowEncoder {
     String names = columnList.stream().map(Column::name).collect(Collectors.joining(","));
     header = Fragment.encodeText(csv ? names + rowEnd : "");
     prefixes = new Fragment[columns.length];
-    encodedItems = new Fragment[columns.length][0];
+    encodedItems = new ItemFragments[columns.length];
     ratioCaches = new CellCache[columns.length];
     String quote = csv ? "\"" : "";
     String cellEnd = "";
@@ -67,7 +74,7 @@ public final class RowEncoder {
       if (columns[index] instanceof Column.ItemLists lists) {
         prefix += quote + "[";
         cellEnd = "]" + quote;
-        encodedItems[index] = new Fragment[lists.labels().length];
+        encodedItems[index] = (csv ? CSV_ITEMS : JSON_ITEMS).getValue(lists.labels());
       } else if (columns[index] instanceof Column.Ratios ratios) {
         ratioCaches[index] =
             new CellCache(ratios, row -> formatRatio(ratios.values().applyAsDouble(row)));
@@ -79,35 +86,26 @@ public final class RowEncoder {
   }
 
   public void writeRows(OutputStream output) throws IOException {
-    writeRows(0, rowCount, output);
+    writeRows(true, output);
   }
 
-  /** Writes the rows from {@code fromRow} to before {@code toRow}. */
-  public void writeRows(int fromRow, int toRow, OutputStream output) throws IOException {
-    TextBuffer buffer = createBuffer(toRow - fromRow);
-    if (fromRow == 0) {
+  void writeRows(boolean withHeader, OutputStream output) throws IOException {
+    TextBuffer buffer = createBuffer();
+    if (withHeader) {
       buffer.appendFragment(header);
     }
-    int row = fromRow;
+    int row = 0;
     do {
-      while (row < toRow && buffer.getSize() < BLOCK_BYTES) {
+      while (row < rowCount && buffer.getSize() < BLOCK_BYTES) {
         appendRow(row++, buffer);
       }
       buffer.drainTo(output);
-    } while (row < toRow);
+    } while (row < rowCount);
   }
 
-  /** Returns the rows from {@code fromRow} to before {@code toRow}, without a header. */
-  public byte[] encodeRows(int fromRow, int toRow) {
-    TextBuffer buffer = createBuffer(toRow - fromRow);
-    for (int row = fromRow; row < toRow; row++) {
-      appendRow(row, buffer);
-    }
-    return buffer.toByteArray();
-  }
-
-  private static TextBuffer createBuffer(long rowCount) {
-    return new TextBuffer((int) Math.min(BLOCK_BYTES, ESTIMATED_ROW_BYTES * rowCount));
+  private TextBuffer createBuffer() {
+    return new TextBuffer(
+        (int) Math.min(BLOCK_BYTES + BLOCK_BYTES / 16, (long) ESTIMATED_ROW_BYTES * rowCount));
   }
 
   private void appendRow(int row, TextBuffer buffer) {
@@ -115,7 +113,8 @@ public final class RowEncoder {
       buffer.appendFragment(prefixes[index]);
       Column column = columns[index];
       if (column instanceof Column.ItemLists lists) {
-        appendItems(lists, encodedItems[index], row, buffer);
+        encodedItems[index].appendItems(lists, row, buffer);
+        buffer.removeLastBytes(",".length());
       } else if (column instanceof Column.Counts counts) {
         buffer.appendCount(counts.values()[row]);
       } else {
@@ -125,26 +124,11 @@ public final class RowEncoder {
     buffer.appendFragment(row == rowCount - 1 ? lastRowSuffix : rowSuffix);
   }
 
-  private void appendItems(
-      Column.ItemLists lists, @Nullable Fragment[] fragments, int row, TextBuffer buffer) {
-    for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
-      int item = lists.items()[index];
-      Fragment fragment = fragments[item];
-      if (fragment == null) {
-        fragment = encodeItem(lists.labels()[item]);
-        fragments[item] = fragment;
-      }
-      buffer.appendFragment(fragment);
-    }
-    buffer.removeLastBytes(1);
-  }
-
   /** Returns the item as a JSON string followed by a comma. */
-  private Fragment encodeItem(String label) {
+  private static String encodeItem(String label) {
     StringBuilder text = new StringBuilder("\"");
     JsonStringEncoder.getInstance().quoteAsString(label, text);
-    String json = text.append("\",").toString();
-    return Fragment.encodeText(csv ? escapeForCsv(json) : json);
+    return text.append("\",").toString();
   }
 
   /** In some locales a spreadsheet splits at semicolons, even inside these quotes. */

@@ -13,7 +13,7 @@ import tools.jackson.core.io.NumberOutput;
 final class TextBuffer {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-  private static final int INLINE_BYTES = 2 * Long.BYTES;
+  static final int INLINE_BYTES = 2 * Long.BYTES;
   private static final int MAX_COUNT_BYTES = 20;
 
   /** UTF-8 text whose first 16 bytes are also held in two words, to be copied with two stores. */
@@ -34,14 +34,23 @@ final class TextBuffer {
   }
 
   void appendFragment(Fragment fragment) {
-    ensureRemaining(fragment.length() + INLINE_BYTES);
     if (fragment.length() <= INLINE_BYTES) {
-      WORDS.set(bytes, size, fragment.firstWord());
-      WORDS.set(bytes, size + Long.BYTES, fragment.secondWord());
+      appendWords(fragment.firstWord(), fragment.secondWord(), fragment.length());
     } else {
+      ensureRemaining(fragment.length());
       System.arraycopy(fragment.bytes(), 0, bytes, size, fragment.length());
+      size += fragment.length();
     }
-    size += fragment.length();
+  }
+
+  /** Appends the first {@code length} bytes of two words. */
+  void appendWords(long firstWord, long secondWord, int length) {
+    ensureRemaining(INLINE_BYTES);
+    byte[] target = bytes;
+    int start = size;
+    size = start + length;
+    WORDS.set(target, start, firstWord);
+    WORDS.set(target, start + Long.BYTES, secondWord);
   }
 
   void appendCount(long count) {
@@ -61,10 +70,6 @@ final class TextBuffer {
 
   int getSize() {
     return size;
-  }
-
-  byte[] toByteArray() {
-    return Arrays.copyOf(bytes, size);
   }
 
   /** Writes the content and empties this buffer. */

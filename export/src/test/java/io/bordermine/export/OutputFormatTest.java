@@ -87,7 +87,10 @@ class OutputFormatTest {
   void infiniteAndUndefinedConvictionStayValidJson() throws IOException {
     var rules =
         new RuleTable(
-            createSingletons("tea", 2, 2), createSingletons("jam", 3, 4), new long[] {2, 2}, 4);
+            createSingletons("tea", 2, 2),
+            createSingletons("jam", 3, 4),
+            createSingletons("tea", 2, 2).getIntervals(),
+            4);
 
     String text =
         writeRows(OutputFormat.NDJSON, ResultColumns.ofRules(rules, null)).toString(UTF_8);

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@link Routes}, {@code /health/ready} and {@code /metrics} on one port. */
 public final class HttpServer implements AutoCloseable {
   /** Platform threads, because handlers compute and virtual threads are not preempted. */
-  private static final int MAX_THREADS = 2000;
+  private static final int MAX_THREADS = 3500;
 
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final String ROUTE_ATTRIBUTE = "bordermine.route";

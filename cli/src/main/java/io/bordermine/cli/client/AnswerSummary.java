@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** One-line descriptions of answers and cuts. */
 final class AnswerSummary {
@@ -15,7 +17,7 @@ final class AnswerSummary {
   static String formatAnswer(QueryAnswer answer) {
     return "%s: %d itemsets, minimum count %d, %d baskets, %s"
             .formatted(
-                answer.status(),
+                answer.converged() ? "approximate, converged" : answer.status(),
                 answer.itemsetCount(),
                 answer.minCount(),
                 answer.basketCount(),
@@ -34,6 +36,27 @@ final class AnswerSummary {
         .collect(
             Collectors.joining(
                 " ", "cut ", omittedCount > 0 ? " and " + omittedCount + " more sites" : ""));
+  }
+
+  /** Names the sites that a count reply or a watch line lacks. */
+  static String formatMissingSites(JsonNode reply) {
+    return Stream.of("lagging", "unreachable")
+        .map(label ->
+            formatSites(
+                label, reply.path(label + "Sites").valueStream().map(JsonNode::asString).toList()))
+        .collect(Collectors.joining());
+  }
+
+  /** Returns a number, an object's {@code count}, or else the object's two bounds. */
+  static List<JsonNode> getBounds(JsonNode value) {
+    JsonNode count = value.isNumber() ? value : value.path("count");
+    return count.isNumber()
+        ? List.of(count)
+        : List.of(value.path("lowerBound"), value.path("upperBound"));
+  }
+
+  static String formatCount(JsonNode value) {
+    return getBounds(value).stream().map(JsonNode::toString).collect(Collectors.joining(".."));
   }
 
   private static String formatSites(String label, List<String> sites) {

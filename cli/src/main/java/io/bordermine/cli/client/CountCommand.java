@@ -3,10 +3,11 @@ package io.bordermine.cli.client;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.RequestBody;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,46 +28,50 @@ public final class CountCommand implements Runnable {
   @Option(names = "--json", description = "Print the API's reply.")
   private boolean json;
 
+  @Option(
+      names = "--allow-lag",
+      paramLabel = "SITES",
+      description =
+          "Sites not to wait for, whose counts may be intervals: none (default), slow or unreachable.")
+  private String allowLag = "none";
+
+  @Mixin private TimeoutOption timeout;
   @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
+    Map<String, Object> fields = new HashMap<>(timeout.toFields());
+    fields.put("itemsets", List.of(items));
+    fields.put("allowLag", allowLag);
     JsonNode reply =
         connection.callCoordinator(
-            new ApiRequest(
-                "POST", "/v1/counts", RequestBody.ofJson(Map.of("itemsets", List.of(items)))));
+            new ApiRequest("POST", "/v1/counts", RequestBody.ofJson(fields)));
     OutputOptions.printText(json ? reply + "\n" : formatTable(reply));
   }
 
   private static String formatTable(JsonNode reply) {
     JsonNode itemset = reply.path("itemsets").path(0);
-    System.err.println("exact: " + AnswerSummary.formatCut(reply.path("cut").properties()));
+    System.err.println(
+        (itemset.has("count") ? "exact: " : "bounds: ")
+            + AnswerSummary.formatCut(reply.path("cut").properties())
+            + AnswerSummary.formatMissingSites(reply));
     StringBuilder table =
         new StringBuilder(ROW_FORMAT.formatted("site", "count", "baskets", "support"));
     reply
         .path("siteBasketCounts")
         .forEachEntry((site, basketCount) ->
             table.append(formatRow(site, itemset.path("siteCounts").path(site), basketCount)));
-    return table
-        + formatRow(
-            "total",
-            itemset.has("count") ? itemset.path("count") : itemset,
-            reply.path("basketCount"));
+    return table + formatRow("total", itemset, reply.path("basketCount"));
   }
 
   /** Takes a {@code count} that is a number, or an object with the bounds of an interval. */
   private static String formatRow(String label, JsonNode count, JsonNode basketCount) {
-    List<JsonNode> bounds =
-        count.isNumber()
-            ? List.of(count)
-            : List.of(count.path("lowerBound"), count.path("upperBound"));
-    StringJoiner counts = new StringJoiner("..");
-    StringJoiner supports = new StringJoiner("..");
-    for (JsonNode bound : bounds) {
-      counts.add(bound.toString());
-      supports.add(
-          String.format(Locale.ROOT, "%.6f", bound.asDouble() / Math.max(1, basketCount.asLong())));
-    }
-    return ROW_FORMAT.formatted(label, counts, basketCount, supports);
+    String support =
+        AnswerSummary.getBounds(count).stream()
+            .map(bound ->
+                String.format(
+                    Locale.ROOT, "%.6f", bound.asDouble() / Math.max(1, basketCount.asLong())))
+            .collect(Collectors.joining(".."));
+    return ROW_FORMAT.formatted(label, AnswerSummary.formatCount(count), basketCount, support);
   }
 }

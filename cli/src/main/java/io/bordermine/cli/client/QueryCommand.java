@@ -21,11 +21,6 @@ public final class QueryCommand implements Runnable {
       description = "Keep the K itemsets with the highest counts; needs no threshold.")
   private @Nullable Integer topK;
 
-  @Option(
-      names = "--allow-approximate",
-      description = "Without an exact answer, print the last bounds. The exit status is still 3.")
-  private boolean approximateAllowed;
-
   @Mixin private ResultExport export;
 
   @Override
@@ -39,6 +34,6 @@ public final class QueryCommand implements Runnable {
     } else if (topK == null) {
       throw Validation.createError("pass --min-support, --min-count or --top-k");
     }
-    export.exportResult(query, "", Map.of("names", selection.hasNames()), approximateAllowed);
+    export.exportResult(query, "", Map.of("names", selection.hasNames()));
   }
 }

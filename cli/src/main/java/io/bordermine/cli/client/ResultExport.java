@@ -32,11 +32,7 @@ final class ResultExport {
           "Rows to print. Default: all, or " + TERMINAL_ROW_COUNT + " for a table on a terminal.")
   private @Nullable Integer limit;
 
-  @Option(
-      names = "--timeout-seconds",
-      paramLabel = "N",
-      description = "Time allowed for the exact answer. Default: 300.")
-  private @Nullable Double timeoutSeconds;
+  @Mixin private TimeoutOption timeout;
 
   @Option(
       names = "--allow-lag",
@@ -44,6 +40,17 @@ final class ResultExport {
       description =
           "Sites that an exact answer may hold at an older sequence: none, slow (default) or unreachable.")
   private String allowLag = "slow";
+
+  @Option(
+      names = "--stop-when-converged",
+      description =
+          "Do not wait for unreachable sites; print bounds once the other sites have answered.")
+  private boolean stopWhenConverged;
+
+  @Option(
+      names = "--allow-approximate",
+      description = "Without an exact answer, print the last bounds. The exit status is still 3.")
+  private boolean approximateAllowed;
 
   @Mixin private OutputOptions output;
   @Mixin private ConnectionOptions connection;
@@ -54,25 +61,17 @@ final class ResultExport {
    * Runs {@code query} and writes its result.
    *
    * @param subresource the path below the result, such as {@code /rules}
-   * @param approximateAllowed whether to write the last approximate result if there is no exact one
    */
-  void exportResult(
-      Map<String, Object> query,
-      String subresource,
-      Map<String, Object> parameters,
-      boolean approximateAllowed) {
+  void exportResult(Map<String, Object> query, String subresource, Map<String, Object> parameters) {
     if (limit != null && limit < 0) {
       throw Validation.createError("--limit must be at least 0, but is " + limit);
     }
     Map<String, Object> fields = new HashMap<>(query);
     fields.put("limit", 0);
+    fields.put("heartbeats", true);
+    fields.put("stopWhenConverged", stopWhenConverged);
     fields.put("allowLag", allowLag);
-    if (timeoutSeconds != null) {
-      Validation.checkArgument(
-          timeoutSeconds >= 0.001,
-          "--timeout-seconds must be at least 0.001, but is " + timeoutSeconds);
-      fields.put("timeoutMs", Math.round(1000 * timeoutSeconds));
-    }
+    fields.putAll(timeout.toFields());
     try (BordermineClient client = connection.createClient()) {
       Function<QueryAnswer, List<byte[]>> download =
           answer -> downloadResult(client, answer, subresource, parameters);
@@ -134,6 +133,12 @@ final class ResultExport {
     String summary = AnswerSummary.formatAnswer(answer);
     if (lastAnswer == null || !summary.equals(AnswerSummary.formatAnswer(lastAnswer))) {
       System.err.println(summary);
+    }
+    if (answer.converged()
+        && !stopWhenConverged
+        && (lastAnswer == null || !lastAnswer.converged())) {
+      System.err.println(
+          "Waiting for the unreachable sites; --stop-when-converged prints these bounds.");
     }
     lastAnswer = answer;
   }

@@ -22,6 +22,6 @@ public final class RulesCommand implements Runnable {
     var _ = rules.toQuery(0);
     Map<String, Object> parameters = selection.toFilterFields();
     parameters.putAll(rules.toFields());
-    export.exportResult(selection.getThreshold().toFields(), "/rules", parameters, false);
+    export.exportResult(selection.getThreshold().toFields(), "/rules", parameters);
   }
 }

@@ -33,12 +33,19 @@ public final class WatchCommand implements Runnable {
       description = "Continue after the --json line with this resumeToken.")
   private @Nullable String resumeToken;
 
+  @Option(
+      names = "--allow-lag",
+      paramLabel = "SITES",
+      description = "Sites not to wait for: none, slow (default) or unreachable.")
+  private String allowLag = "slow";
+
   @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     Map<String, Object> fields = selection.toFilterFields();
     fields.putAll(selection.getThreshold().toFields());
+    fields.put("allowLag", allowLag);
     if (resumeToken != null) {
       fields.put("resumeToken", resumeToken);
     }
@@ -53,7 +60,13 @@ public final class WatchCommand implements Runnable {
 
   private void writeLine(JsonNode line, OutputStream output) {
     try {
-      output.write((json ? line + "\n" : formatChange(line)).getBytes(UTF_8));
+      if (line.has("resumeToken")) {
+        output.write((json ? line + "\n" : formatChange(line)).getBytes(UTF_8));
+      } else {
+        System.err.println(
+            (line.has("unreachableSites") ? "waiting" : "resumed")
+                + AnswerSummary.formatMissingSites(line));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -62,17 +75,18 @@ public final class WatchCommand implements Runnable {
   private static String formatChange(JsonNode line) {
     StringBuilder text = new StringBuilder();
     text.append(
-        "# %s: minimum count %s, %s baskets, %s%n"
+        "# %s: minimum count %s, %s baskets, %s%s%n"
             .formatted(
-                line.path("status").asString(),
+                line.path("status").asString() + (line.has("converged") ? ", approximate" : ""),
                 line.path("minCount"),
                 line.path("basketCount"),
-                AnswerSummary.formatCut(line.path("cut").properties())));
+                AnswerSummary.formatCut(line.path("cut").properties()),
+                AnswerSummary.formatMissingSites(line)));
     for (JsonNode itemset : line.path("added")) {
       text.append("+ ")
           .append(getLabels(itemset))
           .append(' ')
-          .append(itemset.path("count"))
+          .append(AnswerSummary.formatCount(itemset))
           .append('\n');
     }
     for (JsonNode itemset : line.path("removed")) {

@@ -31,23 +31,27 @@ final class AnswerQueue implements QueryEngine.Listener {
   }
 
   /**
-   * Returns the newest answer, or null if none arrives within the poll interval. Throws the
-   * engine's error after its last answer, and throws if the client has disconnected.
+   * Returns the newest answer, and keeps {@code stream} alive meanwhile. Throws the engine's error
+   * after its last answer, and throws if the client has disconnected.
    */
-  @Nullable Answer pollAnswer(ClientConnection connection) {
-    try {
-      if (!events.tryAcquire(ClientConnection.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-        connection.checkConnected();
+  Answer awaitAnswer(JsonLineStream stream) {
+    while (true) {
+      BordermineException error = failure;
+      Answer answer = pendingAnswer.getAndSet(null);
+      if (answer != null) {
+        return answer;
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new BordermineException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
+      if (error != null) {
+        throw error;
+      }
+      try {
+        if (!events.tryAcquire(stream.getPollMillis(), TimeUnit.MILLISECONDS)) {
+          stream.keepAlive();
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new BordermineException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
+      }
     }
-    BordermineException error = failure;
-    Answer answer = pendingAnswer.getAndSet(null);
-    if (answer == null && error != null) {
-      throw error;
-    }
-    return answer;
   }
 }

@@ -5,25 +5,96 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Detects that a client has disconnected while nothing is being written to it. Jetty does not read
- * from an HTTP/1.1 connection while a handler runs, so it would notice only on a write.
+ * The client of one request. Detects that it has stalled, or has disconnected while nothing is
+ * being written to it. Jetty does not read from an HTTP/1.1 connection while a handler runs, so it
+ * would notice only on a write.
  */
 final class ClientConnection {
   static final long POLL_INTERVAL_MILLIS = 200;
 
-  private final EndPoint endPoint;
+  private static final String ATTRIBUTE = ClientConnection.class.getName();
 
-  /** The request body must already be consumed. */
+  private final EndPoint endPoint;
+  private final String clientId;
+  private volatile @Nullable Long blockedSinceNanos;
+
   ClientConnection(Context context) {
     endPoint = Requests.getEndPoint(context);
+    clientId =
+        Requests.findToken(context).map(token -> token.serial() + "@").orElse("")
+            + context.req().getRemoteAddr();
+  }
+
+  static ClientConnection of(Context context) {
+    return Objects.requireNonNull(context.attributeOrCompute(ATTRIBUTE, ClientConnection::new));
+  }
+
+  /** Returns the token and address, by which clients take turns. */
+  String getClientId() {
+    return clientId;
+  }
+
+  /** Returns for how long the current read or write has been waiting for the client. */
+  Duration getStallTime() {
+    Long sinceNanos = blockedSinceNanos;
+    return sinceNanos == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - sinceNanos);
+  }
+
+  /** Fails the current read or write, and leaves the response visibly incomplete. */
+  void abortRequest() {
+    endPoint.close(new IOException("the client stalled while others waited"));
+  }
+
+  byte[] readBytes(InputStream input, int maxBytes) throws IOException {
+    blockedSinceNanos = System.nanoTime();
+    try {
+      return input.readNBytes(maxBytes);
+    } finally {
+      blockedSinceNanos = null;
+    }
+  }
+
+  /** Returns a stream whose writes to {@code response} count toward {@link #getStallTime}. */
+  OutputStream monitorOutput(OutputStream response) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        blockedSinceNanos = System.nanoTime();
+        try {
+          response.write(bytes, offset, length);
+        } finally {
+          blockedSinceNanos = null;
+        }
+      }
+
+      @Override
+      public void flush() throws IOException {
+        blockedSinceNanos = System.nanoTime();
+        try {
+          response.flush();
+        } finally {
+          blockedSinceNanos = null;
+        }
+      }
+    };
   }
 
   /** Ends a request whose client is gone. */
@@ -33,6 +104,7 @@ final class ClientConnection {
     }
   }
 
+  /** The request body must already be consumed. */
   void checkConnected() {
     try {
       if (endPoint.fill(BufferUtil.allocate(1)) == 0) {

@@ -28,7 +28,7 @@ record CountEndpoint(QueryEngine engine, DisclosurePolicy disclosurePolicy) {
     parameters.rejectUnknownNames();
     long startMillis = System.currentTimeMillis();
     QueryEngine.ItemsetCounts counts =
-        new ClientConnection(context)
+        ClientConnection.of(context)
             .awaitResult(
                 engine.countItemsets(
                     new QueryEngine.CountRequest(

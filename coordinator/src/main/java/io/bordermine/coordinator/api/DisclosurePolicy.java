@@ -1,7 +1,7 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.Threshold;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.security.Token;
@@ -36,25 +36,25 @@ final class DisclosurePolicy {
    * Refuses a forbidden threshold before the sites work on it. Each answer needs its own check too,
    * because the basket count changes.
    */
-  void checkRequest(Context context, Threshold threshold, Duration timeout)
+  void checkRequest(Context context, Threshold threshold, Duration timeout, JsonLineStream stream)
       throws InterruptedException, ExecutionException {
     Disclosure disclosure = getDisclosure(context);
     if (threshold instanceof Threshold.MinCount(long minCount)) {
       disclosure.checkMinCount(minCount);
     }
-    ClientConnection connection = new ClientConnection(context);
+    ClientConnection connection = ClientConnection.of(context);
     if (threshold.getMinCount(lastBasketCount) < disclosure.minDisclosedCount()) {
       lastBasketCount =
           StatusEndpoint.countLatestBaskets(connection.awaitResult(engine.getStatus()));
     }
     // The status can lack the writes of the last seconds, so a denial needs a fresh cut.
     if (threshold.getMinCount(lastBasketCount) < disclosure.minDisclosedCount()) {
-      long basketCount = fetchBasketCount(connection, timeout);
+      long basketCount = fetchBasketCount(stream, timeout);
       disclosure.checkThreshold(threshold.getMinCount(basketCount), basketCount);
     }
   }
 
-  private long fetchBasketCount(ClientConnection connection, Duration timeout) {
+  private long fetchBasketCount(JsonLineStream stream, Duration timeout) {
     AnswerQueue answers = new AnswerQueue();
     Cancellable query =
         engine.submitQuery(
@@ -68,11 +68,7 @@ final class DisclosurePolicy {
                 QueryEngine.Restriction.NONE),
             answers);
     try {
-      Answer answer;
-      do {
-        answer = answers.pollAnswer(connection);
-      } while (answer == null);
-      return answer.basketCount();
+      return answers.awaitAnswer(stream).basketCount();
     } finally {
       query.cancel();
     }

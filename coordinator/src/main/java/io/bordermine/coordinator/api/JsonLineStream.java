@@ -10,9 +10,13 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An NDJSON response that is flushed line by line. */
@@ -26,21 +30,61 @@ final class JsonLineStream {
           ErrorCode.OVERLOADED);
 
   private final Context context;
+  private final ClientConnection connection;
+  private final long heartbeatMillis;
+  private Map<String, Object> heartbeat = ReplyFields.createLine("heartbeat");
+  private long lastLineNanos = System.nanoTime();
 
-  JsonLineStream(Context context) {
+  /** A null {@code heartbeatInterval} disables heartbeats. */
+  JsonLineStream(Context context, @Nullable Duration heartbeatInterval) {
+    connection = ClientConnection.of(context);
+    heartbeatMillis = heartbeatInterval == null ? Long.MAX_VALUE : heartbeatInterval.toMillis();
     this.context = context;
     context.contentType(OutputFormat.NDJSON.getContentType());
   }
 
+  /** Returns the time after which {@link #keepAlive} is due. */
+  long getPollMillis() {
+    return Math.clamp(
+        heartbeatMillis - (System.nanoTime() - lastLineNanos) / 1_000_000,
+        0,
+        ClientConnection.POLL_INTERVAL_MILLIS);
+  }
+
+  /** Throws if the client has disconnected, and writes a heartbeat if one is due. */
+  void keepAlive() {
+    connection.checkConnected();
+    if (getPollMillis() == 0) {
+      writeLine(heartbeat, Map.of());
+    }
+  }
+
+  /** Names {@code unreachableSites} in each heartbeat. If they have changed, writes one now. */
+  void reportAwaitedSites(List<String> unreachableSites) {
+    Map<String, Object> line = ReplyFields.createLine("heartbeat");
+    if (!unreachableSites.isEmpty()) {
+      line.put("unreachableSites", unreachableSites);
+    }
+    if (!line.equals(heartbeat)) {
+      heartbeat = line;
+      writeLine(line, Map.of());
+    }
+  }
+
   /** Writes one object with {@code fields}, followed by one array of rows for each table. */
-  void writeLine(Map<String, Object> fields, Map<String, ResultColumns> tables) {
+  void writeLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
     byte[] object = JsonMapper.shared().writeValueAsBytes(fields);
     try {
-      OutputStream output = context.res().getOutputStream();
+      OutputStream output = connection.monitorOutput(context.res().getOutputStream());
       output.write(object, 0, object.length - "}".length());
-      for (Map.Entry<String, ResultColumns> table : new TreeMap<>(tables).entrySet()) {
+      for (var table : new TreeMap<>(tables).entrySet()) {
         output.write((",\"" + table.getKey() + "\":[").getBytes(StandardCharsets.UTF_8));
-        RowEncoder.forJsonElements(table.getValue()).writeRows(output);
+        for (Iterator<ResultColumns> blocks = table.getValue().iterator(); blocks.hasNext(); ) {
+          RowEncoder.forJsonElements(blocks.next()).writeRows(output);
+          if (blocks.hasNext()) {
+            output.write(',');
+          }
+        }
         output.write(']');
       }
       output.write(new byte[] {'}', '\n'});

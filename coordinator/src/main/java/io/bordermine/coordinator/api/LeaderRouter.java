@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  */
 public record LeaderRouter(
     String localId, Map<String, URI> urlsById, Supplier<Optional<String>> leaderId) {
-  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 500;
 
   /** Returns a handler that runs {@code handler} on the leader, and redirects there elsewhere. */
   public Handler requireLeader(Handler handler) {
@@ -52,20 +52,22 @@ public record LeaderRouter(
   /** Returns false, and does not redirect, if {@code id} is local, unknown or has stopped. */
   boolean redirectToCoordinator(Context context, String id) {
     URI url = urlsById.get(id);
-    if (url == null || id.equals(localId) || isStopped(url)) {
+    if (url == null
+        || id.equals(localId)
+        || isStopped(url, leaderId.get().equals(Optional.of(id)))) {
       return false;
     }
     Requests.redirectRequest(context, url.toString());
     return true;
   }
 
-  private static boolean isStopped(URI url) {
+  private static boolean isStopped(URI url, boolean leading) {
     try (Socket socket = new Socket()) {
       socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), CONNECT_TIMEOUT_MILLIS);
       return false;
     } catch (IOException e) {
-      // After a timeout the client may still reach it.
-      return e instanceof ConnectException;
+      // After a timeout the client may still reach a leader. A former one has probably lost power.
+      return !leading || e instanceof ConnectException;
     }
   }
 }

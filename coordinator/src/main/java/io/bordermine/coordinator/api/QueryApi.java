@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.server.Access;
 import io.bordermine.server.Routes;
 import io.javalin.http.Handler;
@@ -23,6 +24,7 @@ public final class QueryApi implements AutoCloseable {
   private final Limits limits;
   private final MeterRegistry metrics;
   private final ResultStore results;
+  private final ResultWorkspace workspace;
   private final ScheduledExecutorService reclaimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("result-reclaimer").daemon().factory());
@@ -31,7 +33,7 @@ public final class QueryApi implements AutoCloseable {
    * Limits beyond which requests are refused.
    *
    * @param maxConcurrentRequests applies to each endpoint separately
-   * @param resultMemoryBytes for retained results
+   * @param resultMemoryBytes for retained results, outside the heap
    * @param workingMemoryBytes for replies that are being computed or sent
    * @param minDisclosedCount the lowest count that an analyst token is shown
    */
@@ -43,7 +45,7 @@ public final class QueryApi implements AutoCloseable {
       int minDisclosedCount) {
     public static final int DEFAULT_MIN_DISCLOSED_COUNT = 5;
 
-    /** Returns limits that leave half of the heap to the engine. */
+    /** Returns limits that leave three quarters of the heap to the engine. */
     public static Limits createDefault() {
       long heapBytes = Runtime.getRuntime().maxMemory();
       return new Limits(
@@ -70,25 +72,29 @@ public final class QueryApi implements AutoCloseable {
     this.router = router;
     this.limits = limits;
     this.metrics = metrics;
-    results = new ResultStore(spillDirectory, limits);
+    results = new ResultStore(spillDirectory, limits.resultMemoryBytes(), limits.resultRetention());
+    workspace = new ResultWorkspace(limits.workingMemoryBytes());
     metrics.gauge("bordermine.result.memory.bytes", results, ResultStore::getResidentBytes);
     var _ =
         reclaimer.scheduleWithFixedDelay(
-            results::reclaimMemory, 0, RECLAIM_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            () -> {
+              results.reclaimMemory();
+              workspace.evictUnused();
+            },
+            0,
+            RECLAIM_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   public void registerRoutes(Routes routes) {
     var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount());
-    var query =
-        new QueryEndpoint(
-            engine, results, disclosure, catalog::getCatalog, router.localId(), metrics);
-    var watch = new WatchEndpoint(engine, results, disclosure, catalog::getCatalog);
+    var services = new ApiServices(engine, results, workspace, disclosure, catalog::getCatalog);
+    var query = new QueryEndpoint(services, router.localId(), metrics);
+    var watch = new WatchEndpoint(services);
     var counts = new CountEndpoint(engine, disclosure);
     var status = new StatusEndpoint(engine, router);
     var console = new ConsoleEndpoints(router);
-    var stored =
-        new ResultEndpoints(
-            results, catalog::getCatalog, router, disclosure, limits.workingMemoryBytes());
+    var stored = new ResultEndpoints(services, router);
     routes.post(
         "/v1/queries",
         Access.ANALYST,
@@ -128,5 +134,6 @@ public final class QueryApi implements AutoCloseable {
   @Override
   public void close() {
     reclaimer.close();
+    results.close();
   }
 }

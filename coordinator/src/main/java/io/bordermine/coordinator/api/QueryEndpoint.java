@@ -2,16 +2,14 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
-import io.bordermine.core.Validation;
-import io.bordermine.core.analysis.FrequentItemsets;
-import io.bordermine.core.analysis.ItemCatalog;
-import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.TopKSearch;
-import io.bordermine.export.ResultColumns;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.server.LatencyTimers;
@@ -21,37 +19,25 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Serves {@code POST /v1/queries}. */
 final class QueryEndpoint {
-  private static final int DEFAULT_LIMIT = 1000;
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
   /** Few itemsets are this frequent in retail data, and dense data rarely exceeds the limit. */
   private static final double INITIAL_TOP_K_SUPPORT = 0.1;
 
-  private final QueryEngine engine;
-  private final ResultStore results;
-  private final DisclosurePolicy disclosurePolicy;
-  private final Supplier<ItemCatalog> catalog;
+  private final ApiServices services;
   private final String coordinatorId;
   private final MeterRegistry metrics;
   private final Timer firstAnswerTimer;
   private final Timer exactAnswerTimer;
 
-  QueryEndpoint(
-      QueryEngine engine,
-      ResultStore results,
-      DisclosurePolicy disclosurePolicy,
-      Supplier<ItemCatalog> catalog,
-      String coordinatorId,
-      MeterRegistry metrics) {
-    this.engine = engine;
-    this.results = results;
-    this.disclosurePolicy = disclosurePolicy;
-    this.catalog = catalog;
+  QueryEndpoint(ApiServices services, String coordinatorId, MeterRegistry metrics) {
+    this.services = services;
     this.coordinatorId = coordinatorId;
     this.metrics = metrics;
     firstAnswerTimer = createTimer("bordermine.query.first.answer", metrics);
@@ -65,15 +51,15 @@ final class QueryEndpoint {
   }
 
   void handleQuery(Context context) throws IOException, InterruptedException, ExecutionException {
-    RequestParameters parameters = RequestParameters.readBody(context);
-    Optional<Threshold> threshold = QueryParameters.readThreshold(parameters);
-    Execution execution = new Execution(context, parameters);
-    parameters.rejectUnknownNames();
+    var request =
+        QueryRequest.readParameters(RequestParameters.readBody(context), services.catalog().get());
+    Execution execution = new Execution(context, request);
     try {
-      results.checkCapacity();
-      if (threshold.isPresent()) {
-        disclosurePolicy.checkRequest(context, threshold.get(), execution.timeout);
-        execution.writeAnswer(execution.awaitExactAnswer(threshold.get(), execution.timeout));
+      services.results().checkCapacity(request.view());
+      if (request.threshold().isPresent()) {
+        Threshold threshold = request.threshold().get();
+        services.disclosure().checkRequest(context, threshold, request.timeout(), execution.stream);
+        execution.writeAnswer(execution.awaitLastAnswer(threshold));
       } else {
         execution.searchTopK();
       }
@@ -86,128 +72,129 @@ final class QueryEndpoint {
     }
   }
 
+  /** An answer without its snapshot, whose arrays a slow client would keep on the heap. */
+  private record StoredAnswer(
+      String resultId, Map<String, Object> fields, long minCount, long basketCount, boolean last) {}
+
   /** One query. */
   private final class Execution {
     private final long startNanos = System.nanoTime();
     private final ClientConnection connection;
     private final JsonLineStream stream;
-    private final ResultView view;
-    private final int limit;
-    private final Duration timeout;
-    private final AllowLag allowLag;
-    private final boolean exactOnly;
-    private final boolean includeNames;
+    private final QueryRequest request;
+    private final Disclosure disclosure;
     private boolean answered;
 
-    Execution(Context context, RequestParameters parameters) {
-      connection = new ClientConnection(context);
-      stream = new JsonLineStream(context);
-      int topK = parameters.getInt("topK", 1, ResultView.NO_TOP_K);
-      limit = parameters.getInt("limit", 0, DEFAULT_LIMIT);
-      timeout = QueryParameters.readTimeout(parameters);
-      allowLag = parameters.getEnum("allowLag", AllowLag.SLOW);
-      exactOnly = parameters.getBoolean("exactOnly");
-      includeNames = parameters.getBoolean("names");
-      ItemCatalog currentCatalog = catalog.get();
-      view =
-          new ResultView(
-              QueryParameters.readFilter(parameters, currentCatalog),
-              currentCatalog,
-              topK,
-              disclosurePolicy.getDisclosure(context));
+    Execution(Context context, QueryRequest request) {
+      this.request = request;
+      connection = ClientConnection.of(context);
+      stream = new JsonLineStream(context, request.heartbeats() ? HEARTBEAT_INTERVAL : null);
+      disclosure = services.disclosure().getDisclosure(context);
     }
 
     void searchTopK() {
-      if (view.topK() == ResultView.NO_TOP_K) {
-        throw Validation.createError("one of minSupport, minCount and topK is required");
-      }
-      if (view.filter().kind() == ItemsetKind.MAXIMAL) {
-        throw Validation.createError("kind 'maximal' requires minSupport or minCount");
-      }
-      long lowestMinCount = view.disclosure().minDisclosedCount();
-      TopKSearch.findCandidates(
-          view.topK(),
+      int topK = request.view().topK();
+      long lowestMinCount = disclosure.minDisclosedCount();
+      AtomicReference<StoredAnswer> lastAnswer = new AtomicReference<>();
+      TopKSearch.findMinCount(
+          topK,
           INITIAL_TOP_K_SUPPORT,
           lowestMinCount,
           threshold -> {
-            long remainingMillis = Math.max(1, timeout.minus(getElapsedTime()).toMillis());
-            Answer answer = awaitExactAnswer(threshold, Duration.ofMillis(remainingMillis));
+            StoredAnswer answer = awaitLastAnswer(threshold);
             if (answer.minCount() < lowestMinCount) {
-              answer =
-                  awaitExactAnswer(
-                      new Threshold.MinCount(lowestMinCount), Duration.ofMillis(remainingMillis));
+              answer = awaitLastAnswer(new Threshold.MinCount(lowestMinCount));
             }
-            ItemsetSelection matches = view.selectMatches(ResultStore.toItemsets(answer));
-            if (TopKSearch.isComplete(view.topK(), lowestMinCount, matches)) {
-              writeAnswer(answer);
+            lastAnswer.set(answer);
+            try (var lease = leaseResult(answer);
+                var session = services.workspace().openSession(connection)) {
+              return new TopKSearch.Attempt(
+                  answer.minCount(),
+                  session.analyzeResult(lease.getResult(), 0, ItemsetSelection::getRowCount));
             }
-            return matches;
           });
+      writeAnswer(Objects.requireNonNull(lastAnswer.get()));
     }
 
-    /** Streams the approximate answers that precede the exact one. */
-    Answer awaitExactAnswer(Threshold threshold, Duration remainingTime) {
+    /** Streams the approximate answers that precede the one that ends the query. */
+    StoredAnswer awaitLastAnswer(Threshold threshold) {
+      long remainingMillis = Math.max(1, request.timeout().minus(getElapsedTime()).toMillis());
+      QueryEngine.Query query =
+          request.toEngineQuery(
+              threshold,
+              request.threshold().isPresent()
+                  ? request.timeout()
+                  : Duration.ofMillis(remainingMillis));
       AnswerQueue answers = new AnswerQueue();
-      Cancellable query =
-          engine.submitQuery(
-              new QueryEngine.Query(threshold, allowLag, remainingTime, exactOnly), answers);
+      Cancellable running = services.engine().submitQuery(query, answers);
       try {
         while (true) {
-          Answer answer = answers.pollAnswer(connection);
-          if (answer != null && answer.isExact()) {
+          StoredAnswer answer = storeAnswer(query, answers.awaitAnswer(stream));
+          if (answer.last()) {
             return answer;
           }
-          // An older cut may have too few baskets for a support that the exact cut permits.
-          if (answer != null
-              && view.disclosure()
-                  .permitsThreshold(answer.minCount(), answer.cut().getBasketCount())
-              && (!answered || results.ensureCapacity())) {
+          // An older cut may have too few baskets for a support that the last cut permits.
+          if (disclosure.permitsThreshold(answer.minCount(), answer.basketCount())) {
             writeAnswer(answer);
           }
         }
       } finally {
-        query.cancel();
+        running.cancel();
       }
     }
 
-    void writeAnswer(Answer answer) {
-      view.disclosure().checkThreshold(answer.minCount(), answer.cut().getBasketCount());
-      var masked =
-          new FrequentItemsets(
-              view.disclosure().maskTable(answer.itemsets()),
-              answer.cut().getBasketCount(),
-              answer.minCount());
+    private StoredAnswer storeAnswer(QueryEngine.Query query, Answer answer) {
       String resultId = ResultEndpoints.createResultId(coordinatorId);
-      try (var lease = results.addResult(resultId, masked, view)) {
-        FrequentItemsets itemsets = lease.loadItemsets();
-        ItemsetSelection matches = view.selectMatches(itemsets);
-        ItemsetSelection listed = view.keepTop(matches);
-        Map<String, Object> line =
-            ReplyFields.createLine(answer.isExact() ? "exact" : "approximate");
-        line.put("resultId", resultId);
-        line.putAll(ReplyFields.describeAnswer(answer));
-        line.put("itemsetCount", listed.getRowCount());
-        if (!answer.isExact()) {
+      try (var session = services.workspace().openSession(connection)) {
+        services
+            .results()
+            .addAnswer(resultId, answer, request.view(), session.getExecutor())
+            .close();
+      }
+      return new StoredAnswer(
+          resultId,
+          ReplyFields.describeAnswer(answer),
+          answer.minCount(),
+          answer.basketCount(),
+          query.endsWith(answer));
+    }
+
+    private ResultStore.Lease leaseResult(StoredAnswer answer) {
+      ResultStore.Lease lease = services.results().findResult(answer.resultId());
+      if (lease == null) {
+        throw new BordermineException(
+            ErrorCode.UNAVAILABLE, "the result expired while the coordinator was paused");
+      }
+      return lease;
+    }
+
+    void writeAnswer(StoredAnswer answer) {
+      try (var lease = leaseResult(answer);
+          var session = services.workspace().openSession(connection)) {
+        Result result = lease.getResult().applyDisclosure(disclosure);
+        boolean exact = result.rows().exact();
+        ResultWorkspace.Page page = session.readPage(result, request.inlinePage());
+        Map<String, Object> line = ReplyFields.createLine(exact ? "exact" : "approximate");
+        line.put("resultId", answer.resultId());
+        line.putAll(answer.fields());
+        line.put("itemsetCount", page.matchCount());
+        if (!exact) {
           line.put(
               "unlistedUpperBound",
-              Math.max(
-                  view.disclosure().maskUpperBound(answer.unlistedUpperBound()),
-                  matches.getUpperBoundOutside(listed)));
+              Math.max(result.unlistedUpperBound(), page.omittedUpperBound()));
         }
-        ResultColumns page =
-            ResultColumns.ofItemsets(
-                listed.getPage(0, limit).toTable(),
-                itemsets.getBasketCount(),
-                includeNames ? view.catalog() : null);
-        stream.writeLine(line, Map.of("itemsets", page));
+        stream.writeLine(
+            line,
+            Map.of(
+                "itemsets", request.inlinePage().toColumns(page.blocks(), result.basketCount())));
+        if (!answered) {
+          firstAnswerTimer.record(getElapsedTime());
+        }
+        if (exact) {
+          exactAnswerTimer.record(getElapsedTime());
+        }
+        answered = true;
       }
-      if (!answered) {
-        firstAnswerTimer.record(getElapsedTime());
-      }
-      if (answer.isExact()) {
-        exactAnswerTimer.record(getElapsedTime());
-      }
-      answered = true;
     }
 
     private Duration getElapsedTime() {

@@ -24,6 +24,9 @@ final class ReplyFields {
     fields.put("minCount", answer.minCount());
     fields.put("laggingSites", answer.laggingSites());
     fields.put("unreachableSites", answer.unreachableSites());
+    if (!answer.isExact()) {
+      fields.put("converged", answer.converged());
+    }
     return fields;
   }
 

@@ -55,7 +55,7 @@ final class RequestParameters {
     if (!Requests.getQueryParameters(context).isEmpty()) {
       throw createError(context.path() + " takes its parameters in the JSON body, not in the URL");
     }
-    byte[] body = context.bodyInputStream().readNBytes(maxBytes + 1);
+    byte[] body = ClientConnection.of(context).readBytes(context.bodyInputStream(), maxBytes + 1);
     if (body.length > maxBytes) {
       throw new BordermineException(
           ErrorCode.LIMIT_EXCEEDED, "the request body exceeds the limit of " + maxBytes + " bytes");

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.results.Disclosure;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

@@ -30,7 +30,7 @@ record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
 
   void handleStatus(Context context) throws InterruptedException, ExecutionException {
     Requests.rejectQueryParameters(context);
-    EngineStatus status = new ClientConnection(context).awaitResult(engine.getStatus());
+    EngineStatus status = ClientConnection.of(context).awaitResult(engine.getStatus());
     Map<String, Object> reply = new LinkedHashMap<>(Map.of("coordinator", router.localId()));
     reply.put("coordinatorUrls", new TreeMap<>(router.urlsById()));
     reply.putAll(

@@ -115,14 +115,14 @@ final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
   }
 
   /** Starts a server with TLS and tokens. */
-  static ApiFixture startSecured(Path directory) throws Exception {
+  static ApiFixture startSecured(Path directory, QueryApi.Limits limits) throws Exception {
     var authority = CertificateAuthority.create(directory.resolve("authority"), "test");
     authority.issueCertificate(
         directory, "leader", "127.0.0.1", new NodeIdentity("coordinator", Set.of()));
     var fixture =
         new ApiFixture(
             directory.resolve("results"),
-            QueryApi.Limits.createDefault(),
+            limits,
             SOLE_LEADER,
             new Credentials(directory, "leader"));
     for (Token.Role role : List.of(Token.Role.ANALYST, Token.Role.ADMINISTRATOR)) {

@@ -5,13 +5,16 @@ import static io.bordermine.coordinator.api.ApiFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.runtime.security.Token;
 import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -22,17 +25,20 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
 class OverloadTest {
-  private static final int MEMORY_BYTES = 1 << 20;
+  private static final int MEMORY_BYTES = 1 << 17;
 
   @TempDir Path directory;
 
   private ApiFixture startServer(int maxConcurrentRequests, Duration retention) throws Exception {
     return new ApiFixture(
         directory.resolve("results"),
-        new QueryApi.Limits(maxConcurrentRequests, MEMORY_BYTES, 4L * MEMORY_BYTES, retention, 5));
+        new QueryApi.Limits(maxConcurrentRequests, MEMORY_BYTES, 32L * MEMORY_BYTES, retention, 5));
   }
 
   private static void assertOverloaded(HttpResponse<String> response) {
@@ -123,6 +129,64 @@ class OverloadTest {
           assertTrue(succeeded.get());
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "POST | /v1/queries | {'minCount': 1, 'limit': 1e9}",
+        "POST | /v1/queries | {'minCount': 1, 'limit': 1e9, 'maxLength': 2}",
+        "GET | RESULT | ``",
+        "GET | RESULT?maxLength=2 | ``"
+      })
+  void clientsThatStopReadingCauseNoRefusal(String method, String target, String body)
+      throws Exception {
+    try (ApiFixture api = startServer(1, Duration.ofMinutes(5))) {
+      String result = api.createResult(createAnswer(300_000, true));
+      try (Socket stalled = api.openSocket(method, target.replace("RESULT", result), body)) {
+        assertEquals(
+            "HTTP/1.1 200",
+            new String(stalled.getInputStream().readNBytes(12), StandardCharsets.UTF_8));
+        assertEquals(200, api.sendQuery().statusCode());
+        assertEquals(
+            "{\"items\":[\"i000007\"],\"count\":299993}\n",
+            api.sendGet(result + "?include=i000007").body());
+      }
+    }
+  }
+
+  @Test
+  void clientThatFillsTheLimitDoesNotExcludeAnother() throws Exception {
+    var limits = new QueryApi.Limits(16, MEMORY_BYTES, MEMORY_BYTES, Duration.ofMinutes(5), 1);
+    try (ApiFixture api = ApiFixture.startSecured(directory, limits)) {
+      api.onSubmit = listener -> listener.onAnswer(createAnswer(1, false));
+      List<Iterator<JsonNode>> streams = new ArrayList<>();
+      while (streams.size() < 16) {
+        streams.add(api.openStream("/v1/queries", "{'minCount': 1}"));
+      }
+      api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));
+      assertOverloaded(api.sendQuery());
+      api.role = Token.Role.ADMINISTRATOR;
+      assertEquals(200, api.sendQuery().statusCode());
+      assertTrue(streams.stream().allMatch(Iterator::hasNext));
+    }
+  }
+
+  @Test
+  void corruptSpillFileIsNeverServed() throws Exception {
+    try (ApiFixture api = startServer(8, Duration.ofMinutes(5))) {
+      String result = api.createResult(createAnswer(60_000, true));
+      waitUntil(() -> api.getResidentBytes() < MEMORY_BYTES);
+      try (Stream<Path> files = Files.list(directory.resolve("results"))) {
+        Path file = files.findAny().orElseThrow();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[100] ^= 1;
+        Files.write(file, bytes);
+      }
+      assertEquals(410, api.sendGet(result).statusCode());
     }
   }
 }

@@ -55,7 +55,8 @@ class QueryApiTest {
         """
         {'status': 'approximate', 'cut': {'site-000': 7}, 'cutAgeMs': null, 'basketCount': 1000000,
          'membership': {'version': 1, 'siteCount': 1, 'joinedVersions': {}}, 'minCount': 1,
-         'itemsetCount': 3, 'unlistedUpperBound': 0, 'laggingSites': [], 'unreachableSites': [],
+         'itemsetCount': 3, 'unlistedUpperBound': 0, 'converged': false,
+         'laggingSites': [], 'unreachableSites': [],
          'itemsets': [{'items': ['i000000'], 'lowerBound': 0, 'upperBound': 3, 'estimate': 3}]}
         """,
         ((ObjectNode) lines.next()).without("resultId"));

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.api;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.results.Disclosure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -35,7 +35,7 @@ class SmallCountsTest {
   @AutoClose private final ApiFixture api;
 
   SmallCountsTest(@TempDir Path directory) throws Exception {
-    api = ApiFixture.startSecured(directory);
+    api = ApiFixture.startSecured(directory, QueryApi.Limits.createDefault());
     api.onSubmit = listener -> listener.onAnswer(createExactAnswer(BASKET_COUNT));
   }
 

@@ -16,14 +16,25 @@ public final class FrequentItemsets {
   private final ItemsetTable table;
   private final long basketCount;
   private final long minCount;
+  private final long unlistedUpperBound;
   private final Map<ItemsetKind, BitSet> subsumedRowsByKind = new EnumMap<>(ItemsetKind.class);
   private int @Nullable [] subsetRows;
+  private @Nullable FrequentItemsets closure;
 
   /** An exact {@code table} must have every non-empty subset of each of its rows. */
   public FrequentItemsets(ItemsetTable table, long basketCount, long minCount) {
+    this(table, basketCount, minCount, basketCount);
+  }
+
+  /**
+   * No itemset outside an approximate {@code table} has a count above {@code unlistedUpperBound}.
+   */
+  public FrequentItemsets(
+      ItemsetTable table, long basketCount, long minCount, long unlistedUpperBound) {
     this.table = table;
     this.basketCount = basketCount;
     this.minCount = minCount;
+    this.unlistedUpperBound = unlistedUpperBound;
   }
 
   public ItemsetTable getTable() {
@@ -57,6 +68,22 @@ public final class FrequentItemsets {
       subsetRows = links;
     }
     return subsetRows;
+  }
+
+  /** Returns these rows, followed by any of their subsets that are not listed. */
+  synchronized FrequentItemsets getSubsetClosure() {
+    if (table.bounds() == null) {
+      return this;
+    }
+    if (closure == null) {
+      ItemsetTable closed =
+          SubsetClosure.addMissingSubsets(
+              table, getSubsetRows(), Math.min(basketCount, unlistedUpperBound));
+      closure = new FrequentItemsets(closed, basketCount, minCount, unlistedUpperBound);
+      closure.subsetRows = closed.getRowCount() == table.getRowCount() ? subsetRows : null;
+      SubsetClosure.tightenBounds(closed, closure.getSubsetRows(), basketCount);
+    }
+    return closure;
   }
 
   /** Returns the rows that a superset proves not to be of {@code kind}. */

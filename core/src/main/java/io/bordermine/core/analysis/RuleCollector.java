@@ -70,7 +70,7 @@ final class RuleCollector {
     return new RuleTable(
         selectRows(source, Rule::antecedentRow).toTable(),
         selectRows(source, Rule::consequentRow).toTable(),
-        selectRows(source, Rule::itemsetRow).toTable().counts(),
+        selectRows(source, Rule::itemsetRow).toTable().getIntervals(),
         source.getBasketCount());
   }
 

@@ -1,7 +1,6 @@
 package io.bordermine.core.analysis;
 
 import io.bordermine.core.ItemsetTable;
-import io.bordermine.core.Validation;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,6 +27,8 @@ public final class RuleGenerator {
   private final RuleQuery query;
   private final IntConsumer onProgress;
   private final ItemsetTable table;
+  private final long[] lower;
+  private final long[] upper;
   private final long basketCount;
   private final int[] subsetRows;
   private final Minimum[] minimums;
@@ -44,6 +45,8 @@ public final class RuleGenerator {
     this.query = query;
     this.onProgress = onProgress;
     table = source.getTable();
+    lower = table.getIntervals().lower();
+    upper = table.getIntervals().upper();
     basketCount = source.getBasketCount();
     subsetRows = source.getSubsetRows();
     minimums =
@@ -57,17 +60,14 @@ public final class RuleGenerator {
   }
 
   /**
-   * Returns the rules whose two sides together are one of the exact {@code itemsets}.
+   * Returns the rules whose two sides together are one of {@code itemsets}.
    *
    * @param onProgress receives the number of rules held every few milliseconds, and may throw to
    *     cancel
    */
   public static RuleTable generateRules(
       ItemsetSelection itemsets, RuleQuery query, IntConsumer onProgress) {
-    FrequentItemsets source = itemsets.getSource();
-    if (source.getTable().bounds() != null) {
-      throw Validation.createError("rules need an exact result, but this result is approximate");
-    }
+    FrequentItemsets source = itemsets.getSource().getSubsetClosure();
     RuleGenerator generator = new RuleGenerator(source, query, onProgress);
     // The highest lifts come last, with the lowest counts. A sample gives a cutoff from the start.
     generator.splitItemsets(itemsets, SAMPLE_STRIDE);
@@ -129,12 +129,18 @@ public final class RuleGenerator {
     if (++stepCount % STEPS_PER_PROGRESS_CALL == 0) {
       onProgress.accept(collector.getRuleCount());
     }
-    long count = table.counts()[row];
-    long antecedentCount = table.counts()[antecedentRow];
-    long consequentCount = table.counts()[consequentRow];
-    double value = query.sort().computeValue(count, antecedentCount, consequentCount, basketCount);
+    double value =
+        query
+            .sort()
+            .computeLowerBound(
+                lower[row],
+                upper[antecedentRow],
+                lower[consequentRow],
+                upper[consequentRow],
+                basketCount);
     double key = Double.isNaN(value) ? Double.NEGATIVE_INFINITY : value;
-    if (collector.isRejected(key) || !meetsMinimums(count, antecedentCount, consequentCount)) {
+    if (collector.isRejected(key)
+        || !meetsMinimums(upper[row], lower[antecedentRow], lower[consequentRow])) {
       return;
     }
     if (sharedLength == 0) {
@@ -163,8 +169,7 @@ public final class RuleGenerator {
   /** Assigning first the items whose removal raises a count most tightens the bound soonest. */
   private void sortPositions(int row) {
     for (int position = 0; position < getLength(row); position++) {
-      positionKeys[position] =
-          table.counts()[getSubsetRow(row, position)] * Integer.SIZE + position;
+      positionKeys[position] = upper[getSubsetRow(row, position)] * Integer.SIZE + position;
     }
     Arrays.sort(positionKeys, 0, getLength(row));
   }
@@ -176,14 +181,21 @@ public final class RuleGenerator {
   private boolean meetsMinimums(long count, long antecedent, long consequent) {
     for (Minimum minimum : minimums) {
       RuleMeasure measure = minimum.measure();
-      double value = measure.computeValue(count, antecedent, consequent, basketCount);
+      double value = measure.computeUpperBound(count, antecedent, consequent, basketCount);
       boolean needsExactComparison =
           Double.isFinite(value)
+              && antecedent > 0
+              && consequent > 0
               && Math.abs(value - minimum.rounded()) <= RELATIVE_TOLERANCE * Math.abs(value);
       boolean met =
           needsExactComparison
-              ? measure.isAtLeast(minimum.exact(), count, antecedent, consequent, basketCount)
-              : value >= minimum.rounded();
+              ? measure.isAtLeast(
+                  minimum.exact(),
+                  measure.selectBestCount(count, antecedent, consequent),
+                  antecedent,
+                  consequent,
+                  basketCount)
+              : value + RELATIVE_TOLERANCE * Math.abs(value) >= minimum.rounded();
       if (!met) {
         return false;
       }

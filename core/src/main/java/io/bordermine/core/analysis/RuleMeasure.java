@@ -35,6 +35,38 @@ public enum RuleMeasure {
     };
   }
 
+  /** Returns the highest value that the bounds permit, which is the value if they are exact. */
+  double computeUpperBound(long maxCount, long minAntecedent, long minConsequent, long baskets) {
+    // A measure is defined only if the sides that it divides by occur.
+    long antecedent = Math.max(1, minAntecedent);
+    long consequent = this == LIFT ? Math.max(1, minConsequent) : minConsequent;
+    return computeValue(
+        selectBestCount(maxCount, antecedent, consequent),
+        this == LEVERAGE ? minAntecedent : antecedent,
+        consequent,
+        baskets);
+  }
+
+  /** Returns the rule count above which a side must grow too, so that the measure does not. */
+  long selectBestCount(long maxCount, long antecedent, long consequent) {
+    return switch (this) {
+      case SUPPORT, LEVERAGE -> maxCount;
+      case CONFIDENCE, CONVICTION -> Math.min(maxCount, antecedent);
+      case LIFT -> Math.min(maxCount, Math.min(antecedent, consequent));
+    };
+  }
+
+  /** Returns the lowest value that the bounds permit, which is the value if they are exact. */
+  double computeLowerBound(
+      long minCount, long maxAntecedent, long minConsequent, long maxConsequent, long baskets) {
+    if (this == CONVICTION && minConsequent == baskets) {
+      return Double.NaN;
+    }
+    long antecedent = this == CONVICTION ? Math.max(1, maxAntecedent) : maxAntecedent;
+    double value = computeValue(minCount, antecedent, maxConsequent, baskets);
+    return Double.isNaN(value) ? 0 : value;
+  }
+
   /** Compares a finite measure with {@code minimum} in exact arithmetic. */
   boolean isAtLeast(
       BigDecimal minimum, long count, long antecedent, long consequent, long baskets) {

@@ -8,10 +8,11 @@ import java.util.Map;
 /**
  * A filtered, sorted page of association rules.
  *
- * @param minimums inclusive lower limits
+ * @param minimums inclusive lower limits, which an interval meets with its upper bound
  * @param antecedent items that the antecedent must contain
  * @param consequent items that the consequent must contain
- * @param sort rules are ordered by this measure, then by count, both descending
+ * @param sort rules are ordered by this measure, then by count, both descending; intervals by their
+ *     lower bound
  */
 public record RuleQuery(
     Map<RuleMeasure, BigDecimal> minimums,

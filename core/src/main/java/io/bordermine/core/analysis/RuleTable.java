@@ -5,16 +5,37 @@ import io.bordermine.core.ItemsetTable;
 /**
  * Association rules in columnar form: rule {@code r} is row {@code r} of each component.
  *
- * @param counts the number of baskets that contain both sides
+ * @param counts bounds on the number of baskets that contain both sides
  */
 public record RuleTable(
-    ItemsetTable antecedents, ItemsetTable consequents, long[] counts, long basketCount) {
+    ItemsetTable antecedents,
+    ItemsetTable consequents,
+    ItemsetTable.Bounds counts,
+    long basketCount) {
+
   public int getRowCount() {
-    return counts.length;
+    return antecedents.getRowCount();
   }
 
-  public double computeMeasure(RuleMeasure measure, int row) {
-    return measure.computeValue(
-        counts[row], antecedents.counts()[row], consequents.counts()[row], basketCount);
+  /** Returns whether each lower bound is the exact value. */
+  public boolean isExact() {
+    return antecedents.bounds() == null;
+  }
+
+  public double computeLowerBound(RuleMeasure measure, int row) {
+    return measure.computeLowerBound(
+        counts.lower()[row],
+        antecedents.getIntervals().upper()[row],
+        consequents.getIntervals().lower()[row],
+        consequents.getIntervals().upper()[row],
+        basketCount);
+  }
+
+  public double computeUpperBound(RuleMeasure measure, int row) {
+    return measure.computeUpperBound(
+        counts.upper()[row],
+        antecedents.getIntervals().lower()[row],
+        consequents.getIntervals().lower()[row],
+        basketCount);
   }
 }

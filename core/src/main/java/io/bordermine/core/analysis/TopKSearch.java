@@ -4,6 +4,8 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import java.math.BigDecimal;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +22,12 @@ public final class TopKSearch {
 
   private TopKSearch() {}
 
+  /** The number of itemsets that match at a threshold. */
+  public record Attempt(long minCount, int matchCount) {}
+
   /**
-   * Returns the first selection of {@code miner} that {@link #isComplete is complete}. Its {@link
-   * ItemsetSelection#keepTop} is the answer.
+   * Returns the first selection of {@code miner} that includes the {@code topK} highest counts. Its
+   * {@link ItemsetSelection#keepTop} is the answer.
    *
    * @param initialSupport the first threshold to try
    * @param miner returns the exact matching itemsets at a threshold, or fails with {@code
@@ -30,55 +35,55 @@ public final class TopKSearch {
    */
   public static ItemsetSelection findCandidates(
       int topK, double initialSupport, Function<Threshold, ItemsetSelection> miner) {
-    return findCandidates(topK, initialSupport, 1, miner);
+    AtomicReference<ItemsetSelection> lastMatches = new AtomicReference<>();
+    findMinCount(
+        topK,
+        initialSupport,
+        1,
+        threshold -> {
+          ItemsetSelection matches = miner.apply(threshold);
+          lastMatches.set(matches);
+          return new Attempt(matches.getSource().getMinCount(), matches.getRowCount());
+        });
+    return Objects.requireNonNull(lastMatches.get());
   }
 
-  /** Searches no lower than {@code lowestMinCount}, where fewer than {@code topK} may match. */
-  public static ItemsetSelection findCandidates(
-      int topK,
-      double initialSupport,
-      long lowestMinCount,
-      Function<Threshold, ItemsetSelection> miner) {
-    ItemsetSelection matches = mineAtOrAbove(initialSupport, miner);
+  /**
+   * Returns the count of the last successful attempt of {@code miner}, at which {@code topK}
+   * itemsets match unless it is {@code lowestMinCount}.
+   */
+  public static long findMinCount(
+      int topK, double initialSupport, long lowestMinCount, Function<Threshold, Attempt> miner) {
+    Attempt matches = mineAtOrAbove(initialSupport, miner);
     long tooLargeMinCount = 0;
-    while (!isComplete(topK, lowestMinCount, matches)) {
-      long minCount = matches.getSource().getMinCount();
+    while (matches.matchCount() < topK && matches.minCount() > lowestMinCount) {
+      long minCount = matches.minCount();
       if (minCount - tooLargeMinCount <= Math.max(1, minCount / BISECTION_PRECISION)) {
         throw new BordermineException(
             ErrorCode.RESULT_TOO_LARGE,
             ("topK is %d, but only %d itemsets match at minCount %d, and the frequent itemsets at"
                     + " minCount %d exceed the result size limit")
-                .formatted(topK, matches.getRowCount(), minCount, tooLargeMinCount));
+                .formatted(topK, matches.matchCount(), minCount, tooLargeMinCount));
       }
-      double step = Math.pow((double) topK / matches.getRowCount(), 1 / GROWTH_EXPONENT);
+      double step = Math.pow((double) topK / matches.matchCount(), 1 / GROWTH_EXPONENT);
       long next =
           Math.max(lowestMinCount, (long) (minCount / Math.clamp(step, MIN_STEP, MAX_STEP)));
       if (tooLargeMinCount > 0) {
         next = Math.max(next, (tooLargeMinCount + minCount) / 2);
       }
-      ItemsetSelection lower = tryMining(new Threshold.MinCount(next), miner);
+      Attempt lower = tryMining(new Threshold.MinCount(next), miner);
       if (lower == null) {
         tooLargeMinCount = next;
       } else {
         matches = lower;
       }
     }
-    return matches;
+    return matches.minCount();
   }
 
-  /**
-   * Returns whether exact {@code matches} include the {@code topK} highest down to {@code
-   * lowestMinCount}.
-   */
-  public static boolean isComplete(int topK, long lowestMinCount, ItemsetSelection matches) {
-    return matches.getRowCount() >= topK || matches.getSource().getMinCount() <= lowestMinCount;
-  }
-
-  private static ItemsetSelection mineAtOrAbove(
-      double initialSupport, Function<Threshold, ItemsetSelection> miner) {
+  private static Attempt mineAtOrAbove(double initialSupport, Function<Threshold, Attempt> miner) {
     for (double support = initialSupport; support < 1; support *= MAX_STEP) {
-      ItemsetSelection matches =
-          tryMining(new Threshold.MinSupport(BigDecimal.valueOf(support)), miner);
+      Attempt matches = tryMining(new Threshold.MinSupport(BigDecimal.valueOf(support)), miner);
       if (matches != null) {
         return matches;
       }
@@ -86,8 +91,8 @@ public final class TopKSearch {
     return miner.apply(new Threshold.MinSupport(BigDecimal.ONE));
   }
 
-  private static @Nullable ItemsetSelection tryMining(
-      Threshold threshold, Function<Threshold, ItemsetSelection> miner) {
+  private static @Nullable Attempt tryMining(
+      Threshold threshold, Function<Threshold, Attempt> miner) {
     try {
       return miner.apply(threshold);
     } catch (BordermineException e) {

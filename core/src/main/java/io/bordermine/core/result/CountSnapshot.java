@@ -1,22 +1,27 @@
 package io.bordermine.core.result;
 
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.WeakCache;
 import io.bordermine.core.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * The counts of all itemsets of a plan at one cut. Answers that hold the same instance share their
  * sorted, stored and encoded rows, whatever their thresholds. Immutable and thread-safe.
  */
 public final class CountSnapshot {
+  private static final WeakCache<Plan, ItemOrder> ITEM_ORDERS =
+      new WeakCache<>(CountSnapshot::sortItems);
+
   private final Plan plan;
   private final long[] estimates;
   private final long[] lowerBounds;
   private final long[] upperBounds;
-  private @Nullable ItemOrder itemOrder;
+  private final boolean hasBounds;
 
   /** The plan's item names in result order, and the index there of each item id of the plan. */
   private record ItemOrder(String[] names, int[] ranks) {}
@@ -25,16 +30,22 @@ public final class CountSnapshot {
    * Takes arrays by plan index, which must not be modified afterwards and may be one instance. An
    * itemset with a negative estimate is never listed.
    */
+  @SuppressWarnings("ReferenceEquality") // Comparing the contents would take a pass over the plan.
   public CountSnapshot(Plan plan, long[] estimates, long[] lowerBounds, long[] upperBounds) {
     this.plan = plan;
     this.estimates = estimates;
     this.lowerBounds = lowerBounds;
     this.upperBounds = upperBounds;
+    hasBounds = lowerBounds != estimates || upperBounds != estimates;
   }
 
   /** Creates a snapshot in which every interval has width 0. */
   public CountSnapshot(Plan plan, long[] counts) {
     this(plan, counts, counts, counts);
+  }
+
+  public long getEstimate(int planIndex) {
+    return estimates[planIndex];
   }
 
   /** Returns the number of itemsets with an estimate in the inclusive range. */
@@ -71,48 +82,92 @@ public final class CountSnapshot {
 
   /** Returns the {@link ItemsetTable#itemNames} of every table of this snapshot. */
   public String[] getItemNames() {
-    return getItemOrder().names();
+    return ITEM_ORDERS.getValue(plan).names();
   }
 
-  /** Returns a table with one row for each of the plan {@code indexes}. */
+  /**
+   * Returns a table with one row for each of the plan {@code indexes}. It has no bounds if they are
+   * the estimates' array.
+   */
   public ItemsetTable createTable(int[] indexes, boolean withBounds) {
-    ItemOrder order = getItemOrder();
+    ItemOrder order = ITEM_ORDERS.getValue(plan);
     int[] ranks = order.ranks();
-    // The loads of this loop are independent, so their cache misses overlap.
-    int[] parents = new int[indexes.length];
-    int[] lastItems = new int[indexes.length];
-    for (int row = 0; row < indexes.length; row++) {
-      parents[row] = plan.getParent(indexes[row]);
-      lastItems[row] = plan.getItem(indexes[row]);
-    }
+    // Ascending all paths level by level makes the loads independent, so their cache misses
+    // overlap.
+    List<int[]> levels = new ArrayList<>();
     int[] offsets = new int[indexes.length + 1];
-    int[] items = new int[4 * indexes.length];
-    int end = 0;
+    int[] nodes = indexes.clone();
+    int[] openRows = IntStream.range(0, indexes.length).toArray();
+    for (int openCount = indexes.length; openCount > 0; ) {
+      levels.add(ascendLevel(nodes, openCount, ranks));
+      openCount = removeEndedPaths(nodes, openRows, openCount, levels.size(), offsets);
+    }
     for (int row = 0; row < indexes.length; row++) {
-      int start = end;
-      items = IntArrays.grow(items, end + 1);
-      items[end++] = ranks[lastItems[row]];
-      for (int index = parents[row]; index != Plan.ROOT; index = plan.getParent(index)) {
-        items = IntArrays.grow(items, end + 1);
-        int largest = ranks[plan.getItem(index)];
-        for (int position = start; position < end; position++) {
-          int item = items[position];
-          items[position] = Math.min(largest, item);
-          largest = Math.max(largest, item);
-        }
-        items[end++] = largest;
-      }
-      offsets[row + 1] = end;
+      offsets[row + 1] += offsets[row];
     }
     return new ItemsetTable(
         order.names(),
         offsets,
-        Arrays.copyOf(items, end),
+        mergeLevels(levels, offsets),
         gatherValues(estimates, indexes),
-        withBounds
+        withBounds && hasBounds
             ? new ItemsetTable.Bounds(
                 gatherValues(lowerBounds, indexes), gatherValues(upperBounds, indexes))
             : null);
+  }
+
+  /** Replaces each node by its parent, and returns the ranks of the nodes' items. */
+  private int[] ascendLevel(int[] nodes, int count, int[] ranks) {
+    int[] level = new int[count];
+    for (int path = 0; path < count; path++) {
+      level[path] = ranks[plan.getItem(nodes[path])];
+      nodes[path] = plan.getParent(nodes[path]);
+    }
+    return level;
+  }
+
+  /**
+   * Writes {@code length} after each open row's offset, and returns the number of paths below the
+   * root.
+   */
+  private static int removeEndedPaths(
+      int[] nodes, int[] openRows, int count, int length, int[] offsets) {
+    int openCount = 0;
+    for (int path = 0; path < count; path++) {
+      offsets[openRows[path] + 1] = length;
+      nodes[openCount] = nodes[path];
+      openRows[openCount] = openRows[path];
+      openCount += Integer.signum(nodes[path]);
+    }
+    return openCount;
+  }
+
+  /**
+   * Inserts each level's items into their rows in ascending order, without a branch on the data.
+   */
+  private static int[] mergeLevels(List<int[]> levels, int[] offsets) {
+    int[] items = new int[offsets[offsets.length - 1]];
+    int[] openRows = IntStream.range(0, offsets.length - 1).toArray();
+    for (int depth = 0; depth < levels.size(); depth++) {
+      int[] level = levels.get(depth);
+      for (int path = 0, openCount = 0; path < level.length; path++) {
+        int row = openRows[path];
+        insertItem(items, offsets[row], depth, level[path]);
+        openRows[openCount] = row;
+        openCount += Integer.signum(offsets[row + 1] - offsets[row] - depth - 1);
+      }
+    }
+    return items;
+  }
+
+  private static void insertItem(int[] items, int start, int length, int item) {
+    int largest = item;
+    for (int index = start; index < start + length; index++) {
+      int other = items[index];
+      items[index] = Math.min(largest, other);
+      largest = Math.max(largest, other);
+    }
+    items[start + length] = largest;
   }
 
   private static long[] gatherValues(long[] values, int[] indexes) {
@@ -123,23 +178,20 @@ public final class CountSnapshot {
     return gathered;
   }
 
-  private synchronized ItemOrder getItemOrder() {
-    if (itemOrder == null) {
-      List<String> planNames = plan.getItemNames();
-      int[] ids = new int[planNames.size()];
-      Arrays.setAll(ids, id -> id);
-      IntArrays.mergeSort(
-          ids,
-          (first, second) ->
-              ItemsetTable.ITEM_ORDER.compare(planNames.get(first), planNames.get(second)));
-      String[] names = new String[ids.length];
-      int[] ranks = new int[ids.length];
-      for (int rank = 0; rank < ids.length; rank++) {
-        names[rank] = planNames.get(ids[rank]);
-        ranks[ids[rank]] = rank;
-      }
-      itemOrder = new ItemOrder(names, ranks);
+  private static ItemOrder sortItems(Plan plan) {
+    List<String> planNames = plan.getItemNames();
+    int[] ids = new int[planNames.size()];
+    Arrays.setAll(ids, id -> id);
+    IntArrays.mergeSort(
+        ids,
+        (first, second) ->
+            ItemsetTable.ITEM_ORDER.compare(planNames.get(first), planNames.get(second)));
+    String[] names = new String[ids.length];
+    int[] ranks = new int[ids.length];
+    for (int rank = 0; rank < ids.length; rank++) {
+      names[rank] = planNames.get(ids[rank]);
+      ranks[ids[rank]] = rank;
     }
-    return itemOrder;
+    return new ItemOrder(names, ranks);
   }
 }

@@ -3,17 +3,22 @@ package io.bordermine.core.analysis;
 import static io.bordermine.core.analysis.RandomBaskets.toItems;
 import static io.bordermine.core.analysis.RandomBaskets.toMasks;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -97,10 +102,10 @@ class RuleGeneratorTest {
     for (int row = 0; row < rules.size(); row++) {
       for (RuleMeasure measure : RuleMeasure.values()) {
         long[] fraction = rules.get(row).computeFraction(measure, baskets);
-        assertEquals((double) fraction[0] / fraction[1], table.computeMeasure(measure, row));
+        assertEquals((double) fraction[0] / fraction[1], table.computeLowerBound(measure, row));
       }
-      double key = table.computeMeasure(sort, row);
-      assertTrue(row == 0 || Double.isNaN(key) || table.computeMeasure(sort, row - 1) >= key);
+      double key = table.computeLowerBound(sort, row);
+      assertTrue(row == 0 || Double.isNaN(key) || table.computeLowerBound(sort, row - 1) >= key);
     }
     assertEquals(rules.stream().skip(5).limit(20).toList(), toRules(generatePage.apply(5, 20)));
   }
@@ -124,6 +129,112 @@ class RuleGeneratorTest {
     assertEquals(0, generatePairRules(RuleMeasure.LIFT, "1.0000000000000000002").getRowCount());
     assertEquals(
         1 / (4.5e9 * 4.5e9),
-        generatePairRules(RuleMeasure.LEVERAGE, "0").computeMeasure(RuleMeasure.LEVERAGE, 0));
+        generatePairRules(RuleMeasure.LEVERAGE, "0").computeLowerBound(RuleMeasure.LEVERAGE, 0));
+  }
+
+  /** Lists some of the itemsets, each with a random interval around its count. */
+  private static FrequentItemsets createApproximation(
+      RandomBaskets baskets, long minCount, Random random) {
+    ItemsetTable all = baskets.mineItemsets(0).getTable();
+    int omissionPercent = 10 * random.nextInt(4);
+    int[] rows =
+        IntStream.range(0, all.getRowCount())
+            .filter(_ -> random.nextInt(100) >= omissionPercent)
+            .toArray();
+    long unlistedUpperBound =
+        IntStream.range(0, all.getRowCount())
+            .filter(row -> Arrays.binarySearch(rows, row) < 0)
+            .mapToLong(row -> all.counts()[row])
+            .max()
+            .orElse(0);
+    ItemsetTable listed = ItemsetSelection.gatherRows(all, rows);
+    int widthLimit = 1 + random.nextInt(5);
+    var bounds =
+        new ItemsetTable.Bounds(
+            Arrays.stream(listed.counts())
+                .map(count -> Math.max(0, count - random.nextInt(widthLimit)))
+                .toArray(),
+            Arrays.stream(listed.counts())
+                .map(count -> count + random.nextInt(widthLimit))
+                .toArray());
+    return new FrequentItemsets(
+        new ItemsetTable(
+            listed.itemNames(), listed.offsets(), listed.items(), listed.counts(), bounds),
+        baskets.baskets().length,
+        minCount,
+        unlistedUpperBound);
+  }
+
+  @Property(tries = 300, seed = "2")
+  void intervalsHoldAndNoMatchingRuleIsDropped(
+      @ForAll Random random,
+      @ForAll RuleMeasure filtered,
+      @ForAll RuleMeasure sort,
+      @ForAll ItemsetKind kind) {
+    RandomBaskets baskets = RandomBaskets.generate(random);
+    long minCount = 1L + random.nextInt(3);
+    ItemsetSelection listed = createApproximation(baskets, minCount, random).selectAll();
+    ItemsetFilter filter = ItemsetFilter.ofKind(kind);
+    var minimums = Map.of(filtered, BigDecimal.valueOf(random.nextInt(11), 1));
+    BiFunction<ItemsetSelection, Integer, RuleTable> generateRules =
+        (itemsets, limit) ->
+            RuleGenerator.generateRules(
+                itemsets.filter(filter, ItemCatalog.EMPTY),
+                new RuleQuery(minimums, List.of(), List.of(), UNLIMITED, UNLIMITED, sort, 0, limit),
+                _ -> {});
+
+    RuleTable table = generateRules.apply(listed, UNLIMITED);
+
+    List<Rule> rules = toRules(table);
+    Set<Integer> listedItemsets = Set.copyOf(toMasks(listed.toTable()));
+    List<Rule> expected =
+        toRules(generateRules.apply(baskets.mineItemsets(minCount).selectAll(), UNLIMITED));
+    expected.removeIf(rule -> !listedItemsets.contains(rule.antecedent() | rule.consequent()));
+    assertTrue(new HashSet<>(rules).containsAll(expected));
+    for (int row = 0; row < rules.size(); row++) {
+      Rule rule = rules.get(row);
+      assertContains(
+          table.counts(), row, baskets.countItemset(rule.antecedent() | rule.consequent()));
+      assertContains(
+          table.antecedents().getIntervals(), row, baskets.countItemset(rule.antecedent()));
+      assertContains(
+          table.consequents().getIntervals(), row, baskets.countItemset(rule.consequent()));
+      for (RuleMeasure measure : RuleMeasure.values()) {
+        long[] fraction = rule.computeFraction(measure, baskets);
+        double value = (double) fraction[0] / fraction[1];
+        assertTrue(
+            Double.isNaN(value)
+                || (table.computeLowerBound(measure, row) <= value
+                    && value <= table.computeUpperBound(measure, row)),
+            () -> measure + " of " + rule + " is " + value);
+      }
+      double key = table.computeLowerBound(sort, row);
+      assertTrue(row == 0 || Double.isNaN(key) || table.computeLowerBound(sort, row - 1) >= key);
+    }
+    assertEquals(rules.stream().limit(10).toList(), toRules(generateRules.apply(listed, 10)));
+  }
+
+  private static void assertContains(ItemsetTable.Bounds bounds, int row, long count) {
+    assertTrue(bounds.lower()[row] <= count && count <= bounds.upper()[row]);
+  }
+
+  @Test
+  void refusesRulesOfALongItemsetWithoutItsSubsets() {
+    var table =
+        new ItemsetTable(
+            IntStream.range(10, 50).mapToObj(Integer::toString).toArray(String[]::new),
+            new int[] {0, 40},
+            IntStream.range(0, 40).toArray(),
+            new long[] {1},
+            new ItemsetTable.Bounds(new long[] {0}, new long[] {2}));
+    var query = new RuleQuery(Map.of(), List.of(), List.of(), 1, 1, RuleMeasure.LIFT, 0, 1);
+    assertEquals(
+        ErrorCode.RESULT_TOO_LARGE,
+        assertThrows(
+                BordermineException.class,
+                () ->
+                    RuleGenerator.generateRules(
+                        new FrequentItemsets(table, 9, 1).selectAll(), query, _ -> {}))
+            .getCode());
   }
 }

@@ -1,4 +1,4 @@
-package io.bordermine.coordinator.api;
+package io.bordermine.coordinator.results;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -9,11 +9,11 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 
 /** What one client may see: no count or bound below {@code minDisclosedCount}. */
-record Disclosure(long minDisclosedCount) {
-  static final Disclosure UNRESTRICTED = new Disclosure(1);
+public record Disclosure(long minDisclosedCount) {
+  public static final Disclosure UNRESTRICTED = new Disclosure(1);
 
   /** A window without baskets has nothing to disclose. */
-  boolean permitsThreshold(long minCount, long basketCount) {
+  public boolean permitsThreshold(long minCount, long basketCount) {
     return minCount >= minDisclosedCount || basketCount == 0;
   }
 
@@ -21,7 +21,7 @@ record Disclosure(long minDisclosedCount) {
    * Fails with {@code PERMISSION_DENIED} unless the threshold {@link #permitsThreshold is
    * permitted}.
    */
-  void checkThreshold(long minCount, long basketCount) {
+  public void checkThreshold(long minCount, long basketCount) {
     if (!permitsThreshold(minCount, basketCount)) {
       BigDecimal percent =
           BigDecimal.valueOf(100 * minDisclosedCount)
@@ -34,21 +34,9 @@ record Disclosure(long minDisclosedCount) {
     }
   }
 
-  void checkMinCount(long minCount) {
+  public void checkMinCount(long minCount) {
     if (minCount < minDisclosedCount) {
       throw createDenial(minCount, "");
-    }
-  }
-
-  /**
-   * Fails if a result that was created under {@code owner} may hold a count that must be masked.
-   */
-  void checkResult(long minCount, boolean exact, Disclosure owner) {
-    if (owner.minDisclosedCount < minDisclosedCount && (!exact || minCount < minDisclosedCount)) {
-      throw new BordermineException(
-          ErrorCode.PERMISSION_DENIED,
-          "this result of an administrator may have counts below minDisclosedCount %d; repeat the query"
-              .formatted(minDisclosedCount));
     }
   }
 
@@ -59,16 +47,16 @@ record Disclosure(long minDisclosedCount) {
             .formatted(minCount, minDisclosedCount, supportHint));
   }
 
-  long maskLowerBound(long bound) {
+  public long maskLowerBound(long bound) {
     return bound < minDisclosedCount ? 0 : bound;
   }
 
-  long maskUpperBound(long bound) {
+  public long maskUpperBound(long bound) {
     return Math.max(bound, minDisclosedCount - 1);
   }
 
   /** Widens the small bounds of an approximate table. The order of its estimates is kept. */
-  ItemsetTable maskTable(ItemsetTable table) {
+  public ItemsetTable maskTable(ItemsetTable table) {
     ItemsetTable.Bounds bounds = table.bounds();
     if (bounds == null || equals(UNRESTRICTED)) {
       return table;

@@ -1,0 +1,25 @@
+package io.bordermine.cli.client;
+
+import io.bordermine.core.Validation;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The time allowed for a query or a count. */
+final class TimeoutOption {
+  @Option(
+      names = "--timeout-seconds",
+      paramLabel = "N",
+      description = "Time allowed for the answer. Default: 300.")
+  private @Nullable Double timeoutSeconds;
+
+  Map<String, Object> toFields() {
+    if (timeoutSeconds == null) {
+      return Map.of();
+    }
+    Validation.checkArgument(
+        timeoutSeconds >= 0.001,
+        "--timeout-seconds must be at least 0.001, but is " + timeoutSeconds);
+    return Map.of("timeoutMs", Math.round(1000 * timeoutSeconds));
+  }
+}

@@ -1,0 +1,73 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.results.ResultView;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetKind;
+import io.bordermine.export.OutputFormat;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * The body of {@code POST /v1/queries}.
+ *
+ * @param threshold absent in a search for the view's {@code topK}
+ * @param inlinePage the itemsets inside each answer
+ */
+record QueryRequest(
+    Optional<Threshold> threshold,
+    ResultView view,
+    PageRequest inlinePage,
+    Duration timeout,
+    QueryEngine.AllowLag allowLag,
+    boolean exactOnly,
+    boolean stopWhenConverged,
+    boolean heartbeats) {
+  private static final int DEFAULT_LIMIT = 1000;
+
+  static QueryRequest readParameters(RequestParameters parameters, ItemCatalog catalog) {
+    var request =
+        new QueryRequest(
+            QueryParameters.readThreshold(parameters),
+            new ResultView(
+                QueryParameters.readFilter(parameters, catalog),
+                catalog,
+                parameters.getInt("topK", 1, ResultView.NO_TOP_K)),
+            new PageRequest(
+                OutputFormat.NDJSON,
+                0,
+                parameters.getInt("limit", 0, DEFAULT_LIMIT),
+                parameters.getBoolean("names"),
+                ItemsetFilter.NONE,
+                catalog),
+            QueryParameters.readTimeout(parameters),
+            parameters.getEnum("allowLag", QueryEngine.AllowLag.SLOW),
+            parameters.getBoolean("exactOnly"),
+            parameters.getBoolean("stopWhenConverged"),
+            parameters.getBoolean("heartbeats"));
+    parameters.rejectUnknownNames();
+    if (request.threshold.isEmpty()) {
+      Validation.checkArgument(
+          request.view.topK() != ResultView.NO_TOP_K,
+          "one of minSupport, minCount and topK is required");
+      Validation.checkArgument(
+          request.view.filter().kind() != ItemsetKind.MAXIMAL,
+          "kind 'maximal' requires minSupport or minCount");
+    }
+    return request;
+  }
+
+  QueryEngine.Query toEngineQuery(Threshold engineThreshold, Duration remainingTime) {
+    return new QueryEngine.Query(
+        engineThreshold,
+        allowLag,
+        remainingTime,
+        exactOnly,
+        stopWhenConverged,
+        QueryEngine.Scope.ALL,
+        QueryEngine.Restriction.NONE);
+  }
+}

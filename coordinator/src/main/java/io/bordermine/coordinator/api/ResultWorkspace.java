@@ -1,0 +1,206 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.results.FutureCache;
+import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.ResultRows;
+import io.bordermine.coordinator.results.ResultView;
+import io.bordermine.coordinator.results.ZstdNdjsonWriter;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.FrequentItemsets;
+import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.RuleGenerator;
+import io.bordermine.core.analysis.RuleQuery;
+import io.bordermine.core.analysis.RuleTable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/** The cores and the heap memory with which requests store, filter and encode results. */
+final class ResultWorkspace {
+  /** Estimates of heap memory. A table that is analyzed also has an index and subset links. */
+  private static final long BYTES_PER_ANALYZED_ROW = 80;
+
+  private static final long BYTES_PER_ROW = 32;
+  private static final long BYTES_PER_RULE = 128;
+
+  /** A row group and the encoders' pages. */
+  private static final long MAX_PARQUET_BUFFER_BYTES = 32 << 20;
+
+  /**
+   * Frames are useful only while their cut is current, and tables while an analyst explores them.
+   */
+  private static final Duration FRAME_IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration TABLE_IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+  private final ResourceLimit tableMemory;
+  private final ResourceLimit ruleMemory;
+  private final FutureCache<Result, FrequentItemsets> tables;
+  private final ZstdNdjsonWriter zstdWriter;
+  private final FairScheduler blockScheduler;
+  private final FairScheduler analysisScheduler;
+
+  /** Uses {@code memoryBytes} at most, including the reserves of the limits. */
+  ResultWorkspace(long memoryBytes) {
+    tableMemory = new ResourceLimit(memoryBytes / 10 * 4, "bytes for filtered itemsets");
+    ruleMemory = new ResourceLimit(memoryBytes / 10 * 3, "bytes for rules");
+    tables =
+        new FutureCache<>(
+            memoryBytes / 12,
+            itemsets ->
+                estimateBytes(
+                    itemsets.getTable().getRowCount(),
+                    itemsets.getTable().bounds() == null,
+                    BYTES_PER_ANALYZED_ROW));
+    zstdWriter = new ZstdNdjsonWriter(memoryBytes / 24);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    Executor threads =
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("result-", 0).daemon().factory());
+    // The engine's event loop and consensus keep a core.
+    blockScheduler = new FairScheduler(Math.max(2, coreCount - 1), threads);
+    analysisScheduler = new FairScheduler(Math.max(1, coreCount / 2), threads);
+  }
+
+  private static long estimateBytes(int rowCount, boolean exact, long bytesPerRow) {
+    // The constant covers the objects around an empty table.
+    return (rowCount + 16L) * (exact ? 1 : 2) * bytesPerRow;
+  }
+
+  void evictUnused() {
+    zstdWriter.evictUnused(FRAME_IDLE_TIMEOUT);
+    tables.evictUnused(TABLE_IDLE_TIMEOUT);
+  }
+
+  Session openSession(ClientConnection connection) {
+    return new Session(connection);
+  }
+
+  /**
+   * Some of the itemsets that match a request.
+   *
+   * @param omittedUpperBound no listed match beyond {@code topK} has a higher count
+   * @param blocks at least one table
+   */
+  record Page(int matchCount, long omittedUpperBound, Iterable<ItemsetTable> blocks) {}
+
+  /** The work for one reply. What it returns is accounted for until it is closed. */
+  final class Session implements AutoCloseable {
+    private final ClientConnection connection;
+    private final ResourceLimit.Reservation tableBytes;
+    private final ResourceLimit.Reservation ruleBytes;
+
+    private Session(ClientConnection connection) {
+      this.connection = connection;
+      tableBytes = tableMemory.createReservation(connection);
+      ruleBytes = ruleMemory.createReservation(connection);
+    }
+
+    Executor getExecutor() {
+      return blockScheduler.getExecutor(connection.getClientId());
+    }
+
+    void writeZstdNdjson(ResultRows rows, OutputStream output) throws IOException {
+      zstdWriter.writeRows(rows, getExecutor(), output);
+    }
+
+    /** Without filters, an appendable format is read block by block and needs no reservation. */
+    Page readPage(Result result, PageRequest request) {
+      if (!request.selectsAll(result)) {
+        return readFilteredPage(result, request);
+      }
+      ResultRows rows = result.rows().getPage(request.offset(), request.limit());
+      if (request.format().isAppendable() && rows.getRowCount() > 0) {
+        return new Page(result.rows().getRowCount(), 0, rows);
+      }
+      reserveReply(rows.getRowCount(), rows.exact());
+      return new Page(result.rows().getRowCount(), 0, List.of(rows.readTable()));
+    }
+
+    private Page readFilteredPage(Result result, PageRequest request) {
+      Page page =
+          analyzeResult(
+              result,
+              0,
+              matches -> {
+                ItemsetSelection top = result.view().keepTop(matches);
+                ItemsetSelection selected = top.filter(request.filter(), request.catalog());
+                return new Page(
+                    selected.getRowCount(),
+                    matches.getUpperBoundOutside(top),
+                    List.of(selected.getPage(request.offset(), request.limit()).toTable()));
+              });
+      reserveReply(Math.min(page.matchCount(), request.limit()), result.rows().exact());
+      return page;
+    }
+
+    RuleTable generateRules(Result result, PageRequest request, RuleQuery query) {
+      IntConsumer reserveRules =
+          ruleCount ->
+              ruleBytes.resize(estimateBytes(ruleCount, result.rows().exact(), BYTES_PER_RULE));
+      IntConsumer onProgress =
+          ruleCount ->
+              analysisScheduler.yieldTurn(
+                  connection.getClientId(),
+                  () -> {
+                    connection.checkConnected();
+                    reserveRules.accept(ruleCount);
+                  });
+      RuleTable rules =
+          analyzeResult(
+              result,
+              0,
+              matches ->
+                  RuleGenerator.generateRules(
+                      result.view().keepTop(matches).filter(request.filter(), request.catalog()),
+                      query,
+                      onProgress));
+      reserveRules.accept(rules.getRowCount());
+      tableBytes.resize(0);
+      return rules;
+    }
+
+    /**
+     * Applies {@code analysis} to the itemsets that match the result's filter.
+     *
+     * @param otherRowCount the further rows that {@code analysis} reads
+     */
+    <T> T analyzeResult(Result result, int otherRowCount, Function<ItemsetSelection, T> analysis) {
+      reserveBytes(
+          estimateBytes(
+              result.rows().getRowCount() + otherRowCount,
+              result.rows().exact(),
+              BYTES_PER_ANALYZED_ROW));
+      return analysisScheduler.runInTurn(
+          connection.getClientId(),
+          () -> {
+            FrequentItemsets itemsets =
+                tables
+                    .getValue(result.withView(ResultView.ALL), result::readItemsets, Runnable::run)
+                    .join();
+            return analysis.apply(result.view().selectMatches(itemsets));
+          });
+    }
+
+    /** Accounts only for the {@code rowCount} rows that remain to be sent. */
+    void reserveReply(int rowCount, boolean exact) {
+      long byteCount = estimateBytes(rowCount, exact, BYTES_PER_ROW);
+      reserveBytes(byteCount + Math.min(byteCount, MAX_PARQUET_BUFFER_BYTES));
+    }
+
+    /** The engine has admitted the result's size, so a table above the budget is analyzed alone. */
+    private void reserveBytes(long byteCount) {
+      tableBytes.resize(Math.min(byteCount, tableMemory.getCapacity()));
+    }
+
+    @Override
+    public void close() {
+      tableBytes.close();
+      ruleBytes.close();
+    }
+  }
+}

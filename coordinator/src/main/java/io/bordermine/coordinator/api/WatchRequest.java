@@ -1,0 +1,38 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.results.ResultView;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/watch}.
+ *
+ * @param resumeToken empty for a new watch
+ */
+record WatchRequest(
+    Threshold threshold,
+    ResultView view,
+    QueryEngine.AllowLag allowLag,
+    @Nullable ItemCatalog nameCatalog,
+    String resumeToken) {
+
+  static WatchRequest readParameters(RequestParameters parameters, ItemCatalog catalog) {
+    var threshold = QueryParameters.readThreshold(parameters);
+    var view =
+        new ResultView(
+            QueryParameters.readFilter(parameters, catalog), catalog, ResultView.NO_TOP_K);
+    var allowLag = parameters.getEnum("allowLag", QueryEngine.AllowLag.SLOW);
+    boolean includeNames = parameters.getBoolean("names");
+    String resumeToken = parameters.findText("resumeToken").orElse("");
+    parameters.rejectUnknownNames();
+    Validation.checkArgument(threshold.isPresent(), "one of minSupport and minCount is required");
+    Validation.checkArgument(
+        resumeToken.matches("([0-9a-f]{32})?"),
+        "resumeToken must be copied from a watch line, but is '" + resumeToken + "'");
+    return new WatchRequest(
+        threshold.orElseThrow(), view, allowLag, includeNames ? catalog : null, resumeToken);
+  }
+}

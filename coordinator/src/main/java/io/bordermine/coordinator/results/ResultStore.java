@@ -1,0 +1,292 @@
+package io.bordermine.coordinator.results;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.core.result.Widening;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.WeakHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each result for the retention time after its last use. Results of one snapshot share their
+ * rows. Above three quarters of the memory budget, the oldest rows are spilled to disk, from where
+ * they are still read. No result is dropped early: if spilling fails, new work is refused.
+ */
+public final class ResultStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultStore.class);
+
+  /** Spilling leaves this much free for the coordinator's durable state. */
+  private static final long MIN_FREE_DISK_BYTES = 256L << 20;
+
+  /** Long enough for the watches at one cut to share their rows. */
+  private static final Duration TEMPORARY_RETENTION = Duration.ofMillis(500);
+
+  /** Filters stay on the heap. Those above this size share a part of the memory budget. */
+  private static final long SMALL_VIEW_BYTES = 4096;
+
+  private static final int VIEW_BUDGET_DIVISOR = 16;
+  private static final int RESULT_OVERHEAD_BYTES = 512;
+
+  private static final class Entry {
+    final Result result;
+    final List<BlockStorage> storages;
+    final Duration retention;
+    int leaseCount;
+    long lastUseNanos;
+
+    Entry(Result result, List<BlockStorage> storages, Duration retention) {
+      this.result = result;
+      this.storages = storages;
+      this.retention = retention;
+    }
+  }
+
+  private final Path spillDirectory;
+  private final long memoryBudgetBytes;
+  private final Duration retention;
+  private final AtomicLong residentBytes = new AtomicLong();
+  private final Map<String, Entry> entriesById = new HashMap<>();
+  private final Map<CountSnapshot, SortedSnapshot> sortedSnapshots = new WeakHashMap<>();
+
+  /** In order of creation. */
+  private final Map<BlockStorage, Integer> referenceCounts = new LinkedHashMap<>();
+
+  private long viewBytes;
+  private long storageCount;
+
+  /** Deletes the files that an earlier process left in {@code spillDirectory}. */
+  public ResultStore(Path spillDirectory, long memoryBudgetBytes, Duration retention)
+      throws IOException {
+    this.spillDirectory = Files.createDirectories(spillDirectory);
+    this.memoryBudgetBytes = memoryBudgetBytes;
+    this.retention = retention;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(spillDirectory, "*.result")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Keeps a result until it is closed, which starts the retention time. */
+  public final class Lease implements AutoCloseable {
+    private final Entry entry;
+
+    private Lease(Entry entry) {
+      this.entry = entry;
+      entry.leaseCount++;
+    }
+
+    public Result getResult() {
+      return entry.result;
+    }
+
+    @Override
+    public void close() {
+      synchronized (ResultStore.this) {
+        entry.leaseCount--;
+        entry.lastUseNanos = System.nanoTime();
+      }
+    }
+  }
+
+  /**
+   * Stores the rows of {@code answer} that no earlier answer has stored.
+   *
+   * @param id null for a result that is needed only during the lease
+   */
+  public Lease addAnswer(@Nullable String id, Answer answer, ResultView view, Executor executor) {
+    ItemsetListing listing = answer.listing();
+    CountSnapshot snapshot = listing.snapshot();
+    SortedSnapshot sorted = retainSnapshot(snapshot);
+    List<BlockStorage> storages = List.of(sorted.getStorage(), createStorage());
+    try {
+      List<RowBlock> blocks = sorted.selectRows(snapshot, listing.minEstimate(), executor);
+      blocks.addAll(
+          RowBlock.storeItemsets(
+              snapshot,
+              snapshot.sortIndexes(listing.extraIndexes()),
+              storages.getLast(),
+              executor));
+      var rows =
+          new ResultRows(
+              snapshot.getItemNames(),
+              List.copyOf(blocks),
+              listing.exact(),
+              listing.widening(),
+              Disclosure.UNRESTRICTED);
+      var result =
+          new Result(
+              rows, answer.basketCount(), answer.minCount(), answer.unlistedUpperBound(), view);
+      return id == null
+          ? addEntry(UUID.randomUUID().toString(), new Entry(result, storages, TEMPORARY_RETENTION))
+          : addEntry(id, new Entry(result, storages, retention));
+    } finally {
+      addReferences(storages, -1);
+    }
+  }
+
+  /**
+   * Stores the itemsets of {@code table}, unless {@code id} exists, which must have the same ones.
+   */
+  public Lease addItemsets(String id, ItemsetTable table, Executor executor) {
+    Lease existing = findResult(id);
+    if (existing != null) {
+      return existing;
+    }
+    List<BlockStorage> storages = List.of(createStorage());
+    try {
+      List<RowBlock> blocks =
+          RowBlock.storeRows(
+              table.getRowCount(),
+              (from, to) -> Tables.sliceRows(table, from, to),
+              storages.getFirst(),
+              executor);
+      var rows =
+          new ResultRows(table.itemNames(), blocks, true, Widening.NONE, Disclosure.UNRESTRICTED);
+      return addEntry(
+          id, new Entry(new Result(rows, 0, 0, 0, ResultView.ALL), storages, retention));
+    } finally {
+      addReferences(storages, -1);
+    }
+  }
+
+  /** Returns null if the result has expired or never existed. */
+  public synchronized @Nullable Lease findResult(String id) {
+    Entry entry = entriesById.get(id);
+    return entry == null ? null : new Lease(entry);
+  }
+
+  /**
+   * Fails with {@code OVERLOADED} unless a result with {@code view} fits, after spilling if
+   * necessary.
+   */
+  public void checkCapacity(ResultView view) {
+    if (!spillRows(memoryBudgetBytes)) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED,
+          "retained results exceed the memory budget of " + memoryBudgetBytes + " bytes");
+    }
+    long budgetBytes = memoryBudgetBytes / VIEW_BUDGET_DIVISOR;
+    if (view.estimateByteCount() > SMALL_VIEW_BYTES && getViewBytes() > budgetBytes) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED,
+          "the filters of retained results exceed %d bytes; use shorter lists"
+              .formatted(budgetBytes));
+    }
+  }
+
+  /** Deletes expired results, and spills ahead of demand so that requests rarely wait for it. */
+  public void reclaimMemory() {
+    removeExpiredResults().forEach(BlockStorage::deleteBlocks);
+    spillRows(memoryBudgetBytes / 4 * 3);
+  }
+
+  public long getResidentBytes() {
+    return residentBytes.get();
+  }
+
+  @Override
+  public void close() {
+    listStorages().forEach(BlockStorage::deleteBlocks);
+  }
+
+  private synchronized long getViewBytes() {
+    return viewBytes;
+  }
+
+  private synchronized List<BlockStorage> listStorages() {
+    return List.copyOf(referenceCounts.keySet());
+  }
+
+  /** The caller holds the first reference. */
+  private synchronized BlockStorage createStorage() {
+    var storage =
+        new BlockStorage(spillDirectory.resolve(storageCount++ + ".result"), residentBytes);
+    referenceCounts.put(storage, 1);
+    return storage;
+  }
+
+  private synchronized SortedSnapshot retainSnapshot(CountSnapshot snapshot) {
+    SortedSnapshot sorted = sortedSnapshots.get(snapshot);
+    if (sorted != null && referenceCounts.containsKey(sorted.getStorage())) {
+      addReferences(List.of(sorted.getStorage()), 1);
+    } else {
+      sorted = new SortedSnapshot(createStorage());
+      sortedSnapshots.put(snapshot, sorted);
+    }
+    return sorted;
+  }
+
+  private synchronized void addReferences(List<BlockStorage> storages, int change) {
+    storages.forEach(storage -> referenceCounts.merge(storage, change, Integer::sum));
+  }
+
+  private synchronized Lease addEntry(String id, Entry entry) {
+    Entry existing = entriesById.putIfAbsent(id, entry);
+    if (existing != null) {
+      return new Lease(existing);
+    }
+    addReferences(entry.storages, 1);
+    residentBytes.addAndGet(RESULT_OVERHEAD_BYTES);
+    viewBytes += entry.result.view().estimateByteCount();
+    return new Lease(entry);
+  }
+
+  /** Returns the storages that no result refers to any more. */
+  private synchronized List<BlockStorage> removeExpiredResults() {
+    long nowNanos = System.nanoTime();
+    for (var entries = entriesById.values().iterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      if (entry.leaseCount == 0 && nowNanos - entry.lastUseNanos > entry.retention.toNanos()) {
+        entries.remove();
+        addReferences(entry.storages, -1);
+        residentBytes.addAndGet(-RESULT_OVERHEAD_BYTES);
+        viewBytes -= entry.result.view().estimateByteCount();
+      }
+    }
+    List<BlockStorage> unused =
+        referenceCounts.entrySet().stream()
+            .filter(count -> count.getValue() == 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    unused.forEach(referenceCounts::remove);
+    return unused;
+  }
+
+  private boolean spillRows(long targetBytes) {
+    if (getResidentBytes() <= targetBytes) {
+      return true;
+    }
+    try {
+      for (BlockStorage storage : listStorages()) {
+        long byteCount = storage.getResidentBytes();
+        if (getResidentBytes() <= targetBytes
+            || (byteCount > 0
+                && spillDirectory.toFile().getUsableSpace() - byteCount < MIN_FREE_DISK_BYTES)) {
+          break;
+        }
+        storage.spillBlocks();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot spill a result to {}: {}", spillDirectory, e.toString());
+    }
+    return getResidentBytes() <= targetBytes;
+  }
+}

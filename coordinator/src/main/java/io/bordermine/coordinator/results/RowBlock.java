@@ -1,0 +1,68 @@
+package io.bordermine.coordinator.results;
+
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.result.CountSnapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntUnaryOperator;
+
+/** The rows from {@code fromRow} to before {@code toRow} of one stored block. */
+record RowBlock(BlockStorage storage, int blockIndex, int fromRow, int toRow) {
+  /** Compresses almost as well as a whole result, and its text fits in the L2 cache. */
+  private static final int MAX_ROW_COUNT = 4096;
+
+  /** Builds the rows from {@code fromRow} to before {@code toRow}. Any thread may call it. */
+  interface RowSource {
+    ItemsetTable createRows(int fromRow, int toRow);
+  }
+
+  static List<RowBlock> storeRows(
+      int rowCount, RowSource source, BlockStorage storage, Executor executor) {
+    List<RowBlock> blocks = new ArrayList<>();
+    IntUnaryOperator getStart = index -> (int) Math.min(rowCount, (long) index * MAX_ROW_COUNT);
+    Iterable<byte[]> encoded =
+        Pipeline.runInOrder(
+            Math.ceilDiv(rowCount, MAX_ROW_COUNT),
+            index ->
+                CompletableFuture.supplyAsync(
+                    () ->
+                        BlockCodec.encodeBlock(
+                            source.createRows(
+                                getStart.applyAsInt(index), getStart.applyAsInt(index + 1))),
+                    executor));
+    for (byte[] bytes : encoded) {
+      int length = getStart.applyAsInt(blocks.size() + 1) - getStart.applyAsInt(blocks.size());
+      blocks.add(new RowBlock(storage, storage.addBlock(bytes), 0, length));
+    }
+    return blocks;
+  }
+
+  /** Stores the itemsets at the plan {@code indexes}. */
+  static List<RowBlock> storeItemsets(
+      CountSnapshot snapshot, int[] indexes, BlockStorage storage, Executor executor) {
+    return storeRows(
+        indexes.length,
+        (from, to) -> snapshot.createTable(Arrays.copyOfRange(indexes, from, to), true),
+        storage,
+        executor);
+  }
+
+  int getRowCount() {
+    return toRow - fromRow;
+  }
+
+  /** Returns {@code rowCount} of these rows, from {@code offset} on. */
+  RowBlock slice(int offset, int rowCount) {
+    return new RowBlock(storage, blockIndex, fromRow + offset, fromRow + offset + rowCount);
+  }
+
+  ItemsetTable readRows(String[] itemNames, boolean withBounds) {
+    return Tables.sliceRows(
+        BlockCodec.decodeBlock(storage.readBlock(blockIndex), itemNames, withBounds),
+        fromRow,
+        toRow);
+  }
+}

@@ -1,0 +1,172 @@
+package io.bordermine.coordinator.api;
+
+import static io.bordermine.coordinator.api.ApiFixture.assertJson;
+import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
+import static io.bordermine.coordinator.api.ApiFixture.parseLines;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+@Timeout(120)
+class ConvergedAnswerTest {
+  /** The itemsets {a}, {b} and {a, b}. */
+  private static final Plan PLAN =
+      Plan.EMPTY.extend(
+          new PlanDelta(0, List.of("a", "b"), new long[] {Plan.createKey(2, 0)}, new int[0]));
+
+  private static final Answer EXACT =
+      createAnswer(
+          ItemsetListing.ofExact(new CountSnapshot(PLAN, new long[] {100, 50, 25, 20}), 10),
+          100,
+          false);
+  private static final Answer CONVERGED =
+      createAnswer(
+          new ItemsetListing(
+              new CountSnapshot(
+                  PLAN,
+                  new long[] {100, 50, 25, 20},
+                  new long[] {100, 50, 25, 10},
+                  new long[] {100, 50, 25, 25}),
+              10,
+              new int[0],
+              false),
+          100,
+          true);
+
+  @AutoClose private final ApiFixture api;
+
+  ConvergedAnswerTest(@TempDir Path directory) throws IOException {
+    api = new ApiFixture(directory, QueryApi.Limits.createDefault());
+    api.onSubmit = listener -> listener.onAnswer(CONVERGED);
+  }
+
+  @Test
+  void streamEndsAtTheConvergedAnswerOnlyOnRequest() throws Exception {
+    Iterator<JsonNode> waiting = api.openStream("/v1/queries", "{'minCount': 10}");
+    assertTrue(waiting.next().get("converged").asBoolean());
+    api.listeners.getFirst().onAnswer(EXACT);
+    assertEquals("exact", waiting.next().get("status").asString());
+
+    for (String selection : List.of("'minCount': 10", "'topK': 2")) {
+      List<JsonNode> lines =
+          parseLines(
+              api.sendRequest(
+                  "POST", "/v1/queries", "{'stopWhenConverged': true, " + selection + "}"));
+      assertEquals(1, lines.size());
+      assertTrue(lines.getFirst().get("converged").asBoolean());
+    }
+  }
+
+  @Test
+  void silentQueryGetsHeartbeatsOnlyOnRequest() throws Exception {
+    Iterator<JsonNode> silent = api.openStream("/v1/queries", "{'minCount': 10}");
+    Iterator<JsonNode> lines =
+        api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
+    assertEquals(silent.next().get("itemsets"), lines.next().get("itemsets"));
+    assertJson("{'status': 'heartbeat'}", lines.next());
+    assertJson("{'status': 'heartbeat'}", lines.next());
+    api.listeners.getFirst().onAnswer(EXACT);
+    assertEquals("exact", silent.next().get("status").asString());
+  }
+
+  @Test
+  void rulesAreIntervalsInEveryFormat() throws Exception {
+    String rules =
+        "/v1/results/%s/rules?minConfidence=0.9"
+            .formatted(
+                api.openStream("/v1/queries", "{'minCount': 10}")
+                    .next()
+                    .get("resultId")
+                    .asString());
+    assertJson(
+        """
+        {'antecedent': ['b'], 'consequent': ['a'], 'countLowerBound': 10, 'countUpperBound': 25,
+         'antecedentCountLowerBound': 25, 'antecedentCountUpperBound': 25,
+         'consequentCountLowerBound': 50, 'consequentCountUpperBound': 50,
+         'supportLowerBound': 0.1, 'supportUpperBound': 0.25,
+         'confidenceLowerBound': 0.4, 'confidenceUpperBound': 1.0,
+         'liftLowerBound': 0.8, 'liftUpperBound': 2.0,
+         'leverageLowerBound': -0.025, 'leverageUpperBound': 0.125,
+         'convictionLowerBound': 0.8333333333333334, 'convictionUpperBound': 'Infinity'}
+        """,
+        JsonMapper.shared().readTree(api.sendGet(rules).body()));
+    for (String format : List.of("csv", "table", "parquet")) {
+      assertTrue(api.sendGet(rules + "&format=" + format).body().contains("liftUpperBound"));
+    }
+  }
+
+  @Test
+  void defaultWatchNamesTheSitesThatItWaitsFor() throws Exception {
+    Iterator<JsonNode> lines = api.openStream("/v1/watch", "{'minCount': 10}");
+    assertJson("{'status': 'heartbeat', 'unreachableSites': ['site-000']}", lines.next());
+    api.listeners.getFirst().onAnswer(EXACT);
+    assertJson("{'status': 'heartbeat'}", lines.next());
+    assertEquals("snapshot", lines.next().get("status").asString());
+  }
+
+  @Test
+  void watchThatAllowsLagReportsBoundsAndTheReturnOfTheSite() throws Exception {
+    Iterator<JsonNode> lines =
+        api.openStream("/v1/watch", "{'minCount': 10, 'minLength': 2, 'allowLag': 'unreachable'}");
+    List<String> fields =
+        List.of("status", "converged", "unlistedUpperBound", "unreachableSites", "added");
+    assertJson(
+        """
+        {'status': 'snapshot', 'converged': true, 'unlistedUpperBound': 9, 'unreachableSites': ['site-000'],
+         'added': [{'items': ['a', 'b'], 'lowerBound': 10, 'upperBound': 25, 'estimate': 20}]}
+        """,
+        ((ObjectNode) lines.next()).retain(fields));
+    api.listeners.getFirst().onAnswer(EXACT);
+    assertJson(
+        "{'status': 'change', 'unreachableSites': [], 'added': []}",
+        ((ObjectNode) lines.next()).retain(fields));
+  }
+
+  @Test
+  void countThatLacksASiteIsAnInterval() throws Exception {
+    var counts =
+        Map.of(
+            "on",
+            new QueryEngine.SiteCounts(new long[] {3}, new long[] {3}, 50),
+            "off",
+            new QueryEngine.SiteCounts(new long[] {1}, new long[] {8}, 50));
+    api.onCount =
+        request -> {
+          assertEquals(QueryEngine.AllowLag.UNREACHABLE, request.allowLag());
+          return new QueryEngine.ItemsetCounts(
+              Cut.EMPTY,
+              Membership.createInitial(counts.keySet()),
+              counts,
+              List.of("off"),
+              List.of("off"));
+        };
+    JsonNode reply =
+        api.openStream("/v1/counts", "{'itemsets': [['a']], 'allowLag': 'unreachable'}").next();
+    assertJson(
+        """
+        {'unreachableSites': ['off'], 'cutAgeMs': null, 'itemsets': [{'items': ['a'], 'lowerBound': 4,
+         'upperBound': 11, 'siteCounts': {'on': 3, 'off': {'lowerBound': 1, 'upperBound': 8}}}]}
+        """,
+        ((ObjectNode) reply).retain("unreachableSites", "cutAgeMs", "itemsets"));
+  }
+}
