@@ -63,6 +63,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private long nextAnnouncementNanos;
   private long activeUntilNanos;
   private long nextPassNanos;
+  private long lastClockMillis;
   private boolean idleRefresh;
   private boolean advanceScheduled;
   private boolean tickScheduled;
@@ -243,6 +244,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       return;
     }
     context.loop().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
+    followClockCorrection();
     if (context.hasElapsed(activeUntilNanos, IDLE_REFRESH_INTERVAL)) {
       idleRefresh = true;
       activeUntilNanos = context.nanoTime() + Site.UNREACHABLE_SILENCE.toNanos();
@@ -259,6 +261,18 @@ final class LeaderSession implements ChildRegistry.Listener {
       announcePlans();
     }
     scheduleAdvance();
+  }
+
+  /** Times only rise, so after the clock is set back they would understate every age. */
+  private void followClockCorrection() {
+    long nowMillis = context.loop().currentTimeMillis();
+    if (nowMillis < lastClockMillis) {
+      long correctionMillis = lastClockMillis + MAINTENANCE_INTERVAL.toMillis() - nowMillis;
+      directory.getSites().forEach(site -> site.rewindTimes(correctionMillis));
+      publisher.rewindCutTime(correctionMillis);
+      monitor.reset();
+    }
+    lastClockMillis = nowMillis;
   }
 
   private void announcePlans() {

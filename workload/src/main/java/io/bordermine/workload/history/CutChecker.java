@@ -140,7 +140,12 @@ final class CutChecker {
       }
       basketCount += sizes[position.getValue().intValue()];
     }
-    if (line.basketCount() != basketCount) {
+    // Only a site knows the dates of the batches that it has not counted yet.
+    boolean isEstimate =
+        (scope.fromDate() != null || scope.toDate() != null)
+            && !line.isExact()
+            && (line.status().equals("approximate") || !line.laggingSites().isEmpty());
+    if (line.basketCount() != basketCount && !isEstimate) {
       report.addViolation(Rule.EXACTNESS, line, "expected basketCount=" + basketCount);
     }
   }

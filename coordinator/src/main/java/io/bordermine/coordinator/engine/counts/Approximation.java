@@ -6,7 +6,9 @@ import io.bordermine.core.result.ItemsetListing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Optional;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** The content of an approximate answer: intervals at a cut, and the itemsets that it lists. */
 public final class Approximation {
@@ -15,6 +17,7 @@ public final class Approximation {
    */
   private static final double MIN_SCALED_CHANGE = 0.002;
 
+  private final SearchSpace space;
   private final Plan plan;
   private final long[] estimates;
   private final long[] lowerBounds;
@@ -31,12 +34,14 @@ public final class Approximation {
   private long unlistedBound;
 
   private Approximation(
+      SearchSpace space,
       Plan plan,
       long[][] columns,
       CountSnapshot counts,
       CutChanges widening,
       long maxCount,
       long minCount) {
+    this.space = space;
     this.plan = plan;
     this.estimates = columns[0];
     this.lowerBounds = columns[1];
@@ -61,6 +66,7 @@ public final class Approximation {
 
     Approximation result =
         new Approximation(
+            layout.space(),
             layout.plan(),
             new long[][] {snapshot.estimates, snapshot.lowerBounds, snapshot.upperBounds},
             snapshot.getCounts(),
@@ -71,7 +77,7 @@ public final class Approximation {
     double growth = (double) basketCount / Math.max(1, layout.basketCount());
     int predictedEnd = Math.min(predictedSupports.length, layout.plan().size());
     if (Math.abs(growth - 1) > MIN_SCALED_CHANGE || predictedEnd > layout.settled().size()) {
-      result = result.copyIntervals();
+      result = result.copyIntervals(layout.space(), layout.plan(), layout.plan().size());
       for (int index = 1; index < layout.settled().size(); index++) {
         if (snapshot.estimates[index] >= 0) {
           result.setInterval(
@@ -90,15 +96,22 @@ public final class Approximation {
     return result;
   }
 
-  private Approximation copyIntervals() {
-    long[][] columns = new long[3][plan.size()];
-    Arrays.setAll(columns[0], this::getEstimate);
-    Arrays.setAll(columns[1], this::getLowerBound);
-    Arrays.setAll(columns[2], this::getUpperBound);
+  /**
+   * Keeps the intervals below the index {@code copiedSize}, and hides the rest of {@code newPlan}.
+   */
+  private Approximation copyIntervals(SearchSpace newSpace, Plan newPlan, int copiedSize) {
+    long[][] columns = new long[3][newPlan.size()];
+    Arrays.fill(columns[0], copiedSize, newPlan.size(), -1);
+    for (int index = 0; index < copiedSize; index++) {
+      columns[0][index] = getEstimate(index);
+      columns[1][index] = getLowerBound(index);
+      columns[2][index] = getUpperBound(index);
+    }
     return new Approximation(
-        plan,
+        newSpace,
+        newPlan,
         columns,
-        new CountSnapshot(plan, columns[0], columns[1], columns[2]),
+        new CountSnapshot(newPlan, columns[0], columns[1], columns[2]),
         CutChanges.NONE,
         maxCount,
         minCount);
@@ -145,34 +158,27 @@ public final class Approximation {
 
   /**
    * Returns the intersection with the stream's previous answer at the same cut, because a
-   * recomputed bound can be weaker. It is empty if this plan lacks an itemset that must stay
-   * listed.
+   * recomputed bound can be weaker. Both must have the same space.
    */
-  public Optional<Approximation> intersect(Approximation previous) {
+  public Approximation intersect(Approximation previous) {
     if (previous.counts.equals(counts) && previous.widening.equals(widening)) {
-      return Optional.of(previous);
+      return previous;
     }
-    int[] indexes = PlanMapping.mapIndexes(previous.plan, plan);
-    Approximation result = copyIntervals();
+    var union = new PlanUnion(plan, previous.plan, List.of());
+    int[] sources = previous.listed.stream().toArray();
+    int[] indexes = Arrays.stream(sources).map(union::addItemset).toArray();
+    Approximation result = copyIntervals(space, union.buildPlan(), plan.size());
     BitSet retained = new BitSet();
-    long untrackedBound = Math.min(unlistedBound, previous.unlistedBound);
-    for (int source : previous.listed.stream().toArray()) {
-      int index = indexes[source];
-      boolean known = index != Plan.ABSENT && estimates[index] >= 0;
-      long upper =
-          Math.min(previous.getUpperBound(source), known ? getUpperBound(index) : unlistedBound);
-      if (index != Plan.ABSENT) {
-        retained.set(index);
-        result.setInterval(
-            index,
-            known ? getEstimate(index) : previous.getEstimate(source),
-            Math.max(previous.getLowerBound(source), getLowerBound(index)),
-            upper);
-      } else if (upper < minCount) {
-        untrackedBound = Math.max(untrackedBound, upper);
-      } else {
-        return Optional.empty();
-      }
+    for (int row = 0; row < sources.length; row++) {
+      int source = sources[row];
+      int index = indexes[row];
+      boolean known = result.estimates[index] >= 0;
+      retained.set(index);
+      result.setInterval(
+          index,
+          known ? getEstimate(index) : previous.getEstimate(source),
+          Math.max(previous.getLowerBound(source), result.lowerBounds[index]),
+          Math.min(previous.getUpperBound(source), known ? getUpperBound(index) : unlistedBound));
     }
     for (int index = 1; index < plan.size(); index++) {
       if (!retained.get(index) && estimates[index] >= 0) {
@@ -183,8 +189,40 @@ public final class Approximation {
             Math.min(getUpperBound(index), previous.unlistedBound));
       }
     }
-    result.listItemsets(untrackedBound, retained);
-    return Optional.of(result);
+    result.listItemsets(Math.min(unlistedBound, previous.unlistedBound), retained);
+    return result;
+  }
+
+  /**
+   * Returns the listed itemsets that lie in {@code subspace}, in the form of a tier of that space.
+   */
+  public Approximation restrictTo(SearchSpace subspace) {
+    var union = new PlanUnion(Plan.EMPTY, plan, subspace.scope().requiredItems());
+    int[] sources = listed.stream().filter(index -> liesIn(index, subspace)).toArray();
+    int[] indexes = Arrays.stream(sources).map(union::addItemset).toArray();
+    Approximation result = copyIntervals(subspace, union.buildPlan(), 1);
+    BitSet retained = new BitSet();
+    for (int row = 0; row < sources.length; row++) {
+      int source = sources[row];
+      retained.set(indexes[row]);
+      result.setInterval(
+          indexes[row], getEstimate(source), getLowerBound(source), getUpperBound(source));
+    }
+    result.listItemsets(unlistedBound, retained);
+    return result;
+  }
+
+  private boolean liesIn(int index, SearchSpace subspace) {
+    Set<String> items = new HashSet<>(space.scope().requiredItems());
+    for (int ancestor = index; ancestor != Plan.ROOT; ancestor = plan.getParent(ancestor)) {
+      items.add(plan.getItemNames().get(plan.getItem(ancestor)));
+    }
+    return items.size() <= subspace.maxLength()
+        && items.containsAll(subspace.scope().requiredItems());
+  }
+
+  public SearchSpace getSpace() {
+    return space;
   }
 
   public ItemsetListing getListing() {

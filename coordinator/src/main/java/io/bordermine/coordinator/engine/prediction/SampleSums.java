@@ -107,6 +107,10 @@ final class SampleSums {
   void addSample(Reply reply, long weight) {
     PlanDelta tree = PlanCodec.decode(reply.getSamplePlan());
     long[] counts = VectorCodec.decode(reply.getCounts()).values();
+    if (counts.length == 0) {
+      // The site has no basket in the date range.
+      return;
+    }
     int[] codes = encodeItems(tree.itemNames());
     long[] hashes = new long[counts.length];
     byte[] lengths = new byte[counts.length];

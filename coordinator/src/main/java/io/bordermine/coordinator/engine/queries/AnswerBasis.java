@@ -48,6 +48,10 @@ record AnswerBasis(
     return widening.equals(CutChanges.NONE) && snapshot.isExact(minCount);
   }
 
+  boolean mayOmitFrequentItemsets() {
+    return snapshot.getUntrackedBound() + widening.inserted() >= minCount;
+  }
+
   boolean needsGrowth() {
     return snapshot.needsGrowth(minCount, widening);
   }
@@ -71,10 +75,10 @@ record AnswerBasis(
   Answer createAnswer(
       Membership membership,
       Lag lag,
+      SearchSpace space,
       ItemsetListing listing,
       long unlistedUpperBound,
       boolean converged) {
-    SearchSpace space = snapshot.getLayout().space();
     return new Answer(
         cut,
         cutTimeMillis,

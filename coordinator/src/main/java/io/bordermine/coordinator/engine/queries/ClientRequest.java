@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import java.time.Duration;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's request. It outlives a change of membership, which starts another execution of it. */
 public final class ClientRequest {
@@ -12,6 +13,9 @@ public final class ClientRequest {
   private final Consumer<BordermineException> onError;
   private final BiFunction<QuerySources, ClientRequest, Execution> executionFactory;
   private volatile boolean finished;
+
+  /** Confined to the event loop. */
+  @Nullable SentApproximation lastApproximation;
 
   public ClientRequest(
       long startNanos,

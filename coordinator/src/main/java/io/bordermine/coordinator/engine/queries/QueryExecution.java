@@ -12,7 +12,6 @@ import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.tiers.Contribution;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierCounts;
-import io.bordermine.core.Cut;
 import io.bordermine.core.plan.PlanScope;
 import java.time.Duration;
 import java.util.Comparator;
@@ -49,7 +48,6 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private boolean approximating;
   private long nextApproximationNanos;
   private @Nullable Source lastSource;
-  private @Nullable SentApproximation lastApproximation;
 
   /** The unreachable sites of the last converged answer. */
   private List<String> convergedWithout = List.of();
@@ -70,8 +68,6 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   /** What an approximate answer was based on. Another one is sent when this changes. */
   private record Source(long tierId, List<String> unreachableSites) {}
-
-  private record SentApproximation(Cut cut, long minCount, Approximation content) {}
 
   public QueryExecution(
       QuerySources sources,
@@ -168,6 +164,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         tier.getId(),
         new Evaluation(counts.getRevision(), counts.getSettled(), lag, context.nanoTime()));
     state = State.ANSWERING;
+    boolean isStepIncomplete = hasReachableSiteWithoutSettledVersion(counts);
     readSnapshot(
         counts.takeSnapshot(),
         () -> state = State.WAITING,
@@ -177,11 +174,20 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             sendExactAnswer(basis, lag);
           } else if (isSmallest
               && !demanding
+              && !(isStepIncomplete && basis.mayOmitFrequentItemsets())
               && !lag.unreachableSites().isEmpty()
               && !lag.unreachableSites().equals(convergedWithout)) {
             sendConvergedAnswer(tier, basis, lag);
           }
         });
+  }
+
+  private static boolean hasReachableSiteWithoutSettledVersion(TierCounts counts) {
+    return counts.getContributions().keySet().stream()
+        .filter(site -> !site.isUnreachable() && site.getVerified().getSequence() > 0)
+        .map(counts::getContribution)
+        .anyMatch(contribution ->
+            contribution.state().version().isEmpty() || counts.lacksSettledVersion(contribution));
   }
 
   /** Runs {@code onEnd}, and then {@code action} unless the tier has been discarded meanwhile. */
@@ -215,7 +221,13 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             .thenCombine(durable, (listing, _) -> listing),
         listing ->
             deliverAnswer(
-                basis.createAnswer(membership, lag, listing, basis.minCount() - 1, false)));
+                basis.createAnswer(
+                    membership,
+                    lag,
+                    basis.snapshot().getLayout().space(),
+                    listing,
+                    basis.minCount() - 1,
+                    false)));
   }
 
   private void sendConvergedAnswer(Tier tier, AnswerBasis basis, Lag lag) {
@@ -276,40 +288,33 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private void sendApproximation(
       AnswerBasis basis, Lag lag, float[] estimates, boolean converged, Runnable onEnd) {
     int answerNumber = ++answerCount;
-    Optional<Approximation> previous =
-        Optional.ofNullable(lastApproximation)
-            .filter(sent -> sent.cut().equals(basis.cut()) && sent.minCount() == basis.minCount())
-            .map(SentApproximation::content);
-    CompletableFuture<Optional<Approximation>> content =
+    SentApproximation previous = request.lastApproximation;
+    CompletableFuture<Approximation> content =
         CompletableFuture.supplyAsync(
             () -> {
               Approximation current =
                   Approximation.create(
                       basis.snapshot(), basis.widening(), basis.minCount(), estimates);
-              return previous.isEmpty()
-                  ? Optional.of(current)
-                  : current
-                      .intersect(previous.get())
-                      .or(() -> Optional.of(current).filter(_ -> converged));
+              return previous == null
+                  ? current
+                  : previous.refineSuccessor(basis.cut(), current, demand.space());
             },
             context.runtime().workers());
     continueWith(
         content.thenCombine(publishCut(basis.cut(), basis.cutTimeMillis()), (result, _) -> result),
-        result -> {
+        approximation -> {
           onEnd.run();
-          result
-              .filter(_ -> answerNumber == answerCount)
-              .ifPresent(approximation -> {
-                lastApproximation =
-                    new SentApproximation(basis.cut(), basis.minCount(), approximation);
-                deliverAnswer(
-                    basis.createAnswer(
-                        membership,
-                        lag,
-                        approximation.getListing(),
-                        approximation.getUnlistedBound(),
-                        converged));
-              });
+          if (answerNumber == answerCount) {
+            request.lastApproximation = new SentApproximation(basis.cut(), approximation);
+            deliverAnswer(
+                basis.createAnswer(
+                    membership,
+                    lag,
+                    approximation.getSpace(),
+                    approximation.getListing(),
+                    approximation.getUnlistedBound(),
+                    converged));
+          }
         });
   }
 

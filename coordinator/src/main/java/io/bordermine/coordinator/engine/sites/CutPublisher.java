@@ -58,6 +58,10 @@ public final class CutPublisher {
     return cutTimeMillis;
   }
 
+  public void rewindCutTime(long millis) {
+    cutTimeMillis = Math.max(0, cutTimeMillis - millis);
+  }
+
   public boolean isCertain() {
     return uncertainSites.isEmpty();
   }

@@ -155,12 +155,15 @@ public final class Prober {
 
   private Call probeSites(List<Site> sites) {
     long round = lastRound;
-    long sentMillis = context.loop().currentTimeMillis();
+    long sentNanos = context.nanoTime();
     Call call =
         dispatcher.createCall(
             Request.newBuilder().setProbe(ProbeTask.getDefaultInstance()),
             routing,
             (reply, answeredSites) -> {
+              long sentMillis =
+                  context.loop().currentTimeMillis()
+                      - Duration.ofNanos(context.nanoTime() - sentNanos).toMillis();
               for (int index = 0; index < answeredSites.size(); index++) {
                 Site site = answeredSites.get(index);
                 site.acceptVerified(Positions.decode(reply.getRanges(index).getTo()), 0);

@@ -69,7 +69,9 @@ public final class Site {
   }
 
   /** Accepts a position that some leader has verified, and returns its shared instance. */
-  public VerifiedPosition acceptVerified(SitePosition position, long timeMillis) {
+  public VerifiedPosition acceptVerified(SitePosition position, long confirmedMillis) {
+    // A time in the future comes from a leader with a wrong clock.
+    long timeMillis = confirmedMillis > loop.currentTimeMillis() ? 0 : confirmedMillis;
     if (position.sequence() < verified.getSequence()) {
       return rememberPosition(new VerifiedPosition(position, timeMillis));
     }
@@ -88,6 +90,12 @@ public final class Site {
     }
     earlierPositions.add(earlier);
     return earlier;
+  }
+
+  /** Keeps the ages of the positions when the wall clock has been set back by {@code millis}. */
+  public void rewindTimes(long millis) {
+    verified.rewindTime(millis);
+    earlierPositions.forEach(earlier -> earlier.rewindTime(millis));
   }
 
   void recordLogEnd(long uncommittedSequence) {

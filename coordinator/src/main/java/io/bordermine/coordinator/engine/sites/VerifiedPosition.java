@@ -37,6 +37,10 @@ public final class VerifiedPosition {
     return successor;
   }
 
+  void rewindTime(long millis) {
+    timeMillis = Math.max(0, timeMillis - millis);
+  }
+
   void confirm(long probeRound, long confirmedMillis) {
     round = Math.max(round, probeRound);
     timeMillis = Math.max(timeMillis, confirmedMillis);

@@ -278,6 +278,8 @@ final class Growth {
     Set<Site> sites = counts.getContributions().keySet();
     if (phase instanceof Preparing preparing
         && preparing.barrier().isPassed(sites, preparing.call()::isPending)) {
+      // One dense part of the plan must not make all later steps small.
+      maxExpansions = Math.min(MAX_EXPANSIONS, 2 * maxExpansions);
       advancer.markPrepared(preparing.plan().getVersion());
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }

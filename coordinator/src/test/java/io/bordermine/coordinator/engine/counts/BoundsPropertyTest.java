@@ -116,7 +116,7 @@ class BoundsPropertyTest {
       TierModel tier, Approximation previous, long minCount) {
     Approximation recomputed = tier.approximate(minCount);
     tier.assertBounds(recomputed, ALL_ITEMSETS);
-    Approximation next = recomputed.intersect(previous).orElseThrow();
+    Approximation next = recomputed.intersect(previous);
     tier.assertBounds(next, ALL_ITEMSETS);
     assertTrue(next.getUnlistedBound() <= Math.max(previous.getUnlistedBound(), minCount - 1));
     Map<String, SiteReport.Interval> intervals = TierModel.listIntervals(next);

@@ -154,7 +154,6 @@ class RefutedRulesTest {
 
     Approximation recomputed = tier.approximate(50);
     assertTrue(recomputed.getUnlistedBound() > first.getUnlistedBound());
-    assertEquals(
-        first.getUnlistedBound(), recomputed.intersect(first).orElseThrow().getUnlistedBound());
+    assertEquals(first.getUnlistedBound(), recomputed.intersect(first).getUnlistedBound());
   }
 }

@@ -1,0 +1,21 @@
+package io.bordermine.coordinator.engine.queries;
+
+import io.bordermine.coordinator.engine.counts.Approximation;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.core.Cut;
+
+/** The last approximate answer of a stream. */
+record SentApproximation(Cut cut, Approximation content) {
+  /**
+   * Makes {@code next}, which may come from any tier that includes {@code querySpace}, as
+   * informative.
+   */
+  Approximation refineSuccessor(Cut nextCut, Approximation next, SearchSpace querySpace) {
+    if (!cut.equals(nextCut)) {
+      return next;
+    }
+    return content.getSpace().equals(next.getSpace())
+        ? next.intersect(content)
+        : next.restrictTo(querySpace).intersect(content.restrictTo(querySpace));
+  }
+}
