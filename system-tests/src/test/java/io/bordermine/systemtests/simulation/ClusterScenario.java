@@ -1,50 +1,37 @@
 package io.bordermine.systemtests.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
-import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.coordinator.QueryEngine.AllowLag;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedDisk;
-import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** One run whose cluster shape, baskets, queries and faults all derive from a seed. */
 final class ClusterScenario {
   private static final int STEP_COUNT = 150;
   private static final Duration QUIESCENCE_TIME = Duration.ofSeconds(30);
-  private static final List<String> SUPPORTS =
-      List.of("1", "0.5", "0.25", "0.2", "0.1", "0.07", "0.05", "0.03");
 
-  private final SimulatedCluster cluster;
+  final SimulatedCluster cluster;
   private final RecordingClient client;
   private final FaultInjector faults;
+  private final RandomWorkload workload;
   private final RandomGenerator random;
-  private final List<Map.Entry<Site, String>> liveBatches = new ArrayList<>();
-  private final List<AnswerStream> streams = new ArrayList<>();
-  private int firstItem;
 
-  ClusterScenario(long seed, boolean spares) {
+  /** Odd seeds use scopes. */
+  ClusterScenario(long seed, boolean administered) {
     SplittableRandom draw = new SplittableRandom(~seed);
+    int siteCount = administered ? draw.nextInt(2, 4) : draw.nextInt(1, 6);
     cluster =
         new SimulatedCluster(
             seed,
-            SimulatedCluster.Shape.drawRandom(
-                draw, spares ? draw.nextInt(2, 4) : draw.nextInt(1, 6)),
-            spares);
+            SimulatedCluster.Shape.drawRandom(draw, siteCount),
+            administered && draw.nextInt(3) > 0);
     client = new RecordingClient(cluster);
     faults = new FaultInjector(cluster);
+    workload = new RandomWorkload(cluster, client, seed % 2 == 1);
     random = cluster.simulation.getRandom();
   }
 
@@ -105,9 +92,9 @@ final class ClusterScenario {
       faults.injectFault();
     }
     switch (random.nextInt(20)) {
-      case 0, 1, 2, 3, 4, 5 -> insertBatch();
-      case 6, 7, 8, 9 -> expireBatch();
-      case 10, 11, 12, 13, 14, 15 -> sendQuery();
+      case 0, 1, 2, 3, 4, 5 -> workload.insertBatch();
+      case 6, 7, 8, 9 -> workload.expireBatch();
+      case 10, 11, 12, 13, 14, 15 -> workload.sendQuery();
       case 16 -> faults.healAll();
       default -> faults.healOneMachine();
     }
@@ -126,16 +113,7 @@ final class ClusterScenario {
 
   /** Does the same with watches alone, and a window large enough for drift steps above 1. */
   CheckReport.Totals runWatches() {
-    for (int site = 0; site < cluster.sites.size(); site++) {
-      for (int batch = 0; batch < 4; batch++) {
-        liveBatches.add(
-            Map.entry(
-                cluster.sites.get(site),
-                client.insertBatch(
-                    site,
-                    Stream.generate(this::createBasket).limit(random.nextInt(200)).toList())));
-      }
-    }
+    workload.loadWindows(cluster.sites);
     double faultRate = random.nextInt(4) == 0 ? 0 : random.nextDouble(0.3);
     for (int step = 0; step < STEP_COUNT / 2; step++) {
       if (step % 25 == 0) {
@@ -143,14 +121,14 @@ final class ClusterScenario {
             random.nextBoolean()
                 ? new Threshold.MinCount(random.nextInt(50, 500))
                 : Threshold.parseSupport(random.nextInt(10, 70) + "%");
-        streams.add(client.startWatch(cluster.getLeader().getEngine(), threshold));
+        workload.startWatch(cluster.getLeader().getEngine(), threshold);
       }
       if (random.nextDouble() < faultRate) {
         faults.injectFault();
       }
       switch (random.nextInt(10)) {
-        case 0, 1, 2, 3, 4 -> insertBatch();
-        case 5, 6, 7 -> expireBatch();
+        case 0, 1, 2, 3, 4 -> workload.insertBatch();
+        case 5, 6, 7 -> workload.expireBatch();
         case 8 -> checkQuiescentSets();
         default -> faults.healOneMachine();
       }
@@ -169,75 +147,11 @@ final class ClusterScenario {
         .forEach(site -> client.insertBatch(site, "tea jam"));
     cluster.waitUntilHealthy();
     cluster.simulation.runFor(QUIESCENCE_TIME);
-    client.checkFrequentSets();
-  }
-
-  long countDriftSummaries() {
-    return cluster.sumCounter("bordermine.drift.summaries");
+    new FrequentSetChecker(cluster, client).checkMonitoredSets();
   }
 
   private CheckReport.Totals checkStreams() {
-    for (AnswerStream stream : streams) {
-      assertTrue(stream.error == null || stream.error.getCode() != ErrorCode.INTERNAL);
-    }
+    workload.checkNoInternalErrors();
     return client.checkHistory();
-  }
-
-  long getEventCount() {
-    return cluster.simulation.getEventCount();
-  }
-
-  private void insertBatch() {
-    Site site = faults.chooseElement(cluster.sites);
-    firstItem += random.nextInt(8) == 0 ? 1 : 0;
-    int size = random.nextInt(random.nextBoolean() ? 4 : random.nextInt(8) == 0 ? 600 : 60);
-    List<List<String>> baskets =
-        random.nextInt(8) == 0
-            ? Collections.nCopies(size, createBasket())
-            : Stream.generate(this::createBasket).limit(size).toList();
-    String batchId = client.createBatch(site, baskets);
-    for (int attempt = random.nextInt(5) == 0 ? 2 : 1; attempt > 0; attempt--) {
-      var _ =
-          client
-              .sendWrite(site, batchId, true)
-              .thenRun(() -> liveBatches.add(Map.entry(site, batchId)));
-    }
-  }
-
-  private List<String> createBasket() {
-    return Stream.generate(() -> "item-" + (firstItem + random.nextInt(1 + random.nextInt(12))))
-        .limit(random.nextInt(1, 8))
-        .distinct()
-        .toList();
-  }
-
-  private void expireBatch() {
-    if (!liveBatches.isEmpty()) {
-      Map.Entry<Site, String> batch = liveBatches.remove(random.nextInt(liveBatches.size()));
-      var _ = client.sendWrite(batch.getKey(), batch.getValue(), false);
-    }
-  }
-
-  private void sendQuery() {
-    QueryEngine engine =
-        (random.nextInt(4) == 0 ? faults.chooseElement(cluster.coordinators) : cluster.getLeader())
-            .getEngine();
-    Threshold threshold =
-        random.nextInt(4) == 0
-            ? new Threshold.MinCount(random.nextInt(1, 60))
-            : Threshold.parseSupport(faults.chooseElement(SUPPORTS));
-    AnswerStream stream =
-        random.nextInt(30) == 0
-            ? client.startWatch(engine, threshold)
-            : client.sendQuery(
-                engine,
-                threshold,
-                faults.chooseElement(List.of(AllowLag.values())),
-                Duration.ofMillis(random.nextInt(30_000)));
-    streams.add(stream);
-    if (random.nextInt(15) == 0) {
-      cluster.simulation.schedule(
-          Duration.ofMillis(random.nextInt(200)), stream.subscription::cancel);
-    }
   }
 }

@@ -4,51 +4,64 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.workload.history.CheckReport;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /**
  * Runs the seeded scenarios. The properties {@code firstSeed} and {@code seedCount} select them.
  */
 class ClusterSimulationTest {
+  /** Fewer seeds, as in the repeat of one failure, need not reach every mechanism. */
+  private static final int MIN_SEED_COUNT_FOR_COVERAGE = 50;
+
+  /** For each counter, with its tag values, the number of seeds in which it was incremented. */
+  private final Map<String, Integer> seedCountsByCounter = new ConcurrentSkipListMap<>();
+
   @Test
   void everyPromiseHoldsUnderRandomFaults() {
-    runSeeds(false, ClusterScenario::runQueries);
+    runSeeds(
+        200,
+        seed -> {
+          var scenario = new ClusterScenario(seed, false);
+          return recordCoverage(scenario.runQueries(), scenario.cluster);
+        },
+        "tier.evictions",
+        "cross.site.refusals too_many_candidates",
+        "border.checkpoints restored");
   }
 
   @Test
   void everyPromiseHoldsThroughRetirementsReplacementsAndARestore() {
-    runSeeds(true, ClusterScenario::runAdministration);
+    runSeeds(100, seed -> new ClusterScenario(seed, true).runAdministration());
   }
 
   @Test
   void watchesReachTheOraclesSetUnderRandomFaults() {
-    AtomicLong summaryCount = new AtomicLong();
     runSeeds(
-        false,
-        scenario -> {
-          CheckReport.Totals totals = scenario.runWatches();
-          summaryCount.addAndGet(scenario.countDriftSummaries());
-          return totals;
-        });
-    System.out.printf("%d drift summaries%n", summaryCount.get());
-    assertTrue(summaryCount.get() > 0);
+        200,
+        seed -> {
+          var scenario = new ClusterScenario(seed, false);
+          return recordCoverage(scenario.runWatches(), scenario.cluster);
+        },
+        "drift.summaries");
   }
 
-  private static void runSeeds(
-      boolean spares, Function<ClusterScenario, CheckReport.Totals> runner) {
-    List<CheckReport.Totals> totals =
-        SeededRuns.runSeeds(200, seed -> runner.apply(new ClusterScenario(seed, spares)));
-    int seedCount = totals.size();
-    long exactCount = totals.stream().mapToLong(CheckReport.Totals::exactAnswers).sum();
-    System.out.printf(
-        "%d seeds: checked %d exact and %d approximate answers%n",
-        seedCount,
-        exactCount,
-        totals.stream().mapToLong(CheckReport.Totals::approximateAnswers).sum());
-    assertTrue(exactCount >= seedCount);
+  @Test
+  void queriesCountsAndWatchesConvergeDuringOutages() {
+    runSeeds(
+        100,
+        seed -> {
+          var scenario = new OutageScenario(seed);
+          return recordCoverage(scenario.runOutages(), scenario.cluster);
+        },
+        "cross.site.refusals history_reclaimed");
   }
 
   @Test
@@ -57,7 +70,43 @@ class ClusterSimulationTest {
       ClusterScenario first = new ClusterScenario(seed, false);
       ClusterScenario second = new ClusterScenario(seed, false);
       assertEquals(first.runQueries(), second.runQueries());
-      assertEquals(first.getEventCount(), second.getEventCount());
+      assertEquals(
+          first.cluster.simulation.getEventCount(), second.cluster.simulation.getEventCount());
     }
+  }
+
+  private void runSeeds(
+      int defaultSeedCount, LongFunction<CheckReport.Totals> scenario, String... expectedCounters) {
+    List<CheckReport.Totals> totals = SeededRuns.runSeeds(defaultSeedCount, scenario);
+    long exactCount = totals.stream().mapToLong(CheckReport.Totals::exactAnswers).sum();
+    System.out.printf(
+        "%d seeds: checked %d exact and %d approximate answers; seeds by counter: %s%n",
+        totals.size(),
+        exactCount,
+        totals.stream().mapToLong(CheckReport.Totals::approximateAnswers).sum(),
+        seedCountsByCounter);
+    assertTrue(exactCount >= totals.size());
+    for (String counter : expectedCounters) {
+      assertTrue(
+          totals.size() < MIN_SEED_COUNT_FOR_COVERAGE || seedCountsByCounter.containsKey(counter),
+          "no seed reaches " + counter);
+    }
+  }
+
+  private CheckReport.Totals recordCoverage(CheckReport.Totals totals, SimulatedCluster cluster) {
+    cluster.meters.getMeters().stream()
+        .filter(meter -> meter instanceof Counter counter && counter.count() > 0)
+        .map(meter -> formatCounter(meter.getId()))
+        .distinct()
+        .forEach(counter -> seedCountsByCounter.merge(counter, 1, Integer::sum));
+    return totals;
+  }
+
+  private static String formatCounter(Meter.Id id) {
+    return id.getName().replace("bordermine.", "")
+        + id.getTags().stream()
+            .filter(tag -> !tag.getKey().equals("site"))
+            .map(tag -> " " + tag.getValue().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining());
   }
 }

@@ -1,11 +1,8 @@
 package io.bordermine.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.client.LogEntry;
-import io.bordermine.client.QueryAnswer;
 import io.bordermine.client.WriteReply;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
@@ -13,50 +10,39 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ItemsetTable;
-import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.runtime.Cancellable;
-import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.RecordHeader;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;
 import io.bordermine.workload.history.Query;
-import io.bordermine.workload.history.ReceivedAnswer;
 import io.bordermine.workload.history.Write;
-import io.bordermine.workload.oracle.Itemset;
-import io.bordermine.workload.oracle.Oracle;
 import java.time.Duration;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends writes and queries to a simulated cluster, and checks their history against the promises.
  */
 final class RecordingClient {
-  private static final Duration MAX_SET_AGE = Duration.ofSeconds(10);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordingClient.class);
 
   final SimulatedHistory history;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Map<String, List<List<String>>> basketsByBatchId = new HashMap<>();
-  private final Map<String, LocalDate> datesByBatchId = new HashMap<>();
   private final Map<QueryEngine, List<AnswerStream>> watchesByEngine = new HashMap<>();
   private int answerCount;
 
@@ -85,10 +71,6 @@ final class RecordingClient {
   String createBatch(Site site, List<List<String>> baskets) {
     String batchId = "batch-" + basketsByBatchId.size();
     basketsByBatchId.put(batchId, baskets);
-    datesByBatchId.put(
-        batchId,
-        LocalDate.ofInstant(
-            SimulatedNode.START_TIME.plusNanos(simulation.getNanoTime()), ZoneOffset.UTC));
     history.batches.addBatch(site.id(), batchId, baskets);
     return batchId;
   }
@@ -106,7 +88,8 @@ final class RecordingClient {
         new Write(site.id(), batchId, insert, baskets.size(), sentNanos, Long.MAX_VALUE, null));
     IngestionService ingestion = site.primary().getIngestion();
     return (insert
-            ? ingestion.insertBatch(batchId, null, EncodedBatch.of(builder.build()))
+            ? ingestion.insertBatch(
+                batchId, history.datesByBatchId.get(batchId), EncodedBatch.of(builder.build()))
             : ingestion.expireBatch(batchId))
         .thenAccept(result ->
             history.writes.set(
@@ -139,17 +122,47 @@ final class RecordingClient {
 
   AnswerStream sendQuery(
       QueryEngine engine, Threshold threshold, AllowLag allowLag, Duration timeout) {
-    AnswerStream stream = new AnswerStream(threshold, allowLag);
-    stream.subscription =
-        engine.submitQuery(new QueryEngine.Query(threshold, allowLag, timeout, false), stream);
+    return sendQuery(engine, new QueryEngine.Query(threshold, allowLag, timeout, false));
+  }
+
+  AnswerStream sendQuery(QueryEngine engine, QueryEngine.Query request) {
+    AnswerStream stream = new AnswerStream(request);
+    stream.subscription = engine.submitQuery(request, stream);
     return stream;
   }
 
+  CompletableFuture<QueryEngine.ItemsetCounts> sendLookup(
+      QueryEngine engine, QueryEngine.CountRequest request) {
+    long sentNanos = simulation.getNanoTime();
+    history.recordCatalog(request.scope());
+    return engine
+        .countItemsets(request)
+        .thenApply(reply -> {
+          history.addLookup(
+              HistoryForms.convertLookup(request, reply, sentNanos, simulation.getNanoTime()),
+              reply.membership());
+          return reply;
+        });
+  }
+
   AnswerStream startWatch(QueryEngine engine, Threshold threshold) {
-    AnswerStream stream = new AnswerStream(threshold, AllowLag.SLOW);
+    return startWatch(engine, threshold, AllowLag.SLOW, QueryEngine.Scope.ALL);
+  }
+
+  AnswerStream startWatch(
+      QueryEngine engine, Threshold threshold, AllowLag allowLag, QueryEngine.Scope scope) {
+    AnswerStream stream =
+        new AnswerStream(
+            new QueryEngine.Query(
+                threshold,
+                allowLag,
+                Duration.ZERO,
+                true,
+                true,
+                scope,
+                QueryEngine.Restriction.NONE));
     List<AnswerStream> watches = watchesByEngine.computeIfAbsent(engine, _ -> new ArrayList<>());
-    Cancellable subscription =
-        engine.watchThreshold(threshold, QueryEngine.AllowLag.SLOW, QueryEngine.Scope.ALL, stream);
+    Cancellable subscription = engine.watchThreshold(threshold, allowLag, scope, stream);
     watches.add(stream);
     stream.subscription =
         () -> {
@@ -159,10 +172,20 @@ final class RecordingClient {
     return stream;
   }
 
+  /** Returns the watches that the leader serves. */
+  List<AnswerStream> listLiveWatches() {
+    return watchesByEngine.getOrDefault(cluster.getLeader().getEngine(), List.of()).stream()
+        .filter(watch -> watch.error == null)
+        .toList();
+  }
+
+  EngineStatus getStatus() {
+    return simulation.waitFor(
+        cluster.getLeader().getEngine().getStatus(), SimulatedCluster.TIMEOUT);
+  }
+
   List<EngineStatus.FrequentSetStatus> getFrequentSets() {
-    return simulation
-        .waitFor(cluster.getLeader().getEngine().getStatus(), SimulatedCluster.TIMEOUT)
-        .frequentSets();
+    return getStatus().frequentSets();
   }
 
   AnswerStream runQuery(String support, AllowLag allowLag) {
@@ -183,94 +206,26 @@ final class RecordingClient {
 
   /** Checks every write and answer so far. All sites must be healthy. */
   CheckReport.Totals checkHistory() {
-    checkBatchDates();
     return history.checkPromises();
-  }
-
-  /** Checks that no wrong clock has dated a batch. */
-  private void checkBatchDates() {
-    for (Site site : cluster.sites) {
-      LogIndex index = site.replica().getIngestion().getLog().getIndex();
-      for (long sequence = 1; sequence <= index.getCommitted().sequence(); sequence++) {
-        RecordHeader header = index.getHeader(sequence);
-        // A run starts at midnight, where a clock within the tolerance may still show the previous
-        // day.
-        assertEquals(
-            (double) requireNonNull(datesByBatchId.get(header.batchId())).toEpochDay(),
-            header.epochDay(),
-            1,
-            "epochDay of " + header.batchId());
-      }
-    }
-  }
-
-  /**
-   * Checks that each live watch, and the status, has the oracle's set at the end of all logs. The
-   * cluster must be healthy and quiescent.
-   */
-  void checkFrequentSets() {
-    Map<String, List<LogEntry>> logs = history.readLogs();
-    QueryEngine engine = cluster.getLeader().getEngine();
-    Map<Threshold, Integer> sizes = new HashMap<>();
-    for (EngineStatus.FrequentSetStatus set : getFrequentSets()) {
-      if (cluster.getLeader().machine.getCurrentTimeMillis() - set.currentAtMillis()
-          < MAX_SET_AGE.toMillis()) {
-        sizes.put(set.threshold(), set.itemsetCount());
-      }
-    }
-    sizes.forEach((threshold, size) ->
-        assertEquals(mineLatestSet(logs, threshold).size(), size, "size at " + threshold));
-    for (AnswerStream watch : watchesByEngine.getOrDefault(engine, List.of())) {
-      if (watch.error == null) {
-        Threshold threshold = watch.query.threshold();
-        ItemsetTable table = watch.getExactAnswer().itemsets();
-        assertEquals(
-            mineLatestSet(logs, threshold),
-            IntStream.range(0, table.getRowCount())
-                .mapToObj(row ->
-                    new Itemset(
-                        table.getItems(row).stream()
-                            .mapToInt(history.batches::getItemCode)
-                            .toArray()))
-                .collect(Collectors.toSet()),
-            "watch at " + threshold);
-      }
-    }
-  }
-
-  private Set<Itemset> mineLatestSet(Map<String, List<LogEntry>> logs, Threshold threshold) {
-    Map<String, Long> cut = new TreeMap<>();
-    long basketCount = 0;
-    for (Site site : cluster.sites) {
-      SitePosition position =
-          requireNonNull(site.replica().getIngestion().getLog().getState().committed());
-      cut.put(site.id(), position.sequence());
-      basketCount += position.getBasketCount();
-    }
-    return Set.copyOf(
-        new Oracle(logs, history.batches)
-            .mineSuperset(cut, cut, threshold.getMinCount(basketCount)));
   }
 
   /** What one query or watch has received. */
   final class AnswerStream implements QueryEngine.Listener {
+    final QueryEngine.Query request;
     final List<Answer> answers = new ArrayList<>();
     @Nullable BordermineException error;
     Cancellable subscription = () -> {};
     private Query query;
 
-    private AnswerStream(Threshold threshold, AllowLag allowLag) {
-      query =
-          new Query(
-              threshold,
-              allowLag.name().toLowerCase(Locale.ROOT),
-              simulation.getNanoTime(),
-              new ArrayList<>());
+    private AnswerStream(QueryEngine.Query request) {
+      this.request = request;
+      history.recordCatalog(request.scope());
+      query = HistoryForms.convertQuery(request, simulation.getNanoTime());
       history.queries.add(query);
     }
 
     boolean hasEnded() {
-      return error != null || (!answers.isEmpty() && answers.getLast().isExact());
+      return error != null || (!answers.isEmpty() && request.endsWith(answers.getLast()));
     }
 
     Answer getExactAnswer() {
@@ -292,33 +247,16 @@ final class RecordingClient {
 
     @Override
     public void onAnswer(Answer answer) {
-      Map<String, Long> cut = new TreeMap<>();
-      answer.cut().positions().forEach((site, position) -> cut.put(site, position.sequence()));
-      QueryAnswer line =
-          new QueryAnswer(
-              answer.isExact() ? "exact" : "approximate",
-              "result-" + answerCount++,
-              cut,
-              answer.cut().getBasketCount(),
-              answer.minCount(),
-              answer.listing().countRows(),
-              answer.unlistedUpperBound(),
-              answer.laggingSites(),
-              answer.unreachableSites(),
-              List.of(),
-              false,
-              0);
-      query.answers().add(new ReceivedAnswer(simulation.getNanoTime(), line, answer::itemsets));
-      history.recordMembership(line.resultId(), query.sentNanos(), answer.membership());
+      history.addAnswer(
+          query,
+          HistoryForms.convertAnswer(
+              request, answer, "result-" + answerCount++, simulation.getNanoTime()),
+          answer.membership());
+      LOGGER.debug("{} for {}", query.answers().getLast(), request);
       answers.add(answer);
-      if (answer.isExact()) {
+      if (request.endsWith(answer)) {
         // Each later answer of a watch is checked as a query that was sent after this one.
-        query =
-            new Query(
-                query.threshold(),
-                query.allowLag(),
-                simulation.getNanoTime() + 1,
-                new ArrayList<>());
+        query = HistoryForms.convertQuery(request, simulation.getNanoTime() + 1);
         history.queries.add(query);
       }
     }

@@ -25,7 +25,7 @@ final class SeededRuns {
             .boxed()
             .flatMap(seed -> {
               try {
-                return Stream.of(scenario.apply(seed));
+                return Stream.of(HiddenFailureDetector.runScenario(() -> scenario.apply(seed)));
               } catch (RuntimeException | AssertionError e) {
                 System.out.printf("seed %d failed: %.1500s%n", seed, e);
                 failures.put(seed, e);

@@ -167,8 +167,15 @@ final class SimulatedCluster {
 
   /** With {@code spares}, each site has a third node. */
   SimulatedCluster(long seed, Shape shape, boolean spares) {
+    this(new Simulation(seed), shape, spares);
+    starters.values().forEach(Runnable::run);
+    waitUntilHealthy();
+  }
+
+  /** Creates the stopped nodes. */
+  private SimulatedCluster(Simulation simulation, Shape shape, boolean spares) {
     this.spares = spares;
-    this.simulation = new Simulation(seed);
+    this.simulation = simulation;
     this.shape = shape;
     raft = shape.coordinatorCount() == 1 ? null : new RaftModel();
     for (int index = 0; index < shape.aggregatorCount(); index++) {
@@ -180,8 +187,15 @@ final class SimulatedCluster {
     for (int index = 0; index < shape.coordinatorCount(); index++) {
       coordinators.add(new Coordinator("coordinator-" + index));
     }
-    starters.values().forEach(Runnable::run);
-    waitUntilHealthy();
+  }
+
+  static SimulatedCluster startWithoutFirstSite(Shape shape) {
+    var cluster = new SimulatedCluster(new Simulation(1), shape, false);
+    cluster.simulation.getNodes().stream()
+        .filter(node -> !node.getHost().startsWith(cluster.sites.getFirst().id()))
+        .forEach(cluster::startIfStopped);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    return cluster;
   }
 
   /** Creates the stopped nodes of a site. A running coordinator does not know it. */

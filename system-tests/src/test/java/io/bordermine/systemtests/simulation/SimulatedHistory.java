@@ -2,18 +2,27 @@ package io.bordermine.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.LogEntry;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Membership;
+import io.bordermine.core.plan.ItemMapping;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;
 import io.bordermine.workload.history.History;
 import io.bordermine.workload.history.HistoryChecker;
+import io.bordermine.workload.history.Lookup;
 import io.bordermine.workload.history.Query;
 import io.bordermine.workload.history.ReceivedAnswer;
 import io.bordermine.workload.history.Write;
 import io.bordermine.workload.oracle.RecordedBatches;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,9 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +38,18 @@ import org.jspecify.annotations.Nullable;
  * histories, each of which is checked against its own log of the restored site.
  */
 final class SimulatedHistory {
+  static final LocalDate START_DATE = LocalDate.ofInstant(SimulatedNode.START_TIME, ZoneOffset.UTC);
+
   final RecordedBatches batches = new RecordedBatches();
   final List<Write> writes = new ArrayList<>();
   final List<Query> queries = new ArrayList<>();
+
+  /** The dates that clients send. A site dates the other batches by its clock. */
+  final Map<String, LocalDate> datesByBatchId = new HashMap<>();
+
   private final SimulatedCluster cluster;
+  private final List<Lookup> lookups = new ArrayList<>();
+  private final List<Lookup> lookupsAfterRestore = new ArrayList<>();
   private final List<Consumer<History>> declarations = new ArrayList<>();
   private final Map<String, Long> absenceStartNanos = new HashMap<>();
   private final Set<String> resultIdsAfterRestore = new HashSet<>();
@@ -76,24 +91,43 @@ final class SimulatedHistory {
     restoreAcceptedNanos = cluster.simulation.getNanoTime();
   }
 
-  /** Records the membership of a result, which shows whether it includes the restored site. */
-  void recordMembership(String resultId, long sentNanos, Membership membership) {
+  void recordCatalog(QueryEngine.Scope scope) {
+    ItemMapping mapping = scope.baskets().mapping();
+    if (mapping != null) {
+      declarations.add(history ->
+          history.addCatalogLevel(
+              HistoryForms.getCatalogVersion(scope),
+              HistoryForms.LEVEL,
+              mapping.getValuesByItem()));
+    }
+  }
+
+  void addAnswer(Query query, ReceivedAnswer answer, Membership membership) {
+    query.answers().add(answer);
+    if (followsRestore(query.sentNanos(), membership)) {
+      resultIdsAfterRestore.add(answer.line().resultId());
+    }
+  }
+
+  void addLookup(Lookup lookup, Membership membership) {
+    (followsRestore(lookup.sentNanos(), membership) ? lookupsAfterRestore : lookups).add(lookup);
+  }
+
+  private boolean followsRestore(long sentNanos, Membership membership) {
     Restore current = restore;
-    if (current != null
+    return current != null
         && (sentNanos >= restoreAcceptedNanos
             || membership.members().stream()
                 .anyMatch(member ->
                     member.site().equals(current.site())
-                        && member.joinedVersion() > current.membershipVersion()))) {
-      resultIdsAfterRestore.add(resultId);
-    }
+                        && member.joinedVersion() > current.membershipVersion()));
   }
 
   /** Checks every write and answer so far. All sites must be healthy. */
   CheckReport.Totals checkPromises() {
-    Map<String, List<LogEntry>> logs = readLogs();
+    Map<String, List<LogEntry>> logs = readLogs(cluster.sites);
     if (restore == null) {
-      return checkPart(logs, writes, _ -> true);
+      return checkPart(logs, writes, false);
     }
     List<Write> earlierWrites = new ArrayList<>();
     List<Write> laterWrites = new ArrayList<>();
@@ -110,22 +144,24 @@ final class SimulatedHistory {
         laterWrites.add(write);
       }
     }
-    checkPart(logs, laterWrites, resultIdsAfterRestore::contains);
+    checkPart(logs, laterWrites, true);
     logs.put(restore.site(), restore.lostLog());
-    return checkPart(logs, earlierWrites, resultId -> !resultIdsAfterRestore.contains(resultId));
+    return checkPart(logs, earlierWrites, false);
   }
 
   private CheckReport.Totals checkPart(
-      Map<String, List<LogEntry>> logs, List<Write> partWrites, Predicate<String> includesResult) {
+      Map<String, List<LogEntry>> logs, List<Write> partWrites, boolean afterRestore) {
     var history = new History();
     declarations.forEach(declaration -> declaration.accept(history));
     absenceStartNanos.forEach(
         (site, startNanos) -> history.allowAbsence(site, startNanos, Long.MAX_VALUE));
     partWrites.forEach(history::addWrite);
+    (afterRestore ? lookupsAfterRestore : lookups).forEach(history::addLookup);
     for (Query query : queries) {
       List<ReceivedAnswer> answers =
           query.answers().stream()
-              .filter(answer -> includesResult.test(answer.line().resultId()))
+              .filter(answer ->
+                  resultIdsAfterRestore.contains(answer.line().resultId()) == afterRestore)
               .toList();
       history.addQuery(
           new Query(
@@ -142,20 +178,39 @@ final class SimulatedHistory {
     return report.getTotals();
   }
 
-  Map<String, List<LogEntry>> readLogs() {
-    return cluster.sites.stream().collect(Collectors.toMap(Site::id, SimulatedHistory::readLog));
+  Map<String, List<LogEntry>> readLogs(List<Site> sites) {
+    return sites.stream().collect(Collectors.toMap(Site::id, this::readLog));
   }
 
-  private static List<LogEntry> readLog(Site site) {
+  private List<LogEntry> readLog(Site site) {
     ReplicatedLog log = site.replica().getIngestion().getLog();
-    return LongStream.rangeClosed(1, requireNonNull(log.getState().committed()).sequence())
-        .mapToObj(log.getIndex()::getHeader)
-        .map(header ->
-            new LogEntry(
-                header.getSequence(),
-                header.isInsert() ? "insert" : "expire",
-                header.batchId(),
-                log.getOperation(header.getSequence()).basketCount()))
-        .toList();
+    List<LogEntry> entries = new ArrayList<>();
+    for (long sequence = 1;
+        sequence <= requireNonNull(log.getState().committed()).sequence();
+        sequence++) {
+      RecordHeader header = log.getIndex().getHeader(sequence);
+      recordDate(site, header.batchId(), LocalDate.ofEpochDay(header.epochDay()));
+      entries.add(
+          new LogEntry(
+              sequence,
+              header.isInsert() ? "insert" : "expire",
+              header.batchId(),
+              log.getOperation(sequence).basketCount()));
+    }
+    return entries;
+  }
+
+  /**
+   * A run starts at midnight, where a clock within the tolerance may still show the previous day.
+   */
+  private void recordDate(Site site, String batchId, LocalDate date) {
+    long dayCount = date.toEpochDay() - START_DATE.toEpochDay();
+    assertTrue(
+        datesByBatchId.containsKey(batchId)
+            ? date.equals(datesByBatchId.get(batchId))
+            : dayCount >= -1
+                && dayCount <= 1 + Duration.ofNanos(cluster.simulation.getNanoTime()).toDays(),
+        () -> batchId + " has the date " + date);
+    batches.setDate(site.id(), batchId, date);
   }
 }

@@ -1,9 +1,12 @@
 package io.bordermine.systemtests.simulation;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import io.bordermine.core.Threshold;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.site.border.BorderTuning;
 import io.bordermine.site.log.LogSettings;
+import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /** The thresholds of simulated nodes. */
@@ -20,15 +23,39 @@ final class SimulatedTuning {
   /** Draws thresholds that a few hundred baskets and a few minutes reach. */
   static NodeTuning drawRandom(RandomGenerator random) {
     return new NodeTuning(
+        drawEngineSettings(random),
+        new LogSettings(
+            1 << random.nextInt(9, 15), 1 << random.nextInt(7, 13), 1 << random.nextInt(4, 16)),
+        random.nextInt(4) == 0 ? BorderTuning.DEFAULT : BorderTuning.drawRandom(random),
+        random.nextBoolean() ? 1 << 24 : 1L << random.nextInt(8, 20));
+  }
+
+  private static EngineSettings drawEngineSettings(RandomGenerator random) {
+    var settings =
         new EngineSettings(
             random.nextBoolean(),
             100_000,
             400_000,
             random.nextInt(4) == 0 ? 100 : 100_000,
-            random.nextDouble(0.3, 0.9)),
-        new LogSettings(
-            1 << random.nextInt(9, 15), 1 << random.nextInt(7, 13), 1 << random.nextInt(10, 16)),
-        random.nextInt(4) == 0 ? BorderTuning.DEFAULT : BorderTuning.drawRandom(random),
-        random.nextBoolean() ? 1 << 24 : 1L << random.nextInt(8, 20));
+            random.nextDouble(0.3, 0.9));
+    if (random.nextInt(4) == 0) {
+      return settings;
+    }
+    return settings
+        .withUsualThreshold(Threshold.parseSupport(random.nextInt(2, 40) + "%"))
+        .withTuning(
+            new EngineTuning(
+                /* memoryBytes= */ 1L << random.nextInt(21, 30),
+                /* largePlanSize= */ 1 << random.nextInt(2, 12),
+                /* maxTierCount= */ random.nextInt(1, 6),
+                /* minObsoleteItemsets= */ 1 << random.nextInt(2, 10),
+                /* maxDeltaCount= */ 1 << random.nextInt(4, 10),
+                /* maxChunkCount= */ 1 << random.nextInt(1, 6),
+                /* bulkChangeCount= */ 1 << random.nextInt(4, 12),
+                /* minSiteCount= */ random.nextInt(1, 13),
+                /* activePeriod= */ Duration.ofSeconds(1L << random.nextInt(8)),
+                /* unusedTierLifetime= */ Duration.ofSeconds(4L << random.nextInt(8)),
+                /* minStepTimeout= */ Duration.ofMillis(1L << random.nextInt(13)),
+                /* checkpointInterval= */ Duration.ofMillis(250L << random.nextInt(7))));
   }
 }

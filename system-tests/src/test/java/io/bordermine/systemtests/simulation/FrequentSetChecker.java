@@ -1,0 +1,110 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.LogEntry;
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.ItemMapping;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import io.bordermine.workload.oracle.Oracle;
+import io.bordermine.workload.oracle.ScopedBatches;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that answers and monitored sets are as current and as complete as the running sites
+ * permit.
+ */
+record FrequentSetChecker(SimulatedCluster cluster, RecordingClient client) {
+  private static final Duration MAX_SET_AGE = Duration.ofSeconds(10);
+
+  /**
+   * Checks that each live watch, and the status, has the oracle's set at the end of all logs. The
+   * cluster must be healthy and quiescent.
+   */
+  void checkMonitoredSets() {
+    for (EngineStatus.FrequentSetStatus set : client.getFrequentSets()) {
+      if (cluster.getLeader().machine.getCurrentTimeMillis() - set.currentAtMillis()
+          < MAX_SET_AGE.toMillis()) {
+        var query = new QueryEngine.Query(set.threshold(), AllowLag.NONE, Duration.ZERO, true);
+        assertEquals(
+            mineLatestSet(query, cluster.sites, set.threshold()).size(),
+            set.itemsetCount(),
+            set::toString);
+      }
+    }
+    for (AnswerStream watch : client.listLiveWatches()) {
+      assertEquals(
+          mineLatestSet(watch.request, cluster.sites, watch.request.threshold()),
+          listItemsets(watch.getExactAnswer().itemsets()),
+          watch.request::toString);
+    }
+  }
+
+  /**
+   * Checks that the last answer of {@code stream} lists each itemset that the quiescent {@code
+   * reachableSites} make frequent by themselves.
+   */
+  void checkConvergence(AnswerStream stream, List<Site> reachableSites) {
+    Answer answer = stream.answers.getLast();
+    Set<Set<String>> missing =
+        mineLatestSet(stream.request, reachableSites, new Threshold.MinCount(answer.minCount()));
+    missing.removeAll(listItemsets(HistoryForms.selectRows(answer, stream.request.restriction())));
+    assertTrue(
+        missing.isEmpty(),
+        () ->
+            "%s has minCount=%d and does not list %s"
+                .formatted(stream.request, answer.minCount(), missing));
+  }
+
+  private static Set<Set<String>> listItemsets(ItemsetTable table) {
+    return IntStream.range(0, table.getRowCount())
+        .mapToObj(row -> Set.copyOf(table.getItems(row)))
+        .collect(Collectors.toSet());
+  }
+
+  private Set<Set<String>> mineLatestSet(
+      QueryEngine.Query query, List<Site> sites, Threshold threshold) {
+    ItemMapping mapping = query.scope().baskets().mapping();
+    var recorded = HistoryForms.convertQuery(query, 0);
+    var source =
+        new ScopedBatches(
+            client.history.batches,
+            recorded.scope(),
+            recorded.restriction(),
+            mapping == null ? Map.of() : mapping.getValuesByItem());
+    Map<String, List<LogEntry>> logs = client.history.readLogs(sites);
+    Map<String, Long> cut = new TreeMap<>();
+    long basketCount = 0;
+    for (Map.Entry<String, List<LogEntry>> log : logs.entrySet()) {
+      cut.put(log.getKey(), (long) log.getValue().size());
+      for (LogEntry entry : log.getValue()) {
+        if (recorded.scope().includesBatch(source, log.getKey(), entry.batchId())) {
+          basketCount += entry.isInsert() ? entry.basketCount() : -entry.basketCount();
+        }
+      }
+    }
+    return new Oracle(logs, source)
+        .mineSuperset(cut, cut, threshold.getMinCount(basketCount)).stream()
+            .filter(source::matchesItemset)
+            .map(itemset ->
+                Arrays.stream(itemset.items())
+                    .mapToObj(source::getItemName)
+                    .collect(Collectors.toSet()))
+            .collect(Collectors.toCollection(HashSet::new));
+  }
+}

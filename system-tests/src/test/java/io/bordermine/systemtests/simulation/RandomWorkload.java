@@ -1,0 +1,244 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.ItemMapping;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.server.ErrorResponses;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Draws writes, queries, counts and watches, and the scopes and catalogs that they refer to. */
+final class RandomWorkload {
+  private static final List<String> SUPPORTS =
+      List.of("1", "0.5", "0.25", "0.2", "0.1", "0.07", "0.05", "0.03");
+  private static final int DAY_COUNT = 5;
+
+  private final SimulatedCluster cluster;
+  private final RecordingClient client;
+  private final RandomGenerator random;
+  private final boolean scoped;
+  private final List<Map.Entry<Site, String>> liveBatches = new ArrayList<>();
+  private final List<AnswerStream> streams = new ArrayList<>();
+  private final List<CompletableFuture<?>> lookups = new ArrayList<>();
+  private final List<QueryEngine.Scope> usedScopes =
+      new ArrayList<>(List.of(QueryEngine.Scope.ALL));
+  private ItemMapping catalog;
+  private int firstItem;
+
+  RandomWorkload(SimulatedCluster cluster, RecordingClient client, boolean scoped) {
+    this.cluster = cluster;
+    this.client = client;
+    this.scoped = scoped;
+    random = cluster.simulation.getRandom();
+    catalog = drawCatalog(random);
+  }
+
+  /** Inserts up to 800 baskets at each of the healthy {@code sites}. */
+  void loadWindows(List<Site> sites) {
+    for (Site site : sites) {
+      for (int batch = 0; batch < 4; batch++) {
+        String batchId =
+            createBatch(
+                site, Stream.generate(this::drawBasket).limit(random.nextInt(200)).toList());
+        cluster.simulation.waitFor(sendInsert(site, batchId), SimulatedCluster.TIMEOUT);
+      }
+    }
+  }
+
+  void insertBatch() {
+    Site site = chooseElement(cluster.sites);
+    firstItem += random.nextInt(8) == 0 ? 1 : 0;
+    int size = random.nextInt(random.nextBoolean() ? 4 : random.nextInt(8) == 0 ? 600 : 60);
+    String batchId =
+        createBatch(
+            site,
+            random.nextInt(8) == 0
+                ? Collections.nCopies(size, drawBasket())
+                : Stream.generate(this::drawBasket).limit(size).toList());
+    for (int attempt = random.nextInt(5) == 0 ? 2 : 1; attempt > 0; attempt--) {
+      var _ = sendInsert(site, batchId);
+    }
+  }
+
+  private String createBatch(Site site, List<List<String>> baskets) {
+    String batchId = client.createBatch(site, baskets);
+    if (scoped && random.nextInt(DAY_COUNT) > 0) {
+      client.history.datesByBatchId.put(batchId, drawDate());
+    }
+    return batchId;
+  }
+
+  private CompletableFuture<Void> sendInsert(Site site, String batchId) {
+    return client
+        .sendWrite(site, batchId, true)
+        .thenRun(() -> liveBatches.add(Map.entry(site, batchId)));
+  }
+
+  void expireBatch() {
+    if (!liveBatches.isEmpty()) {
+      Map.Entry<Site, String> batch = liveBatches.remove(random.nextInt(liveBatches.size()));
+      var _ = client.sendWrite(batch.getKey(), batch.getValue(), false);
+    }
+  }
+
+  void expireAllBatches(Site site) {
+    for (Map.Entry<Site, String> batch : List.copyOf(liveBatches)) {
+      if (batch.getKey().equals(site)) {
+        var _ = client.sendWrite(site, batch.getValue(), false);
+      }
+    }
+  }
+
+  /** Sends a query or a watch, which may be cancelled, and sometimes a count request. */
+  void sendQuery() {
+    QueryEngine engine =
+        (random.nextInt(4) == 0 ? chooseElement(cluster.coordinators) : cluster.getLeader())
+            .getEngine();
+    Duration timeout = Duration.ofMillis(random.nextInt(30_000));
+    AnswerStream stream =
+        random.nextInt(30) == 0
+            ? startWatch(engine, drawThreshold())
+            : startQuery(engine, timeout, random.nextInt(4) == 0);
+    if (random.nextInt(15) == 0) {
+      cluster.simulation.schedule(
+          Duration.ofMillis(random.nextInt(200)), stream.subscription::cancel);
+    }
+    if (random.nextInt(5) == 0) {
+      lookups.add(client.sendLookup(engine, drawLookup(drawAllowLag(), timeout)));
+    }
+  }
+
+  AnswerStream startQuery(QueryEngine engine, Duration timeout, boolean stopWhenConverged) {
+    QueryEngine.Scope scope = drawScope();
+    streams.add(
+        client.sendQuery(
+            engine,
+            new QueryEngine.Query(
+                drawThreshold(),
+                drawAllowLag(),
+                timeout,
+                random.nextInt(10) == 0,
+                stopWhenConverged,
+                scope,
+                drawRestriction(scope))));
+    return streams.getLast();
+  }
+
+  AnswerStream startWatch(QueryEngine engine, Threshold threshold) {
+    streams.add(client.startWatch(engine, threshold, drawAllowLag(), drawScope()));
+    return streams.getLast();
+  }
+
+  QueryEngine.CountRequest drawLookup(AllowLag allowLag, Duration timeout) {
+    QueryEngine.Scope scope = drawScope();
+    return new QueryEngine.CountRequest(
+        Stream.generate(() -> drawItems(scope, 4)).limit(8).toList(),
+        allowLag,
+        timeout,
+        scope,
+        null);
+  }
+
+  void checkNoInternalErrors() {
+    Stream.concat(
+            streams.stream().flatMap(stream -> Stream.ofNullable(stream.error)),
+            lookups.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(lookup -> ErrorResponses.toPublicError(lookup.exceptionNow())))
+        .forEach(error -> assertNotEquals(ErrorCode.INTERNAL, error.getCode(), error::toString));
+  }
+
+  Threshold drawThreshold() {
+    return random.nextInt(4) == 0
+        ? new Threshold.MinCount(random.nextInt(1, 60))
+        : Threshold.parseSupport(chooseElement(SUPPORTS));
+  }
+
+  private AllowLag drawAllowLag() {
+    return chooseElement(List.of(AllowLag.values()));
+  }
+
+  /** Most scopes are repeated, so that their tiers are maintained and not only built. */
+  private QueryEngine.Scope drawScope() {
+    if (!scoped || random.nextInt(usedScopes.size() * usedScopes.size()) > 1) {
+      return chooseElement(usedScopes);
+    }
+    if (random.nextBoolean()) {
+      catalog = drawCatalog(random);
+    }
+    Set<String> sites =
+        random.nextBoolean()
+            ? Set.of()
+            : cluster.sites.stream()
+                .map(Site::id)
+                .filter(_ -> random.nextBoolean())
+                .collect(Collectors.toSet());
+    List<LocalDate> dates = Stream.generate(this::drawDate).limit(2).sorted().toList();
+    usedScopes.add(
+        new QueryEngine.Scope(
+            sites,
+            new PlanScope(
+                random.nextInt(3) == 0 ? dates.getFirst() : LocalDate.MIN,
+                random.nextInt(3) == 0 ? dates.getLast() : LocalDate.MAX,
+                random.nextInt(3) == 0 ? catalog : null,
+                List.of())));
+    return usedScopes.getLast();
+  }
+
+  private QueryEngine.Restriction drawRestriction(QueryEngine.Scope scope) {
+    return scoped && random.nextInt(3) == 0
+        ? new QueryEngine.Restriction(
+            random.nextBoolean() ? drawItems(scope, 2) : List.of(),
+            random.nextBoolean() ? random.nextInt(1, 4) : Integer.MAX_VALUE)
+        : QueryEngine.Restriction.NONE;
+  }
+
+  /** Some items have no category, and a category may have the name of an item. */
+  private static ItemMapping drawCatalog(RandomGenerator random) {
+    return new ItemMapping(
+        IntStream.range(0, 30)
+            .filter(_ -> random.nextInt(5) > 0)
+            .boxed()
+            .collect(Collectors.toMap(item -> "item-" + item, _ -> "item-" + random.nextInt(7))));
+  }
+
+  private List<String> drawItems(QueryEngine.Scope scope, int maxLength) {
+    return (scope.baskets().mapping() == null
+            ? drawBasket().stream()
+            : random.ints(maxLength, 0, 8).distinct().mapToObj(value -> "item-" + value))
+        .limit(random.nextInt(1, maxLength + 1))
+        .toList();
+  }
+
+  private List<String> drawBasket() {
+    return Stream.generate(() -> "item-" + (firstItem + random.nextInt(1 + random.nextInt(12))))
+        .limit(random.nextInt(1, 8))
+        .distinct()
+        .toList();
+  }
+
+  private LocalDate drawDate() {
+    return SimulatedHistory.START_DATE.minusDays(random.nextInt(DAY_COUNT));
+  }
+
+  private <T> T chooseElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
