@@ -140,6 +140,120 @@ paths:
           description: The catalog is durable
           content: {application/json: {schema: {$ref: "#/components/schemas/CatalogReply"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/comparisons:
+    post:
+      tags: [planned]
+      summary: Compare the frequent itemsets of two scopes
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ComparisonRequest"}}}
+      responses:
+        "200":
+          description: One object a line
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/Comparison"}, {$ref: "#/components/schemas/Heartbeat"}, {$ref: "#/components/schemas/Error"}]
+        default: {$ref: "#/components/responses/Error"}
+  /v1/site-groups:
+    get:
+      tags: [planned]
+      summary: List the site groups
+      responses:
+        "200":
+          description: The groups, by name
+          content: {application/json: {schema: {$ref: "#/components/schemas/SiteGroups"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/site-groups/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      tags: [planned]
+      summary: Read a site group
+      responses:
+        "200":
+          description: The group
+          content: {application/json: {schema: {$ref: "#/components/schemas/SiteGroup"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      tags: [planned]
+      summary: Create or replace a site group (administrator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SiteGroup"}}}
+      responses:
+        "200":
+          description: The group is durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/SiteGroup"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      tags: [planned]
+      summary: Delete a site group (administrator)
+      responses:
+        "200":
+          description: The group does not exist
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeleteReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/saved-results:
+    get:
+      tags: [planned]
+      summary: List the saved results
+      responses:
+        "200":
+          description: The results, by name, without cut and membership
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedResults"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/saved-results/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      tags: [planned]
+      summary: Describe a saved result
+      responses:
+        "200":
+          description: The saved result
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      tags: [planned]
+      summary: Save a result
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SaveRequest"}}}
+      responses:
+        "200":
+          description: The result is durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      tags: [planned]
+      summary: Delete a saved result
+      responses:
+        "200":
+          description: The result does not exist
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeleteReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog/levels:
+    get:
+      tags: [planned]
+      summary: List the levels of the catalog
+      responses:
+        "200":
+          description: The levels, by name
+          content: {application/json: {schema: {$ref: "#/components/schemas/CatalogLevels"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog/search:
+    get:
+      tags: [planned]
+      summary: Find items or the values of a level by name
+      parameters:
+        - {name: text, in: query, schema: {type: string}}
+        - {name: code, in: query, schema: {type: array, items: {type: string}}}
+        - {name: level, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 20}}
+      responses:
+        "200":
+          description: The best matches
+          content: {application/json: {schema: {$ref: "#/components/schemas/CatalogMatches"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       tags: [coordinator]
@@ -336,6 +450,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   parameters:
     site: {name: site, in: path, required: true, schema: {type: string}}
+    name: {name: name, in: path, required: true, schema: {type: string, maxLength: 100}}
     resultId: {name: resultId, in: path, required: true, schema: {type: string}}
     format: {name: format, in: query, schema: {enum: [ndjson, csv, parquet, table], default: ndjson}}
     offset: {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
@@ -497,16 +612,93 @@ components:
       type: object
       required: [items]
       properties:
-        items:
-          type: array
-          items:
-            type: object
-            properties:
-              code: {type: string, minLength: 1}
-              name: {type: [string, "null"]}
-              category: {type: [string, "null"]}
-            required: [code]
-    CatalogReply: {type: object, properties: {itemCount: {type: integer}}}
+        items: {type: array, items: {$ref: "#/components/schemas/CatalogItem"}}
+    CatalogItem:
+      type: object
+      required: [code]
+      properties:
+        code: {type: string, minLength: 1}
+        name: {type: [string, "null"]}
+        category: {type: [string, "null"]}
+        levels: {type: object, additionalProperties: {type: [string, "null"]}}
+    CatalogReply: {type: object, properties: {itemCount: {type: integer}, catalogVersion: {type: integer, format: int64}}}
+    CatalogLevels:
+      allOf: [{$ref: "#/components/schemas/CatalogReply"}]
+      properties:
+        levels: {type: array, items: {type: object, properties: {name: {type: string}, valueCount: {type: integer}}}}
+    CatalogMatches:
+      allOf: [{$ref: "#/components/schemas/Catalog"}]
+      properties: {catalogVersion: {type: integer, format: int64}, matchCount: {type: integer}}
+    Scope:
+      type: object
+      properties:
+        sites: {type: array, minItems: 1, items: {type: string}}
+        siteGroup: {type: string}
+        fromDate: {type: string, format: date}
+        toDate: {type: string, format: date}
+        level: {type: string}
+    SiteGroup:
+      type: object
+      required: [sites]
+      properties:
+        name: {type: string, readOnly: true}
+        sites: {type: array, minItems: 1, items: {type: string}}
+    SiteGroups: {type: object, properties: {siteGroups: {type: array, items: {$ref: "#/components/schemas/SiteGroup"}}}}
+    DeleteReply: {type: object, properties: {deleted: {type: boolean, description: Whether it existed}}}
+    ItemsetSort:
+      description: The last four apply only to a comparison, whose default is absoluteChange.
+      enum: [count, length, items, baseCount, change, absoluteChange, ratio]
+    ComparisonRequest:
+      description: Needs minSupport or minCount, but not both.
+      allOf: [{$ref: "#/components/schemas/Selection"}]
+      properties:
+        baseScope: {$ref: "#/components/schemas/Scope"}
+        sort: {$ref: "#/components/schemas/ItemsetSort"}
+        order: {enum: [desc, asc], default: desc}
+        limit: {type: integer, minimum: 0, default: 1000}
+        timeoutMs: {type: integer, minimum: 1, default: 300000}
+        allowLag: {enum: [none, slow, unreachable], default: none}
+        heartbeats: {type: boolean, default: false}
+    Comparison:
+      allOf: [{$ref: "#/components/schemas/AnswerFields"}]
+      required: [status, resultId, base, hasIntervals, itemsetCount, itemsets]
+      properties:
+        status: {const: exact}
+        resultId: {type: string}
+        base: {$ref: "#/components/schemas/AnswerFields"}
+        hasIntervals: {type: boolean}
+        itemsetCount: {type: integer}
+        itemsets: {type: array, items: {$ref: "#/components/schemas/ComparedItemset"}}
+    ComparedItemset:
+      description: With hasIntervals, each count and measure is replaced by its two bounds.
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {type: string}}
+        names: {type: array, items: {type: string}}
+        baseCount: {type: integer, format: int64}
+        count: {type: integer, format: int64}
+        baseSupport: {type: number}
+        support: {type: number}
+        change: {type: number}
+        ratio: {oneOf: [{type: number}, {const: Infinity}]}
+      patternProperties:
+        "^(baseCount|count|baseSupport|support|change|ratio)(Lower|Upper)Bound$": {oneOf: [{type: number}, {const: Infinity}]}
+    SaveRequest:
+      type: object
+      required: [resultId]
+      properties: {resultId: {type: string}, replace: {type: boolean, default: false}}
+    SavedResult:
+      description: Also has the fields of its Answer or Comparison, except itemsets, cutAgeMs and hasIntervals.
+      type: object
+      required: [name, resultId, savedAt, status, query, basketCount, minCount, itemsetCount]
+      properties:
+        name: {type: string}
+        resultId: {type: string}
+        savedAt: {type: string, format: date-time}
+        query: {$ref: "#/components/schemas/Query"}
+      additionalProperties: true
+    SavedResults: {type: object, properties: {savedResults: {type: array, items: {$ref: "#/components/schemas/SavedResult"}}}}
     Status:
       allOf: [{$ref: "#/components/schemas/CutFields"}]
       required: [coordinator, coordinatorUrls, activeQueryCount, tiers, sites]
