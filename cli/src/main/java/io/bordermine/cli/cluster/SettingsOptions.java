@@ -35,12 +35,19 @@ final class SettingsOptions {
       description = "The sum of the sites' quotas, as a fraction of the floor count.")
   private @Nullable Double alpha;
 
+  @Option(
+      names = "--min-disclosed-count",
+      paramLabel = "N",
+      description = "Mask lower counts for analyst tokens. Default: 5.")
+  private @Nullable Integer minDisclosedCount;
+
   ClusterSettings applyTo(ClusterSettings current) {
     return new ClusterSettings(
         windowDays == null ? current.windowDays() : windowDays,
         timeZone == null ? current.timeZone() : timeZone,
         current.countAhead() && !noCountAhead,
         maxResultItemsets == null ? current.maxResultItemsets() : maxResultItemsets,
-        alpha == null ? current.alpha() : alpha);
+        alpha == null ? current.alpha() : alpha,
+        minDisclosedCount == null ? current.minDisclosedCount() : minDisclosedCount);
   }
 }

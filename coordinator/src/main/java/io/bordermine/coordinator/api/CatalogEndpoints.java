@@ -58,7 +58,7 @@ final class CatalogEndpoints {
     }
     parameters.rejectUnknownNames();
     List<ItemCatalog.Item> distinctItems = new ItemCatalog(items).getItems();
-    new ClientConnection(context).awaitResult(store.saveCatalog(encodeCatalog(distinctItems)));
+    ClientConnection.of(context).awaitResult(store.saveCatalog(encodeCatalog(distinctItems)));
     context.json(Map.of("itemCount", distinctItems.size()));
   }
 

@@ -31,7 +31,7 @@ final class ClientConnection {
   private final String clientId;
   private volatile @Nullable Long blockedSinceNanos;
 
-  ClientConnection(Context context) {
+  private ClientConnection(Context context) {
     endPoint = Requests.getEndPoint(context);
     clientId =
         Requests.findToken(context).map(token -> token.serial() + "@").orElse("")
@@ -120,12 +120,18 @@ final class ClientConnection {
 
   /** Waits for {@code future}, and cancels it if the client disconnects. */
   <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException, ExecutionException {
+    return awaitResult(future, this::checkConnected);
+  }
+
+  /** Calls {@code onIdle} at each poll interval, and cancels {@code future} if that throws. */
+  <T> T awaitResult(CompletableFuture<T> future, Runnable onIdle)
+      throws InterruptedException, ExecutionException {
     try {
       while (true) {
         try {
           return future.get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
-          checkConnected();
+          onIdle.run();
         }
       }
     } finally {

@@ -74,7 +74,7 @@ public record MembershipApi(
   private Handler createHandler(Operation operation) {
     return router.requireLeader(context -> {
       MembershipService.Snapshot snapshot =
-          new ClientConnection(context).awaitResult(operation.start(context));
+          ClientConnection.of(context).awaitResult(operation.start(context));
       context.json(
           new MembershipJson(
               snapshot.version(),

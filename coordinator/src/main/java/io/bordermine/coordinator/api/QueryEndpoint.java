@@ -18,6 +18,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -92,13 +94,13 @@ final class QueryEndpoint {
       disclosure = services.disclosure().getDisclosure(context);
     }
 
-    void searchTopK() {
+    void searchTopK() throws InterruptedException, ExecutionException {
       int topK = request.view().topK();
       long lowestMinCount = disclosure.minDisclosedCount();
       AtomicReference<StoredAnswer> lastAnswer = new AtomicReference<>();
       TopKSearch.findMinCount(
           topK,
-          INITIAL_TOP_K_SUPPORT,
+          INITIAL_TOP_K_SUPPORT * fetchIncludedSupport(),
           lowestMinCount,
           threshold -> {
             StoredAnswer answer = awaitLastAnswer(threshold);
@@ -114,6 +116,28 @@ final class QueryEndpoint {
             }
           });
       writeAnswer(Objects.requireNonNull(lastAnswer.get()));
+    }
+
+    /** Returns the support of the included items, which no match exceeds. It is above 0. */
+    private double fetchIncludedSupport() throws InterruptedException, ExecutionException {
+      List<String> include = request.view().filter().include().stream().distinct().toList();
+      if (include.isEmpty()) {
+        return 1;
+      }
+      var countRequest =
+          new QueryEngine.CountRequest(
+              List.of(include),
+              QueryEngine.AllowLag.UNREACHABLE,
+              request.timeout(),
+              QueryEngine.Scope.ALL,
+              null);
+      Collection<QueryEngine.SiteCounts> sites =
+          connection
+              .awaitResult(services.engine().countItemsets(countRequest), stream::keepAlive)
+              .countsBySite()
+              .values();
+      return Math.max(1.0, (double) sites.stream().mapToLong(site -> site.lower()[0]).sum())
+          / Math.max(1, sites.stream().mapToLong(QueryEngine.SiteCounts::basketCount).sum());
     }
 
     /** Streams the approximate answers that precede the one that ends the query. */
@@ -148,7 +172,7 @@ final class QueryEndpoint {
       try (var session = services.workspace().openSession(connection)) {
         services
             .results()
-            .addAnswer(resultId, answer, request.view(), session.getExecutor())
+            .addAnswer(resultId, answer, query.scope(), request.view(), session.getExecutor())
             .close();
       }
       return new StoredAnswer(

@@ -68,6 +68,14 @@ record QueryRequest(
         exactOnly,
         stopWhenConverged,
         QueryEngine.Scope.ALL,
-        QueryEngine.Restriction.NONE);
+        getRestriction());
+  }
+
+  /** Whether an itemset is closed or maximal depends on its supersets with one more item. */
+  private QueryEngine.Restriction getRestriction() {
+    ItemsetFilter filter = view.filter();
+    long maxLength = filter.maxLength() + (filter.kind() == ItemsetKind.ALL ? 0L : 1L);
+    return new QueryEngine.Restriction(
+        filter.include(), (int) Math.min(Integer.MAX_VALUE, maxLength));
   }
 }

@@ -82,9 +82,14 @@ record ResultEndpoints(ApiServices services, LeaderRouter router) {
         var session = services.workspace().openSession(ClientConnection.of(context))) {
       Result result =
           lease.getResult().applyDisclosure(services.disclosure().getDisclosure(context));
+      var counter =
+          new SubsetCounter(
+              services.engine(),
+              ClientConnection.of(context),
+              services.disclosure().getDisclosure(context));
       ResultColumns columns =
           ResultColumns.ofRules(
-              session.generateRules(result, request, query), request.getNameCatalog());
+              session.generateRules(result, request, query, counter), request.getNameCatalog());
       request.format().write(columns, openResponse(context, request.format()));
     }
   }

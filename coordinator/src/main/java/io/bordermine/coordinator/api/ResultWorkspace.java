@@ -122,6 +122,7 @@ final class ResultWorkspace {
     }
 
     private Page readFilteredPage(Result result, PageRequest request) {
+      result.checkKind(request.filter());
       Page page =
           analyzeResult(
               result,
@@ -138,7 +139,9 @@ final class ResultWorkspace {
       return page;
     }
 
-    RuleTable generateRules(Result result, PageRequest request, RuleQuery query) {
+    RuleTable generateRules(
+        Result result, PageRequest request, RuleQuery query, SubsetCounter counter) {
+      result.checkKind(request.filter());
       IntConsumer reserveRules =
           ruleCount ->
               ruleBytes.resize(estimateBytes(ruleCount, result.rows().exact(), BYTES_PER_RULE));
@@ -150,15 +153,24 @@ final class ResultWorkspace {
                     connection.checkConnected();
                     reserveRules.accept(ruleCount);
                   });
-      RuleTable rules =
+      ItemsetSelection selected =
           analyzeResult(
               result,
               0,
               matches ->
-                  RuleGenerator.generateRules(
-                      result.view().keepTop(matches).filter(request.filter(), request.catalog()),
-                      query,
-                      onProgress));
+                  result.view().keepTop(matches).filter(request.filter(), request.catalog()));
+      Result.SubsetSource source = result.subsetSource();
+      ItemsetSelection itemsets =
+          source == null
+              ? selected
+              : selected.countSubsets(subsets -> {
+                reserveRules.accept(subsets.size());
+                return counter.countItemsets(subsets, source);
+              });
+      RuleTable rules =
+          analysisScheduler.runInTurn(
+              connection.getClientId(),
+              () -> RuleGenerator.generateRules(itemsets, query, onProgress));
       reserveRules.accept(rules.getRowCount());
       tableBytes.resize(0);
       return rules;

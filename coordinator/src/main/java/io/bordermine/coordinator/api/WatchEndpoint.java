@@ -146,7 +146,10 @@ record WatchEndpoint(ApiServices services) {
     private Comparison compareAnswer(Answer answer, ResultWorkspace.Session session) {
       ResultRows previous = clientSet == null ? null : clientSet.getResult().rows();
       try (var lease =
-          services.results().addAnswer(null, answer, request.view(), session.getExecutor())) {
+          services
+              .results()
+              .addAnswer(
+                  null, answer, QueryEngine.Scope.ALL, request.view(), session.getExecutor())) {
         return session.analyzeResult(
             lease.getResult().applyDisclosure(disclosure),
             previous == null ? 0 : previous.getRowCount(),

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.results;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
@@ -111,29 +112,44 @@ public final class ResultStore implements AutoCloseable {
    *
    * @param id null for a result that is needed only during the lease
    */
-  public Lease addAnswer(@Nullable String id, Answer answer, ResultView view, Executor executor) {
+  public Lease addAnswer(
+      @Nullable String id,
+      Answer answer,
+      QueryEngine.Scope scope,
+      ResultView view,
+      Executor executor) {
     ItemsetListing listing = answer.listing();
     CountSnapshot snapshot = listing.snapshot();
-    SortedSnapshot sorted = retainSnapshot(snapshot);
+    SortedSnapshot sorted =
+        retainSnapshot(
+            snapshot, new IncludedItems(snapshot.getItemNames(), answer.restriction().include()));
     List<BlockStorage> storages = List.of(sorted.getStorage(), createStorage());
     try {
       List<RowBlock> blocks = sorted.selectRows(snapshot, listing.minEstimate(), executor);
       blocks.addAll(
-          RowBlock.storeItemsets(
+          sorted.storeItemsets(
               snapshot,
               snapshot.sortIndexes(listing.extraIndexes()),
               storages.getLast(),
               executor));
       var rows =
           new ResultRows(
-              snapshot.getItemNames(),
+              sorted.getItemNames(),
               List.copyOf(blocks),
               listing.exact(),
               listing.widening(),
               Disclosure.UNRESTRICTED);
       var result =
           new Result(
-              rows, answer.basketCount(), answer.minCount(), answer.unlistedUpperBound(), view);
+              rows,
+              answer.basketCount(),
+              answer.minCount(),
+              answer.unlistedUpperBound(),
+              answer.restriction().maxLength(),
+              answer.restriction().include().isEmpty()
+                  ? null
+                  : Result.SubsetSource.of(answer.cut(), scope),
+              view);
       return id == null
           ? addEntry(UUID.randomUUID().toString(), new Entry(result, storages, TEMPORARY_RETENTION))
           : addEntry(id, new Entry(result, storages, retention));
@@ -161,7 +177,11 @@ public final class ResultStore implements AutoCloseable {
       var rows =
           new ResultRows(table.itemNames(), blocks, true, Widening.NONE, Disclosure.UNRESTRICTED);
       return addEntry(
-          id, new Entry(new Result(rows, 0, 0, 0, ResultView.ALL), storages, retention));
+          id,
+          new Entry(
+              new Result(rows, 0, 0, 0, Integer.MAX_VALUE, null, ResultView.ALL),
+              storages,
+              retention));
     } finally {
       addReferences(storages, -1);
     }
@@ -223,12 +243,13 @@ public final class ResultStore implements AutoCloseable {
     return storage;
   }
 
-  private synchronized SortedSnapshot retainSnapshot(CountSnapshot snapshot) {
+  private synchronized SortedSnapshot retainSnapshot(
+      CountSnapshot snapshot, IncludedItems includedItems) {
     SortedSnapshot sorted = sortedSnapshots.get(snapshot);
     if (sorted != null && referenceCounts.containsKey(sorted.getStorage())) {
       addReferences(List.of(sorted.getStorage()), 1);
     } else {
-      sorted = new SortedSnapshot(createStorage());
+      sorted = new SortedSnapshot(createStorage(), includedItems);
       sortedSnapshots.put(snapshot, sorted);
     }
     return sorted;

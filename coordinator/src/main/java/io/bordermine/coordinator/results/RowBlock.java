@@ -1,9 +1,7 @@
 package io.bordermine.coordinator.results;
 
 import io.bordermine.core.ItemsetTable;
-import io.bordermine.core.result.CountSnapshot;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -38,16 +36,6 @@ record RowBlock(BlockStorage storage, int blockIndex, int fromRow, int toRow) {
       blocks.add(new RowBlock(storage, storage.addBlock(bytes), 0, length));
     }
     return blocks;
-  }
-
-  /** Stores the itemsets at the plan {@code indexes}. */
-  static List<RowBlock> storeItemsets(
-      CountSnapshot snapshot, int[] indexes, BlockStorage storage, Executor executor) {
-    return storeRows(
-        indexes.length,
-        (from, to) -> snapshot.createTable(Arrays.copyOfRange(indexes, from, to), true),
-        storage,
-        executor);
   }
 
   int getRowCount() {

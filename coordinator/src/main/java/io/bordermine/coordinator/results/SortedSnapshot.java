@@ -17,11 +17,17 @@ final class SortedSnapshot {
   private record Entry(RowBlock block, long highestEstimate, long lowestEstimate) {}
 
   private final BlockStorage storage;
+  private final IncludedItems includedItems;
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
   private volatile long storedMinEstimate = Long.MAX_VALUE;
 
-  SortedSnapshot(BlockStorage storage) {
+  SortedSnapshot(BlockStorage storage, IncludedItems includedItems) {
+    this.includedItems = includedItems;
     this.storage = storage;
+  }
+
+  String[] getItemNames() {
+    return includedItems.getItemNames();
   }
 
   BlockStorage getStorage() {
@@ -38,7 +44,7 @@ final class SortedSnapshot {
       if (entry.lowestEstimate() >= minEstimate) {
         blocks.add(entry.block());
       } else if (entry.highestEstimate() >= minEstimate) {
-        long[] estimates = entry.block().readRows(snapshot.getItemNames(), false).counts();
+        long[] estimates = entry.block().readRows(getItemNames(), false).counts();
         blocks.add(
             entry
                 .block()
@@ -53,6 +59,18 @@ final class SortedSnapshot {
     return blocks;
   }
 
+  /** Stores the itemsets at the plan {@code indexes} in {@code target}. */
+  List<RowBlock> storeItemsets(
+      CountSnapshot snapshot, int[] indexes, BlockStorage target, Executor executor) {
+    return RowBlock.storeRows(
+        indexes.length,
+        (from, to) ->
+            includedItems.addToRows(
+                snapshot.createTable(Arrays.copyOfRange(indexes, from, to), true)),
+        target,
+        executor);
+  }
+
   private synchronized void appendRows(
       CountSnapshot snapshot, long minEstimate, Executor executor) {
     if (minEstimate >= storedMinEstimate) {
@@ -65,7 +83,7 @@ final class SortedSnapshot {
             .join();
     List<Entry> added = new ArrayList<>();
     int start = 0;
-    for (RowBlock block : RowBlock.storeItemsets(snapshot, indexes, storage, executor)) {
+    for (RowBlock block : storeItemsets(snapshot, indexes, storage, executor)) {
       int end = start + block.getRowCount();
       added.add(
           new Entry(

@@ -17,20 +17,26 @@ public final class FrequentItemsets {
   private final long basketCount;
   private final long minCount;
   private final long unlistedUpperBound;
+  private final boolean hasAllSubsets;
   private final Map<ItemsetKind, BitSet> subsumedRowsByKind = new EnumMap<>(ItemsetKind.class);
   private int @Nullable [] subsetRows;
   private @Nullable FrequentItemsets closure;
 
   /** An exact {@code table} must have every non-empty subset of each of its rows. */
   public FrequentItemsets(ItemsetTable table, long basketCount, long minCount) {
-    this(table, basketCount, minCount, basketCount);
+    this(table, basketCount, minCount, basketCount, table.bounds() == null);
   }
 
   /**
    * No itemset outside an approximate {@code table} has a count above {@code unlistedUpperBound}.
    */
   public FrequentItemsets(
-      ItemsetTable table, long basketCount, long minCount, long unlistedUpperBound) {
+      ItemsetTable table,
+      long basketCount,
+      long minCount,
+      long unlistedUpperBound,
+      boolean hasAllSubsets) {
+    this.hasAllSubsets = hasAllSubsets;
     this.table = table;
     this.basketCount = basketCount;
     this.minCount = minCount;
@@ -63,8 +69,7 @@ public final class FrequentItemsets {
       int[] links = new int[table.items().length];
       IntStream.range(0, table.getRowCount())
           .parallel()
-          .forEach(row ->
-              index.findSubsetRows(row, table.bounds() == null, links, table.offsets()[row]));
+          .forEach(row -> index.findSubsetRows(row, hasAllSubsets, links, table.offsets()[row]));
       subsetRows = links;
     }
     return subsetRows;
@@ -79,7 +84,7 @@ public final class FrequentItemsets {
       ItemsetTable closed =
           SubsetClosure.addMissingSubsets(
               table, getSubsetRows(), Math.min(basketCount, unlistedUpperBound));
-      closure = new FrequentItemsets(closed, basketCount, minCount, unlistedUpperBound);
+      closure = new FrequentItemsets(closed, basketCount, minCount, unlistedUpperBound, true);
       closure.subsetRows = closed.getRowCount() == table.getRowCount() ? subsetRows : null;
       SubsetClosure.tightenBounds(closed, closure.getSubsetRows(), basketCount);
     }

@@ -1,6 +1,7 @@
 package io.bordermine.core.analysis;
 
 import io.bordermine.core.Validation;
+import io.bordermine.core.WeakCache;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,6 +18,8 @@ public final class ItemCatalog {
   private static final int MAX_SUGGESTION_COUNT = 5;
 
   private final Map<String, Item> itemsByCode = new LinkedHashMap<>();
+  private final WeakCache<String[], String[]> namesByCodes =
+      new WeakCache<>(codes -> Arrays.stream(codes).map(this::getName).toArray(String[]::new));
   private final Set<String> categories = new HashSet<>();
 
   /** One item; {@code code} is its text in baskets. */
@@ -46,7 +49,7 @@ public final class ItemCatalog {
   }
 
   public String[] getNames(String[] codes) {
-    return Arrays.stream(codes).map(this::getName).toArray(String[]::new);
+    return namesByCodes.getValue(codes);
   }
 
   /** Returns the category of an item, which is empty if it has none. */

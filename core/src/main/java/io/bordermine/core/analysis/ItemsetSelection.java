@@ -6,7 +6,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable list of rows of {@link FrequentItemsets}. */
@@ -113,6 +116,36 @@ public final class ItemsetSelection {
       }
     }
     return maximum;
+  }
+
+  /**
+   * Returns these rows in a source that also has all their subsets, for rules.
+   *
+   * @param counter bounds the counts of the subsets that are not selected
+   */
+  public ItemsetSelection countSubsets(Function<List<List<String>>, ItemsetTable.Bounds> counter) {
+    int rowCount = getRowCount();
+    long basketCount = source.getBasketCount();
+    var selected =
+        new FrequentItemsets(toTable(), basketCount, source.getMinCount(), basketCount, false);
+    ItemsetTable closed =
+        SubsetClosure.addMissingSubsets(selected.getTable(), selected.getSubsetRows(), basketCount);
+    ItemsetTable.Bounds added =
+        counter.apply(
+            IntStream.range(rowCount, closed.getRowCount()).mapToObj(closed::getItems).toList());
+    System.arraycopy(added.lower(), 0, closed.counts(), rowCount, added.lower().length);
+    System.arraycopy(
+        added.lower(), 0, closed.getIntervals().lower(), rowCount, added.lower().length);
+    System.arraycopy(
+        added.upper(), 0, closed.getIntervals().upper(), rowCount, added.upper().length);
+    if (table.bounds() == null && Arrays.equals(added.lower(), added.upper())) {
+      closed =
+          new ItemsetTable(
+              closed.itemNames(), closed.offsets(), closed.items(), closed.counts(), null);
+    }
+    return new FrequentItemsets(closed, basketCount, source.getMinCount())
+        .selectAll()
+        .getPage(0, rowCount);
   }
 
   /** Returns the selected rows, which is the source's own table if nothing was filtered. */

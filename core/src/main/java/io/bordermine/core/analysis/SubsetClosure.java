@@ -61,7 +61,7 @@ final class SubsetClosure {
     if (missing.size() > limit) {
       throw new BordermineException(
           ErrorCode.RESULT_TOO_LARGE,
-          "rules need more than %d subsets that this approximate result lacks; use a later answer"
+          "rules need more than %d subsets that this result lacks; use an exact result of a query without include"
               .formatted(limit));
     }
     for (int position = 0; itemset.size() > 1 && position < itemset.size(); position++) {

@@ -162,7 +162,8 @@ class RuleGeneratorTest {
             listed.itemNames(), listed.offsets(), listed.items(), listed.counts(), bounds),
         baskets.baskets().length,
         minCount,
-        unlistedUpperBound);
+        unlistedUpperBound,
+        false);
   }
 
   @Property(tries = 300, seed = "2")

@@ -14,15 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone the zone of the automatic window's days and of undated batches; UTC if absent
  * @param countAhead whether idle coordinators lower the floor
  * @param alpha overrides the sum of the quotas, as a fraction of the floor count
+ * @param minDisclosedCount overrides the lowest count that an analyst token is shown
  */
 public record ClusterSettings(
     @Nullable Integer windowDays,
     @Nullable String timeZone,
     boolean countAhead,
     int maxResultItemsets,
-    @Nullable Double alpha) {
+    @Nullable Double alpha,
+    @Nullable Integer minDisclosedCount) {
   public static final ClusterSettings DEFAULT =
-      new ClusterSettings(null, null, true, EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS, null);
+      new ClusterSettings(null, null, true, EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS, null, null);
 
   public ClusterSettings {
     Validation.checkRange("maxResultItemsets", maxResultItemsets, 1, 100_000_000);
@@ -30,9 +32,21 @@ public record ClusterSettings(
         alpha == null || (alpha > 0 && alpha < 0.95),
         "alpha is " + alpha + ", expected above 0 and below 0.95");
     parseTimeZone(timeZone);
+    if (minDisclosedCount != null) {
+      Validation.checkRange("minDisclosedCount", minDisclosedCount, 1, 1_000_000);
+    }
     if (windowDays != null) {
       Validation.checkRange("windowDays", windowDays, 1, 36_500);
     }
+  }
+
+  public ClusterSettings(
+      @Nullable Integer windowDays,
+      @Nullable String timeZone,
+      boolean countAhead,
+      int maxResultItemsets,
+      @Nullable Double alpha) {
+    this(windowDays, timeZone, countAhead, maxResultItemsets, alpha, null);
   }
 
   public ZoneId getZoneId() {

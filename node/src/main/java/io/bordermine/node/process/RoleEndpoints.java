@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -39,7 +40,11 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
             services.store(),
             router,
             dataDirectory.resolve("results"),
-            QueryApi.Limits.createDefault(),
+            QueryApi.Limits.createDefault()
+                .withMinDisclosedCount(
+                    Objects.requireNonNullElse(
+                        context.cluster().settings().minDisclosedCount(),
+                        QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT)),
             context.metrics());
     var membership =
         new MembershipApi(
