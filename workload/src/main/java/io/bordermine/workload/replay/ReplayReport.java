@@ -156,6 +156,7 @@ public record ReplayReport(
                 group.stream()
                     .filter(sample ->
                         sample.error() == null
+                            && !sample.answers().isEmpty()
                             && !sample.answers().getLast().line().laggingSites().isEmpty())
                     .count()));
   }

@@ -187,6 +187,17 @@ class TargetWorkloadTest {
   }
 
   @Test
+  void timelyRefusalWithoutAnswersHasFiniteWait() {
+    ReplayReport.Latency latency =
+        ReplayReport.summarizeLatencies(
+                createScenario(Scenario.Workload.DAY), List.of(createSample(1, null)))
+            .values()
+            .iterator()
+            .next();
+    assertEquals(1_000, latency.exactMs().max());
+  }
+
+  @Test
   void accuracyNeedsBothPrecisionAndRecall() {
     long[] first = {1, 100, 100};
     long[] second = {2, 0, 100};
