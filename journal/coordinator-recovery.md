@@ -55,7 +55,16 @@ The 100 ms peer polls have their own connections, so they now restart the follow
 Ratis' heartbeats. Followers that both miss the leader for 1.1 s start the election themselves. Ratis'
 own timeout rose to 1.4 to 1.7 s, so that it does not compete.
 
-That alone still lost the leader when large entries were sent without flow control: they filled the
+Three real coordinators with tiny data, one run on a busy machine:
+
+| Leader stopped with SIGSTOP | Ratis' timer alone | With the polls |
+|---|---|---|
+| Elections after ten pauses of 0.8 s | 3 | 0 |
+| Until a follower leads: median and range of eight | 0.98 s (0.80 to 1.33) | 1.21 s (1.16 to 1.29) |
+
+The guess that failover would also get faster was wrong: tolerating pauses costs 0.2 s in the median.
+
+The new heartbeats alone still lost the leader when large entries were sent without flow control: they filled the
 link's queue in front of the polls. They are bulk messages now. Documents are also split into entries
 of 128 KiB, because publications would otherwise wait for the whole transfer.
 
@@ -85,7 +94,7 @@ processes, one run, 32 cores at a load average near 40:
 | Fault | Time | Mechanism |
 |---|---|---|
 | Leader killed | 1.0 s | Election as soon as both followers find its port closed |
-| Leader paused | 3.5 s | Election timeout of 0.7 to 1 s, and the client's own detection of the pause |
+| Leader paused | 3.5 s | Ratis' timer alone, and the client's own detection of the pause |
 
 `PublishBenchmark`, all coordinators in one process on one disk (`fdatasync` about 0.26 ms), load
 average near 30, p50 / p99 in ms:
