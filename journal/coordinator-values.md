@@ -27,3 +27,13 @@ as absent.
 An attachment is synced on two disks before the entry that names it is logged. It is deleted only by a
 leader that has committed an entry after listing it, since an earlier entry with an unknown outcome, or
 a later leader, might still refer to it.
+
+## Measurements
+
+Three stores in one process on one disk, one run at a load average near 40, while one client publishes
+600 changed sites without pause. No election occurred.
+
+| Values | Until the flush completes | Until all three disks have them | Publication p50 / p99 |
+|---|---|---|---|
+| 20,000 of 2 KB | 5.3 s | 5.9 s | 11 / 52 ms |
+| 50 of 20 MiB | 4.4 s | 9.6 s | 10 / 57 ms |

@@ -33,14 +33,11 @@ public interface ClusterStateStore {
    */
   CompletableFuture<Void> publish(long term, long membershipVersion, Cut cut);
 
-  /** Replaces the single checkpoint, which behaves like a keyed one that is never listed. */
-  CompletableFuture<Void> saveCheckpoint(byte[] checkpoint);
-
-  /** Returns the single checkpoint, which may be old; empty if it is absent or corrupt. */
+  /** Returns the checkpoint that release 0.1.0 left; empty if it is absent or corrupt. */
   CompletableFuture<Optional<byte[]>> loadCheckpoint();
 
   /**
-   * Atomically replaces the checkpoint of the non-empty {@code key}. Fails on a follower.
+   * Atomically replaces the checkpoint of {@code key}. Fails on a follower.
    *
    * <p>The future completes when this or a later value is on the local disk. Until then the store
    * holds {@code value}, which must not change, so the caller limits its unfinished saves. Writes

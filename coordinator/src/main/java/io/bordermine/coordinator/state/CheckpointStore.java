@@ -23,11 +23,8 @@ import org.slf4j.LoggerFactory;
  * state log finds a free one. Thread-safe.
  */
 final class CheckpointStore {
-  /** The key of the single checkpoint. */
-  static final String ROOT_KEY = "";
-
   /** The file in which release 0.1.0 kept the single checkpoint. */
-  static final String LEGACY_FILE = "checkpoint";
+  private static final String LEGACY_FILE = "checkpoint";
 
   /** Hundreds of syncs a second would delay those of the state log. */
   static final int MAX_UNSYNCED_BYTES = 64 << 10;
@@ -95,9 +92,6 @@ final class CheckpointStore {
     } else {
       files.deleteValue(header);
     }
-    if (write.key.equals(ROOT_KEY)) {
-      disk.delete(LEGACY_FILE);
-    }
   }
 
   CompletableFuture<Void> flushWrites() {
@@ -139,7 +133,7 @@ final class CheckpointStore {
   private Optional<byte[]> readValue(String key) throws IOException {
     Optional<ValueFiles.ChunkReader> value = files.openValue(key);
     if (value.isEmpty()) {
-      return key.equals(ROOT_KEY) ? readLegacyFile() : Optional.empty();
+      return Optional.empty();
     }
     try (ValueFiles.ChunkReader reader = value.get()) {
       ByteString content = ByteString.EMPTY;
@@ -148,6 +142,13 @@ final class CheckpointStore {
       }
       return Optional.of(content.toByteArray());
     }
+  }
+
+  CompletableFuture<Optional<byte[]>> loadLegacyFile() {
+    return readers
+        .getFirst()
+        .submitOperation(() -> Tasks.supplyAsync(Runnable::run, this::readLegacyFile))
+        .exceptionally(_ -> Optional.empty());
   }
 
   private Optional<byte[]> readLegacyFile() throws IOException {

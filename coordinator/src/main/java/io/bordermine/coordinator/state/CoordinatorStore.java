@@ -133,13 +133,8 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   }
 
   @Override
-  public CompletableFuture<Void> saveCheckpoint(byte[] checkpoint) {
-    return saveCheckpoint(CheckpointStore.ROOT_KEY, checkpoint);
-  }
-
-  @Override
   public CompletableFuture<Optional<byte[]>> loadCheckpoint() {
-    return loadCheckpoint(CheckpointStore.ROOT_KEY);
+    return checkpoints.loadLegacyFile();
   }
 
   @Override
@@ -166,10 +161,7 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
 
   @Override
   public CompletableFuture<List<String>> listCheckpoints() {
-    return checkpoints
-        .listKeys()
-        .thenApply(
-            keys -> keys.stream().filter(key -> !key.equals(CheckpointStore.ROOT_KEY)).toList());
+    return checkpoints.listKeys();
   }
 
   @Override

@@ -89,7 +89,7 @@ class CheckpointStoreTest {
   }
 
   @Test
-  void checkpointInFrameVersion1IsReadUntilItIsReplaced() throws IOException {
+  void checkpointInFrameVersion1IsRead() throws IOException {
     var fixture = new SingleStoreFixture(1, 1);
     ByteBuffer frame = ByteBuffer.allocate(13).putInt(0).putInt(1).putInt(1).put((byte) 7);
     var checksum = new CRC32C();
@@ -100,9 +100,6 @@ class CheckpointStoreTest {
     fixture.restartStore();
     assertArrayEquals(
         new byte[] {7}, fixture.waitFor(fixture.store.loadCheckpoint()).orElseThrow());
-    fixture.waitFor(fixture.store.saveCheckpoint(new byte[] {8}));
-    assertArrayEquals(
-        new byte[] {8}, fixture.waitFor(fixture.store.loadCheckpoint()).orElseThrow());
     assertEquals(List.of(), fixture.waitFor(fixture.store.listCheckpoints()));
   }
 

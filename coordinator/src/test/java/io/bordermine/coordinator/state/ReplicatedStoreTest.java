@@ -43,13 +43,14 @@ class ReplicatedStoreTest {
       byte[] checkpoint = new byte[100 << 20];
       new Random(1).nextBytes(checkpoint);
       Member leader = group.waitForLeader();
-      leader.getStore().saveCheckpoint(checkpoint).join();
+      leader.getStore().saveCheckpoint("key", checkpoint).join();
       for (Member follower : group.getOthers(leader)) {
         waitUntil(() -> {
           assertDoesNotThrow(group::publishNextCut);
-          return follower.getStore().loadCheckpoint().join().isPresent();
+          return follower.getStore().loadCheckpoint("key").join().isPresent();
         });
-        assertArrayEquals(checkpoint, follower.getStore().loadCheckpoint().join().orElseThrow());
+        assertArrayEquals(
+            checkpoint, follower.getStore().loadCheckpoint("key").join().orElseThrow());
       }
     }
   }
@@ -64,10 +65,10 @@ class ReplicatedStoreTest {
       new Random(2).nextBytes(checkpoint);
       Member leader = group.waitForLeader();
       leader.getStore().saveCatalog(catalog).join();
-      leader.getStore().saveCheckpoint(checkpoint).join();
+      leader.getStore().saveCheckpoint("key", checkpoint).join();
       Cut cut = group.publishNextCut();
       for (Member follower : group.getOthers(leader)) {
-        waitUntil(() -> follower.getStore().loadCheckpoint().join().isPresent());
+        waitUntil(() -> follower.getStore().loadCheckpoint("key").join().isPresent());
         waitUntil(() -> follower.getStore().getState().getPublishedCut().equals(cut));
       }
 
@@ -79,7 +80,7 @@ class ReplicatedStoreTest {
       assertFalse(state.possiblyStale());
       CoordinatorStore successor = group.waitForLeader().getStore();
       assertArrayEquals(catalog, successor.getCatalog());
-      assertArrayEquals(checkpoint, successor.loadCheckpoint().join().orElseThrow());
+      assertArrayEquals(checkpoint, successor.loadCheckpoint("key").join().orElseThrow());
       leader.isolated = false;
       waitUntil(() -> leader.getStore().getLeaderId().equals(successor.getLeaderId()));
     }

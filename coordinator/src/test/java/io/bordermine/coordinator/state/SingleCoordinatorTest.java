@@ -107,7 +107,7 @@ class SingleCoordinatorTest {
     for (long seed = 0; seed < 300; seed++) {
       SingleStoreFixture fixture = new SingleStoreFixture(seed, 1);
       fixture.simulation.waitFor(fixture.store.saveCatalog(content), TIMEOUT);
-      fixture.simulation.waitFor(fixture.store.saveCheckpoint(content), TIMEOUT);
+      fixture.simulation.waitFor(fixture.store.saveCheckpoint("key", content), TIMEOUT);
       fixture.publishCut(createCut(1, 1));
       fixture.node.getDisk().corruptRandomFile();
       fixture.restartStore();
@@ -115,7 +115,7 @@ class SingleCoordinatorTest {
       assertTrue(Set.of(createCut(1, 0), createCut(1, 1)).contains(fixture.getState().published()));
       assertArrayEquals(
           content,
-          fixture.simulation.waitFor(fixture.store.loadCheckpoint(), TIMEOUT).orElse(content));
+          fixture.simulation.waitFor(fixture.store.loadCheckpoint("key"), TIMEOUT).orElse(content));
     }
   }
 
@@ -123,17 +123,18 @@ class SingleCoordinatorTest {
   void lastSavedCheckpointSurvivesPowerLoss() throws IOException {
     SingleStoreFixture fixture = new SingleStoreFixture(1, 1);
     assertEquals(
-        Optional.empty(), fixture.simulation.waitFor(fixture.store.loadCheckpoint(), TIMEOUT));
+        Optional.empty(), fixture.simulation.waitFor(fixture.store.loadCheckpoint("key"), TIMEOUT));
     byte[] checkpoint = new byte[2 * Frames.CHUNK_BYTES];
     fixture.simulation.getRandom().nextBytes(checkpoint);
     fixture.simulation.waitFor(
         CompletableFuture.allOf(
-            fixture.store.saveCheckpoint(new byte[1]), fixture.store.saveCheckpoint(checkpoint)),
+            fixture.store.saveCheckpoint("key", new byte[1]),
+            fixture.store.saveCheckpoint("key", checkpoint)),
         TIMEOUT);
     fixture.node.losePower();
     fixture.restartStore();
     assertArrayEquals(
         checkpoint,
-        fixture.simulation.waitFor(fixture.store.loadCheckpoint(), TIMEOUT).orElseThrow());
+        fixture.simulation.waitFor(fixture.store.loadCheckpoint("key"), TIMEOUT).orElseThrow());
   }
 }

@@ -123,11 +123,22 @@ final class ApiContractTest {
         api.sendQuery(Map.of("minSupport", 0.07, "allowLag", "unreachable", "timeoutMs", 30_000)));
   }
 
-  /** Neither a restarted coordinator nor a restarted copy trusts its own disk. */
+  /** A restarted coordinator or copy trusts its own disk only with proof that it is current. */
   private static void checkCoordinatorRestart(HttpApi api, ClusterFixture fixture)
       throws Exception {
     String path = queryResultPath(api);
     fixture.killProcess(COORDINATOR);
+    Path oldDisk = fixture.snapshotDisk(COORDINATOR);
+    if (Files.isWritable(Path.of("/dev/shm"))) {
+      fixture.launchProcess(COORDINATOR);
+      ClusterFixture.waitUntil(
+          "the coordinator is ready", () -> api.getReadinessStatus(COORDINATOR) == 200);
+      assertFields(
+          "{'status': 'exact', 'cut': {'site-000': 5, 'site-001': 1}}",
+          api.sendQuery(Map.of("minSupport", 0.07, "allowLag", "unreachable")));
+      fixture.killProcess(COORDINATOR);
+    }
+    fixture.restoreDisk(COORDINATOR, oldDisk);
     fixture.launchProcess("site-001-primary");
     fixture.launchProcess(COORDINATOR);
     ClusterFixture.waitUntil(
