@@ -237,6 +237,9 @@
           <version>3.10.3</version>
           <configuration>
             <protocVersion>4.36.2</protocVersion>
+            <!-- Otherwise the source of a deleted message stays, and breaks the build. -->
+            <incrementalCompilation>false</incrementalCompilation>
+            <cleanOutputDirectories>true</cleanOutputDirectories>
           </configuration>
           <executions>
             <execution>

@@ -19,4 +19,11 @@ public interface CandidateSink {
 
   /** Receives counts by candidate key. The scan reuses {@code candidates} after the call. */
   void acceptCandidates(CountList candidates);
+
+  /**
+   * Returns true if the sink has stored these counts by plan index, so the result may omit them.
+   */
+  default boolean acceptTracked(CountList counts) {
+    return false;
+  }
 }

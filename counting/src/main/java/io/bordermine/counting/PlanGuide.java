@@ -57,6 +57,9 @@ final class PlanGuide implements SearchGuide {
     if (candidates.size() >= CHUNK_SIZE) {
       flushCandidates();
     }
+    if (tracked.size() >= CHUNK_SIZE && sink.acceptTracked(tracked)) {
+      tracked.clear();
+    }
   }
 
   /** Lists the offsets of the children with at least {@code minCount}, without branching on it. */

@@ -296,6 +296,13 @@ public final class Plan {
     return offset < 0 ? ABSENT : tree.children[offset];
   }
 
+  /** Returns whether {@code key}, a key of this plan or a successor, is a join in this plan. */
+  public boolean isJoin(long key) {
+    int parent = getKeyParent(key);
+    int sibling = isExpanded(parent) ? findChild(getParent(parent), getKeyItem(key)) : ABSENT;
+    return sibling != ABSENT && isExpanded(sibling);
+  }
+
   public static long createKey(int parent, int item) {
     return (long) parent << 32 | item;
   }

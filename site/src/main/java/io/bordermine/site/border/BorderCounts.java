@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.CountList;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.PlanCounts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -76,10 +77,14 @@ final class BorderCounts {
 
   /** Stores the result of a window scan for itemsets that have no counters yet. */
   void addScanResult(PlanCounts counts) {
-    for (int index = 0; index < counts.tracked().size(); index++) {
-      tracked.add((int) counts.tracked().getKey(index), (int) counts.tracked().getCount(index));
-    }
+    addTracked(counts.tracked());
     untrackedItems.updateCounts(counts.untrackedItems(), 1, Integer.MAX_VALUE);
+  }
+
+  void addTracked(CountList counts) {
+    for (int index = 0; index < counts.size(); index++) {
+      tracked.add((int) counts.getKey(index), (int) counts.getCount(index));
+    }
   }
 
   /** Stores those exact counts of implicit or new candidates that are above the watermark. */
@@ -183,8 +188,7 @@ final class BorderCounts {
             : base.getQuota(getTrackedCount(Plan.ROOT));
     long[] total = {0};
     explicit.visitCountsAbove(
-        quota,
-        (key, count) -> total[0] += count > baseQuota && PlanRelations.isJoin(base, key) ? 0 : 1);
+        quota, (key, count) -> total[0] += count > baseQuota && base.isJoin(key) ? 0 : 1);
     untrackedItems.visitCountsAbove(quota, (_, count) -> total[0] += count > baseQuota ? 0 : 1);
     return total[0];
   }

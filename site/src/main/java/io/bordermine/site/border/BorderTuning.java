@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param supersededGracePeriod the same for a replaced version; covers requests in transit
  * @param standbyInterval a standby copy counts the batches of this interval together
  * @param timeSlice how long a scan runs before another of its class gets a turn
+ * @param smallPlanItemsets scans for fewer itemsets all take about the time of reading the baskets
  * @param smallBatchBaskets smaller batches share a segment with their neighbours
  */
 public record BorderTuning(
@@ -28,6 +29,7 @@ public record BorderTuning(
     Duration supersededGracePeriod,
     Duration standbyInterval,
     Duration timeSlice,
+    long smallPlanItemsets,
     int smallBatchBaskets) {
   public static final BorderTuning DEFAULT =
       new BorderTuning(
@@ -40,6 +42,7 @@ public record BorderTuning(
           Duration.ofSeconds(3),
           Duration.ofSeconds(10),
           Duration.ofMillis(250),
+          25_000,
           256);
 
   /** Returns thresholds that a simulation with a few hundred baskets reaches. */
@@ -54,6 +57,7 @@ public record BorderTuning(
         Duration.ofMillis(random.nextLong(3001)),
         Duration.ofMillis(100L << random.nextInt(8)),
         Duration.ofMillis(random.nextLong(251)),
+        random.nextLong(1, 8),
         1 << random.nextInt(9));
   }
 }

@@ -7,7 +7,7 @@ import io.bordermine.counting.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Applies inserted and expired baskets to counters, with one pass over each.
@@ -24,8 +24,7 @@ final class CountUpdate {
   private final BorderCounts source;
   private final BorderCounts target;
   private final BitSet omittedRows;
-  private final LongConsumer limitEnforcer;
-  private final ReportSum changes = new ReportSum();
+  private final Consumer<Report> changeListener;
 
   /**
    * Prepares an update of {@code target}.
@@ -34,44 +33,37 @@ final class CountUpdate {
    *     never cancelled
    * @param omittedRows the parents whose implicit candidates lack bounds until {@link
    *     #recountOmittedRows}
-   * @param limitEnforcer receives the number of changed excesses after each chunk of candidates
+   * @param changeListener receives each change of the report, at least once for each chunk of
+   *     candidates
    */
   CountUpdate(
       PreparedPlan prepared,
       BorderCounts source,
       BorderCounts target,
       BitSet omittedRows,
-      LongConsumer limitEnforcer) {
+      Consumer<Report> changeListener) {
     this.prepared = prepared;
     this.source = source;
     this.target = target;
     this.omittedRows = omittedRows;
-    this.limitEnforcer = limitEnforcer;
+    this.changeListener = changeListener;
   }
 
-  /** Returns the change of the report. */
-  Report applyBatches(List<Segment> added, List<Segment> removed, ScanContext context) {
+  void applyBatches(List<Segment> added, List<Segment> removed, ScanContext context) {
     countSegments(added, 1, context);
     countSegments(removed, -1, context);
-    return changes.computeSum();
   }
 
-  /**
-   * Takes all segments of the updated window that contain an itemset of the omitted rows. Returns
-   * the change of the report.
-   */
-  Report recountOmittedRows(List<Segment> segments, ScanContext context) {
-    ReportSum excesses = new ReportSum();
+  /** Takes all segments of the updated window that contain an itemset of the omitted rows. */
+  void recountOmittedRows(List<Segment> segments, ScanContext context) {
+
     ScanSink sink =
         new ScanSink(
-            target::getWatermark,
-            candidates -> {
-              excesses.add(target.resolveCandidates(candidates));
-              limitEnforcer.accept(changes.countExcesses());
-            });
+            target,
+            _ -> {},
+            candidates -> changeListener.accept(target.resolveCandidates(candidates)));
     prepared.counter().countRows(omittedRows::get, segments, sink, context);
     target.getImplicitBounds().removeSuspects(omittedRows);
-    return excesses.computeSum();
   }
 
   private void countSegments(List<Segment> segments, int sign, ScanContext context) {
@@ -79,7 +71,7 @@ final class CountUpdate {
       return;
     }
     int maxOmittedCount = computeMaxOmittedCount(Segment.countBaskets(segments));
-    changes.add(
+    changeListener.accept(
         target.updateCounts(
             prepared.counter().count(segments, new Sink(sign, maxOmittedCount), context), sign));
     if (sign > 0) {
@@ -126,8 +118,7 @@ final class CountUpdate {
     public void acceptCandidates(CountList candidates) {
       var sorted = candidates.toVector();
       synchronized (this) {
-        changes.add(target.updateCandidates(sorted, sign));
-        limitEnforcer.accept(changes.countExcesses());
+        changeListener.accept(target.updateCandidates(sorted, sign));
       }
     }
   }

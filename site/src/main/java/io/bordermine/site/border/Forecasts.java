@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import com.google.protobuf.ByteString;
 import io.bordermine.core.Digests;
+import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CandidateCollector;
 import io.bordermine.counting.ScanContext;
@@ -44,19 +45,19 @@ final class Forecasts {
     Window window = copy.window();
     BatchSet batches = selectOldestDate(window.listBatches(range.getTo().getSequence()));
     long basketCount = countBaskets(batches.streamKeys());
-    ByteString counts = ByteString.EMPTY;
+    SparseVector vector = SparseVector.EMPTY;
     if (basketCount >= (long) MIN_SMALL_BATCHES * copy.getTuning().smallBatchBaskets()
         && basketCount <= Positions.decode(range.getTo()).getBasketCount() / MAX_SHARE_DIVISOR) {
       CandidateCollector noCandidates = new CandidateCollector(Integer.MAX_VALUE);
-      counts =
-          VectorCodec.encode(
-              window.readBatches(
-                  batches,
-                  plan.filter(),
-                  context,
-                  segments ->
-                      plan.counter().count(segments, noCandidates, context).tracked().toVector()));
+      vector =
+          window.readBatches(
+              batches,
+              plan.filter(),
+              context,
+              segments ->
+                  plan.counter().count(segments, noCandidates, context).tracked().toVector());
     }
+    ByteString counts = VectorCodec.encode(vector);
     long id =
         counts.isEmpty()
             ? 0
@@ -64,7 +65,12 @@ final class Forecasts {
     if (id != 0) {
       forecasts.put(id, new Forecast(batches, basketCount, counts));
     }
-    return Reply.newBuilder().addRanges(range.toBuilder().setForecastId(id)).setCounts(counts);
+    return Reply.newBuilder()
+        .addRanges(
+            range.toBuilder()
+                .setForecastId(id)
+                .setBasketCount(id == 0 ? 0 : vector.values()[Plan.ROOT]))
+        .setCounts(counts);
   }
 
   /** Returns the forecast that {@code range} names, if most of its baskets expire in that range. */

@@ -230,26 +230,33 @@ final class LocalCounts {
     BitSet surgeRows = Surge.findRows(prepared, counts, interimQuota, added, context);
     boolean inPlace = basketCount <= copy.getTuning().shortMoveBaskets() && surgeRows.isEmpty();
     BorderCounts updated = inPlace ? counts : counts.copy();
+    ReportSum change = new ReportSum();
     CountUpdate update =
         new CountUpdate(
             prepared,
             counts,
             updated,
             surgeRows,
-            excessCount -> enforceLimits(updated, excessCount));
-    ReportSum change = new ReportSum();
+            report -> {
+              if (changeOrigin != null) {
+                change.add(report);
+              }
+              enforceLimits(updated, change.countExcesses());
+            });
     consistent = !inPlace;
     change.add(updated.changeQuota(interimQuota));
-    change.add(update.applyBatches(added, removed, inPlace ? ScanContext.SEQUENTIAL : context));
+    update.applyBatches(added, removed, inPlace ? context.toSequential() : context);
     if (!surgeRows.isEmpty()) {
       RequiredItems items = new RequiredItems(prepared, updated, surgeRows.stream());
-      change.add(
-          window.scanOccurrences(
-              target.sequence(),
-              items,
-              "surge",
-              context,
-              segments -> update.recountOmittedRows(segments, context)));
+      window.scanOccurrences(
+          target.sequence(),
+          items,
+          "surge",
+          context,
+          segments -> {
+            update.recountOmittedRows(segments, context);
+            return true;
+          });
     }
     change.add(updated.changeQuota(targetQuota));
     recordChange(change.computeSum());
@@ -342,11 +349,12 @@ final class LocalCounts {
 
   /**
    * Changes to {@code successor} at {@code target}, and scans only for the counts that are not
-   * known. Returns false if its quota is too low for the bounds. A failure leaves the counts
-   * unusable.
+   * known. Returns false if its quota needs a recount. A failure leaves the counts unusable.
    */
   boolean extendPlan(PreparedPlan successor, SitePosition target, ScanContext context) {
-    if (!hasMarginFor(successor.plan())
+    // A higher minimum is the remedy for baskets whose excesses this plan cannot hold.
+    if (successor.plan().getMinQuota() > Math.max(counts.getQuota(), getPlan().getMinQuota())
+        || !hasMarginFor(successor.plan())
         || !updateTo(target, true, context)
         || !hasMarginFor(successor.plan())) {
       return false;
@@ -388,7 +396,7 @@ final class LocalCounts {
       if (successor.getParent(index) == Plan.ROOT) {
         String name = successor.getItemNames().get(successor.getItem(index));
         counts.trackItem(name, index);
-      } else if (!PlanRelations.isJoin(getPlan(), key) || !counts.trackCandidate(key, index)) {
+      } else if (!getPlan().isJoin(key) || !counts.trackCandidate(key, index)) {
         unknownIndexes.add(index);
       }
     }
@@ -431,7 +439,7 @@ final class LocalCounts {
       long key = Plan.createKey(plan.getParent(index), plan.getItem(index));
       if (excess > 0 && plan.getParent(index) == Plan.ROOT) {
         itemExcesses.put(plan.getItemNames().get(plan.getItem(index)), (long) excess);
-      } else if (excess > 0 && PlanRelations.isJoin(base, key)) {
+      } else if (excess > 0 && base.isJoin(key)) {
         excesses.add(key, excess);
       }
     }
@@ -443,7 +451,8 @@ final class LocalCounts {
     chargedBytes = getByteSize();
     budget.prepareScan(target, prepared.joinCount(), basketCount, chargedBytes);
     return new ScanSink(
-        target::getWatermark,
+        target,
+        target::addTracked,
         candidates -> {
           target.addCandidates(candidates);
           budget.enforceLimit(target, chargedBytes);

@@ -81,12 +81,19 @@ final class PlanOperations {
             task.getDeltasCount() == 0
                 ? registry.fetchPlan(slot)
                 : registry.decodePlan(slot, plan.plan(), task.getDeltasList()))
-        // A preparation counts the base too, because the advance that follows must not scan.
-        .thenCompose(_ ->
-            isEmpty(base)
-                ? completedFuture(true)
-                : ensureCounted(base, task.getPrepareOnly() ? to : from, job))
+        .thenCompose(_ -> countBase(base, task.getPrepareOnly(), from, to, job))
         .thenCompose(_ -> ensureCounted(slot, to, job));
+  }
+
+  /** A preparation tries to count the base too, so that the advance that follows needs no scan. */
+  private CompletableFuture<Boolean> countBase(
+      PlanSlot base, boolean prepareOnly, SitePosition from, SitePosition to, Job job) {
+    if (isEmpty(base)) {
+      return completedFuture(true);
+    }
+    return prepareOnly
+        ? ensureCounted(base, to, job).exceptionally(_ -> false)
+        : ensureCounted(base, from, job);
   }
 
   /** The base stays at its position, so that its refreshes and a repeat cost no further move. */

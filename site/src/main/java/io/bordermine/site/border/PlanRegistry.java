@@ -107,10 +107,9 @@ final class PlanRegistry {
     boolean valuable = slot.isCounted() || slot.isCounting();
     return slots.values().stream()
         .anyMatch(other ->
-            other.usage.isReached()
+            other.usage.isCurrent()
                 && (valuable ? other.isCounted() : other.findPlan() != null)
-                && PlanRelations.getTierKey(other.getPlan())
-                    == PlanRelations.getTierKey(prepared.plan())
+                && other.getPlan().getTierId() == prepared.plan().getTierId()
                 && other.getPlan().getDeltaCount() > prepared.plan().getDeltaCount());
   }
 
@@ -126,7 +125,7 @@ final class PlanRegistry {
     Map<Long, Long> tierBytes = new HashMap<>();
     for (PlanSlot slot : listCountedSlots()) {
       usedBytes += slot.getByteSize();
-      tierBytes.merge(PlanRelations.getTierKey(slot.getPlan()), slot.getByteSize(), Math::max);
+      tierBytes.merge(slot.getPlan().getTierId(), slot.getByteSize(), Math::max);
     }
     long retainedBytes = tierBytes.values().stream().mapToLong(Long::longValue).sum();
     copy.budget().setUsedBytes(usedBytes, usedBytes - retainedBytes);

@@ -62,6 +62,11 @@ final class PlanUsage {
     return !reached && baseVersion == version;
   }
 
+  /** A new leader may continue from an earlier version, and then stops listing this one. */
+  boolean isCurrent() {
+    return reached && (listed || isInUse());
+  }
+
   boolean isActive() {
     return active;
   }

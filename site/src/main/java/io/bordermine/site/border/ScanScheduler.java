@@ -2,7 +2,6 @@ package io.bordermine.site.border;
 
 import io.bordermine.counting.ScanContext;
 import io.bordermine.runtime.NodeRuntime;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -26,11 +25,9 @@ final class ScanScheduler {
   /** A task overtakes those of its class with at least this many times its itemsets. */
   private static final int MIN_SIZE_RATIO = 3;
 
-  /** Scans for fewer itemsets all take about the time of reading the baskets. */
-  private static final long MIN_ITEMSET_COUNT = 25_000;
-
   private final Function<NodeRuntime, Executor> poolSelector;
   private final long timeSliceNanos;
+  private final long smallPlanItemsets;
   private final NavigableSet<Entry> entriesByAge = createQueue(task -> task.job.number);
   private final NavigableSet<Entry> entriesBySize = createQueue(task -> task.itemsetCount);
 
@@ -45,9 +42,10 @@ final class ScanScheduler {
   private record Entry(
       Task<?> task, WorkClass workClass, long number, Runnable action, Runnable cancellation) {}
 
-  ScanScheduler(Function<NodeRuntime, Executor> poolSelector, Duration timeSlice) {
+  ScanScheduler(Function<NodeRuntime, Executor> poolSelector, BorderTuning tuning) {
     this.poolSelector = poolSelector;
-    this.timeSliceNanos = timeSlice.toNanos();
+    this.timeSliceNanos = tuning.timeSlice().toNanos();
+    this.smallPlanItemsets = tuning.smallPlanItemsets();
   }
 
   private static NavigableSet<Entry> createQueue(ToLongFunction<Task<?>> sortKey) {
@@ -59,7 +57,7 @@ final class ScanScheduler {
 
   <T> CompletableFuture<T> submitTask(
       Job job, long itemsetCount, int threadCount, Function<ScanContext, T> body) {
-    Task<T> task = new Task<>(job, Math.max(itemsetCount, MIN_ITEMSET_COUNT));
+    Task<T> task = new Task<>(job, Math.max(itemsetCount, smallPlanItemsets));
     addEntry(task, () -> task.runBody(threadCount, body), () -> task.result.cancel(false));
     return task.result;
   }

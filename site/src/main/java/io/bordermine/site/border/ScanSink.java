@@ -4,20 +4,31 @@ import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CandidateSink;
 import io.bordermine.counting.CountList;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
-/** Sorts each chunk of candidates on the scanning thread, and serializes the callbacks. */
-record ScanSink(IntSupplier watermark, Consumer<SparseVector> consumer) implements CandidateSink {
+/**
+ * Sorts each chunk of a window scan on its thread, and serializes the changes of {@code target}.
+ */
+record ScanSink(
+    BorderCounts target,
+    Consumer<CountList> trackedConsumer,
+    Consumer<SparseVector> candidateConsumer)
+    implements CandidateSink {
   @Override
   public synchronized int getWatermark() {
-    return watermark.getAsInt();
+    return target.getWatermark();
   }
 
   @Override
   public void acceptCandidates(CountList candidates) {
     SparseVector sorted = candidates.toVector();
     synchronized (this) {
-      consumer.accept(sorted);
+      candidateConsumer.accept(sorted);
     }
+  }
+
+  @Override
+  public synchronized boolean acceptTracked(CountList counts) {
+    trackedConsumer.accept(counts);
+    return true;
   }
 }

@@ -27,8 +27,8 @@ public final class SharedResources {
 
   public SharedResources(BorderTuning tuning) {
     this.tuning = tuning;
-    scans = new ScanScheduler(NodeRuntime::backgroundWorkers, tuning.timeSlice());
-    updates = new ScanScheduler(NodeRuntime::workers, tuning.timeSlice());
+    scans = new ScanScheduler(NodeRuntime::backgroundWorkers, tuning);
+    updates = new ScanScheduler(NodeRuntime::workers, tuning);
   }
 
   long getPreemptionCount() {

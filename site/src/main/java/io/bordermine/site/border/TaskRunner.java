@@ -4,7 +4,6 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.AdvanceTask;
-import io.bordermine.protocol.wire.ExpandTask;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
@@ -48,25 +47,6 @@ final class TaskRunner {
   CompletableFuture<Reply.Builder> runTask(Request request, SiteRange range, Job job) {
     return switch (request.getTaskCase()) {
       case ADVANCE -> advancePlan(request.getAdvance(), range, job);
-      case REFRESH -> {
-        long version = request.getRefresh().getPlanVersion();
-        yield advancePlan(
-            AdvanceTask.newBuilder().setBaseVersion(version).setPlanVersion(version).build(),
-            range,
-            job);
-      }
-      case EXPAND -> {
-        ExpandTask task = request.getExpand();
-        yield advancePlan(
-            AdvanceTask.newBuilder()
-                .setBaseVersion(task.getBaseVersion())
-                .setPlanVersion(task.getPlanVersion())
-                .addDeltas(task.getDelta())
-                .setMaxExcessCount(task.getMaxExcessCount())
-                .build(),
-            range.toBuilder().setFrom(range.getTo()).build(),
-            job);
-      }
       case DRIFT ->
           new DriftReporter(operations)
               .reportDrift(request.getDrift(), range, job)

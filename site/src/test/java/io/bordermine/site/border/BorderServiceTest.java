@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.ProbeTask;
@@ -237,6 +238,55 @@ class BorderServiceTest {
     assertEquals(
         Map.of(Plan.createKey(2, 0), Plan.computeExcess(20_001, 10_005)), report.excesses());
     assertEquals(1, coordinator.getScanCount());
+  }
+
+  @Test
+  void trackedCountsOfSeveralChunksAreComplete() {
+    List<String> names = IntStream.range(0, 400).mapToObj(item -> "i" + item).toList();
+    long[] pairs =
+        IntStream.range(0, names.size())
+            .boxed()
+            .flatMapToLong(item ->
+                IntStream.range(0, item).mapToLong(other -> Plan.createKey(item + 1, other)))
+            .toArray();
+    Step allPairs =
+        coordinator.extendPlan(
+            Plan.EMPTY,
+            new PlanDelta(0.5, names, pairs, IntStream.rangeClosed(1, names.size()).toArray()));
+    SitePosition to = log.insertBatch(nCopies(3, Set.copyOf(names)));
+    Map<Long, Long> counts =
+        ReferenceReport.decode(coordinator.requestReply(coordinator.createExpansion(allPairs, to)))
+            .counts();
+    assertEquals(13, counts.remove(0L));
+    assertEquals(nCopies(names.size() + pairs.length, 3L), List.copyOf(counts.values()));
+  }
+
+  @Test
+  void longBasketWithoutAQuotaIsRefusedWithinTheBudget() {
+    List<String> names = IntStream.range(0, 4000).mapToObj(item -> "i" + item).toList();
+    Plan plan =
+        coordinator
+            .extendPlan(
+                Plan.EMPTY,
+                new PlanDelta(
+                    0, names, new long[0], IntStream.rangeClosed(1, names.size()).toArray()))
+            .plan();
+    SitePosition peak = log.insertBatch(List.of(Set.copyOf(names)));
+    coordinator.assertRefusal(
+        RefusalReason.TOO_MANY_CANDIDATES, coordinator.createRefresh(plan, first, peak));
+    coordinator.assertRefusal(
+        RefusalReason.TOO_MANY_CANDIDATES,
+        coordinator.createAdvance(Plan.EMPTY, ORIGIN, plan, peak));
+    Plan raised =
+        coordinator
+            .extendPlan(
+                plan, new PlanDelta(0, List.of(), new long[0], new int[0], 0, 1, PlanScope.ALL))
+            .plan();
+    assertTrue(
+        coordinator
+            .requestReply(coordinator.createAdvance(plan, first, raised, peak))
+            .getExcesses()
+            .isEmpty());
   }
 
   @Test

@@ -102,6 +102,7 @@ final class TestCoordinator implements Connection.Handler {
         defaults.supersededGracePeriod(),
         defaults.standbyInterval(),
         defaults.timeSlice(),
+        defaults.smallPlanItemsets(),
         defaults.smallBatchBaskets());
   }
 

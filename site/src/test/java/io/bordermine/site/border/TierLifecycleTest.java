@@ -152,6 +152,8 @@ class TierLifecycleTest {
     long forecastId = forecast.getRanges(0).getForecastId();
     assertEquals(3000, ReferenceReport.decode(forecast).counts().get(0L));
 
+    assertEquals(3000, forecast.getRanges(0).getBasketCount());
+
     SitePosition evening = insertBatch(10);
     assertEquals(0, refreshWithForecast(from, forecastId).getRanges(0).getForecastId());
     log.expireBatch(oldest);

@@ -30,20 +30,19 @@ public final class SharedPlan {
 
   /** Decodes a stored chain, and passes each of its versions to {@code onVersion}. */
   public static SharedPlan decode(PlanChain chain, Consumer<PlanVersion> onVersion) {
-    List<PlanDelta> deltas = chain.getDeltasList().stream().map(PlanCodec::decode).toList();
-    Plan plan = Plan.EMPTY.extendAll(deltas);
-    if (plan.getVersion() != chain.getVersion() || chain.getBaseVersionsCount() != deltas.size()) {
-      throw new IllegalArgumentException(
-          "the deltas do not lead to plan version %x".formatted(chain.getVersion()));
-    }
+    Plan plan = Plan.EMPTY;
     PlanVersion version = PlanVersion.EMPTY;
     onVersion.accept(version);
-    for (PlanDelta delta : deltas) {
-      int next = version.ordinal() + 1;
-      version =
-          version.extend(
-              next < deltas.size() ? chain.getBaseVersions(next) : chain.getVersion(), delta);
+    for (ByteString bytes : chain.getDeltasList()) {
+      PlanDelta delta = PlanCodec.decode(plan, bytes);
+      plan = plan.extend(delta);
+      version = version.extend(plan.getVersion(), delta);
       onVersion.accept(version);
+    }
+    if (plan.getVersion() != chain.getVersion()
+        || chain.getBaseVersionsCount() != chain.getDeltasCount()) {
+      throw new IllegalArgumentException(
+          "the deltas do not lead to plan version %x".formatted(chain.getVersion()));
     }
     return new SharedPlan(plan, version, chain);
   }
@@ -56,7 +55,7 @@ public final class SharedPlan {
         chain.toBuilder()
             .setVersion(extended.getVersion())
             .addBaseVersions(plan.getVersion())
-            .addDeltas(PlanCodec.encode(delta))
+            .addDeltas(PlanCodec.encode(plan, delta))
             .build());
   }
 
