@@ -6,6 +6,7 @@ import io.bordermine.formats.FormatDetector.FileLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ public final class BasketReader {
   private final Path path;
   private final InputSettings settings;
   private final ScanContext context;
+  private final List<String> report = new ArrayList<>();
   private volatile @Nullable InputFile openFile;
 
   /** Creates a reader of {@code path}, which is {@code -} for standard input. */
@@ -36,6 +38,16 @@ public final class BasketReader {
     readFile(true, consumer);
   }
 
+  /** Returns the files and directories that the user named. */
+  public List<Path> getPaths() {
+    return List.of(path);
+  }
+
+  /** Returns lines that describe what has been read. */
+  public List<String> getReport() {
+    return List.copyOf(report);
+  }
+
   /** Returns the fraction of the file that has been read, or NaN. Any thread may call this. */
   public double getProgress() {
     InputFile file = openFile;
@@ -48,6 +60,7 @@ public final class BasketReader {
         file -> {
           openFile = file;
           FileLayout layout = detectLayout(file);
+          report.add(path + ": " + layout.format());
           boolean csv =
               layout.format() == InputFormat.BASKET_CSV
                   || layout.format() == InputFormat.RECEIPT_CSV;

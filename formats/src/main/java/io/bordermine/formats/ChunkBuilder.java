@@ -1,7 +1,12 @@
 package io.bordermine.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.PackedNames;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.ByteArrayOutputStream;
 import java.time.LocalDate;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -13,6 +18,8 @@ final class ChunkBuilder {
 
   private final Consumer<BasketChunk> consumer;
   private BasketBatchBuilder builder = new BasketBatchBuilder();
+  private final ByteArrayOutputStream idBytes = new ByteArrayOutputStream();
+  private final IntArrayList idOffsets = IntArrayList.of(0);
   private @Nullable String site;
   private @Nullable LocalDate date;
 
@@ -36,6 +43,13 @@ final class ChunkBuilder {
     }
   }
 
+  /** Ends a basket that has at least one item. */
+  void endBasket(String basketId) {
+    idBytes.writeBytes(basketId.getBytes(UTF_8));
+    idOffsets.add(idBytes.size());
+    endBasket();
+  }
+
   void endBasket() {
     builder.endBasket();
     if (builder.getItemCount() >= CHUNK_ITEM_COUNT) {
@@ -46,13 +60,19 @@ final class ChunkBuilder {
   void addBatch(BasketBatch batch) {
     flush();
     if (batch.getBasketCount() > 0) {
-      consumer.accept(new BasketChunk(site, date, batch));
+      consumer.accept(new BasketChunk(site, date, batch, null));
     }
   }
 
   void flush() {
     if (builder.getBasketCount() > 0) {
-      consumer.accept(new BasketChunk(site, date, builder.build()));
+      PackedNames ids =
+          idOffsets.size() == 1
+              ? null
+              : new PackedNames(idBytes.toByteArray(), idOffsets.toIntArray());
+      consumer.accept(new BasketChunk(site, date, builder.build(), ids));
+      idBytes.reset();
+      idOffsets.size(1);
       builder = new BasketBatchBuilder();
     }
   }

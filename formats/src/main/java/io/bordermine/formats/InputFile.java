@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.core.BordermineException;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.FilterInputStream;
@@ -17,7 +18,6 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.GZIPInputStream;
 
 /** An open file or standard input, decompressed if it starts with the gzip signature. */
 public final class InputFile implements Closeable {
@@ -33,10 +33,10 @@ public final class InputFile implements Closeable {
     this.path = path;
     InputStream source = isStandardInput(path) ? System.in : new FileInputStream(path.toFile());
     try {
-      InputStream content = new BufferedInputStream(countBytes(source));
+      InputStream content = new BufferedInputStream(countBytes(source), HEAD_BYTES);
       compressed = Arrays.equals(peekBytes(content, 2), new byte[] {0x1F, (byte) 0x8B});
       if (compressed) {
-        content = new BufferedInputStream(new GZIPInputStream(content, HEAD_BYTES));
+        content = new BufferedInputStream(Gzip.openStream(content));
       }
       stream = content;
       if (new String(peekBytes(stream, 3), UTF_8).equals("\uFEFF")) {
@@ -61,6 +61,9 @@ public final class InputFile implements Closeable {
     } catch (FileNotFoundException e) {
       throw new InputException("cannot open " + e.getMessage());
     } catch (IOException | UncheckedIOException e) {
+      if (e instanceof EOFException || e.getCause() instanceof EOFException) {
+        throw new InputException(name + ": the compressed data is truncated");
+      }
       throw new InputException(
           "cannot read " + name + ": " + Objects.requireNonNullElse(e.getCause(), e));
     } catch (BordermineException e) {

@@ -6,7 +6,9 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BatchLimits;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -112,6 +114,9 @@ public final class JsonLinesParser {
         insideValue = false;
       }
     } catch (JacksonIOException e) {
+      if (e.getCause() instanceof EOFException cause) {
+        throw new UncheckedIOException(cause);
+      }
       throw new InputException(
           Math.max(1, lineNumber), "cannot read the text: " + e.getOriginalMessage());
     } catch (JacksonException e) {

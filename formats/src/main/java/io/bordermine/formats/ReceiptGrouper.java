@@ -72,7 +72,7 @@ final class ReceiptGrouper implements Closeable {
     bufferBytes += 2 * Integer.BYTES;
   }
 
-  void emitBaskets(ChunkBuilder output) throws IOException {
+  void emitBaskets(ChunkBuilder output, boolean hasIds) throws IOException {
     Iterator<Basket> buffered = sortBuffer().iterator();
     addRun(buffer.size(), buffered::next);
     while (!runs.isEmpty()) {
@@ -86,7 +86,11 @@ final class ReceiptGrouper implements Closeable {
       }
       addRun(run.remainingCount, run.source);
       if (runs.isEmpty() || compareBaskets(basket, runs.element().current) != 0) {
-        output.endBasket();
+        if (hasIds) {
+          output.endBasket(basket.key.id);
+        } else {
+          output.endBasket();
+        }
       }
     }
   }

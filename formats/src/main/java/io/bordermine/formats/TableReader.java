@@ -120,7 +120,7 @@ final class TableReader implements Closeable {
           "the item column '%s' has no values; pass --item-column"
               .formatted(header.get(layout.itemColumns()[0])));
     }
-    grouper.emitBaskets(output);
+    grouper.emitBaskets(output, layout.basketColumn() >= 0);
   }
 
   @Override

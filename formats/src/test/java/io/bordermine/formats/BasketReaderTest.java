@@ -235,7 +235,7 @@ final class BasketReaderTest {
     for (String text : List.of("tea,jam\ntea\n", "tid,item\n1,tea\n", "[\"tea\"]\n")) {
       byte[] compressed = compressBytes(text.repeat(50_000).getBytes(UTF_8));
       Files.write(file, Arrays.copyOf(compressed, compressed.length - 20));
-      assertRejected("Unexpected end", () -> readBaskets(file, InputSettings.DEFAULT));
+      assertRejected("truncated", () -> readBaskets(file, InputSettings.DEFAULT));
     }
   }
 

@@ -144,7 +144,7 @@ final class ReaderFuzzTest {
       }
       ChunkBuilder output =
           new ChunkBuilder(chunk -> actual.addAll(decodeBaskets(chunk.baskets())));
-      grouper.emitBaskets(output);
+      grouper.emitBaskets(output, true);
       output.flush();
     }
     assertEquals(List.copyOf(expected.values()), actual);

@@ -8,6 +8,7 @@ import io.bordermine.formats.InputFormat;
 import io.bordermine.formats.InputSettings;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,11 @@ public final class InputOptions {
 
   public void setFormat(InputFormat format) {
     this.format = format;
+  }
+
+  /** Creates one reader for each table among {@code paths}. */
+  public List<BasketReader> createReaders(List<Path> paths, ScanContext context) {
+    return paths.stream().map(path -> createReader(path, context)).toList();
   }
 
   /** Creates a reader of {@code file}, which is {@code -} for standard input. */
