@@ -4,114 +4,98 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
-import io.bordermine.formats.SpillFile;
-import java.io.Closeable;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.LocalDate;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import io.bordermine.core.ErrorCode;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
-/** Encodes and sends batches in parallel, and counts the acknowledged baskets. */
-final class BatchUploader implements Closeable {
-  private final BordermineClient client;
-  private final RequestPool pool;
-  private final AtomicLong insertedCount = new AtomicLong();
-  private final AtomicLong skippedCount = new AtomicLong();
-  private final Set<String> writtenSites = new HashSet<>();
-  private final List<Target> deferredTargets = new ArrayList<>();
-  private @Nullable SpillFile deferredBodies;
+/** Sends the batches of one input, and counts the acknowledged baskets. Thread-safe. */
+final class BatchUploader {
+  private final FileIngester.Settings settings;
+  private final LongAdder insertedCount = new LongAdder();
+  private final LongAdder presentCount = new LongAdder();
+  private final LongAdder replacedCount = new LongAdder();
 
-  BatchUploader(BordermineClient client, RequestPool pool) {
-    this.client = client;
-    this.pool = pool;
+  BatchUploader(FileIngester.Settings settings) {
+    this.settings = settings;
   }
 
-  record Target(String site, String batchId, @Nullable LocalDate date) {}
-
+  /** Returns the number of baskets that this run has written, replacements included. */
   long getInsertedCount() {
-    return insertedCount.get();
+    return insertedCount.sum();
   }
 
-  /** Returns the number of baskets that an earlier run had inserted. */
-  long getSkippedCount() {
-    return skippedCount.get();
+  void addPresentBaskets(long basketCount) {
+    presentCount.add(basketCount);
   }
 
-  void skipBaskets(long basketCount) {
-    skippedCount.addAndGet(basketCount);
+  String formatCounts() {
+    return "%d baskets inserted, %d already present"
+            .formatted(insertedCount.sum() - replacedCount.sum(), presentCount.sum())
+        + (settings.replace() ? ", %d replaced".formatted(replacedCount.sum()) : "");
   }
 
-  void sendBatch(Target target, Supplier<RequestBody> encoder) {
-    writtenSites.add(target.site);
-    pool.submitRequest(() -> {
-      try {
-        WriteReply reply =
-            client.insertBatch(target.site, target.batchId, target.date, encoder.get());
-        (reply.duplicate() ? skippedCount : insertedCount).addAndGet(reply.basketCount());
-      } catch (BordermineException e) {
-        throw new BordermineException(
-            e.getCode(),
-            "batch %s at %s: %s".formatted(target.batchId, target.site, e.getMessage()));
+  /** Returns the idempotent request that inserts {@code batch}. */
+  Consumer<BordermineClient> createRequest(
+      SpooledInput input, String source, BatchPlanner.Batch batch) {
+    if (!input.hasIds()) {
+      return client -> insertBaskets(client, input, source, batch);
+    }
+    // With a new id, the site checks each receipt again instead of repeating an old outcome.
+    String batchId =
+        StoredBatch.formatId(settings.spread(), source, ThreadLocalRandom.current().nextLong());
+    return client -> countReply(sendBatch(client, input, batchId, batch));
+  }
+
+  WriteReply sendBatch(
+      BordermineClient client, SpooledInput input, String batchId, BatchPlanner.Batch batch) {
+    RequestBody body = input.encodeBody(batch.baskets());
+    return settings.replace()
+        ? client.replaceReceipts(batch.site(), batchId, batch.date(), body)
+        : client.insertBatch(batch.site(), batchId, batch.date(), body);
+  }
+
+  void countReply(WriteReply reply) {
+    presentCount.add(reply.skippedCount());
+    (reply.duplicate() ? presentCount : insertedCount).add(reply.basketCount());
+    replacedCount.add(reply.duplicate() ? 0 : reply.replacedCount());
+  }
+
+  /**
+   * Without receipt ids, only the batch id keeps concurrent runs from counting a batch twice. All
+   * runs therefore try the same ids in turn, and use the first that has not expired.
+   */
+  private void insertBaskets(
+      BordermineClient client, SpooledInput input, String source, BatchPlanner.Batch batch) {
+    long start = batch.baskets().getInt(0);
+    long contentHash =
+        input.sumColumn(SpooledInput.CONTENT_HASH, start, start + batch.baskets().size());
+    long epochDay = batch.date() == null ? 0 : batch.date().toEpochDay();
+    long number = HashCommon.murmurHash3(contentHash + (epochDay << Integer.SIZE) + start);
+    LongFunction<String> batchIds = next -> StoredBatch.formatId(settings.spread(), source, next);
+    while (true) {
+      WriteReply reply = sendBatch(client, input, batchIds.apply(number), batch);
+      long sentNumber = number;
+      while (reply.duplicate() && isExpired(client, batch.site(), batchIds.apply(number))) {
+        number++;
       }
-    });
+      if (number == sentNumber) {
+        countReply(reply);
+        return;
+      }
+    }
   }
 
-  /** Keeps a batch on disk until {@link #sendDeferredBatches}. */
-  void deferBatch(Target target, RequestBody body) {
+  private static boolean isExpired(BordermineClient client, String site, String batchId) {
     try {
-      if (deferredBodies == null) {
-        deferredBodies = new SpillFile();
+      return client.getBatch(site, batchId).isExpired();
+    } catch (BordermineException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        return false;
       }
-      DataOutputStream output = deferredBodies.getOutput();
-      output.writeUTF(body.contentType());
-      output.writeInt(body.content().length);
-      output.write(body.content());
-      deferredTargets.add(target);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  void sendDeferredBatches() {
-    if (deferredBodies == null) {
-      return;
-    }
-    try (SpillFile file = deferredBodies) {
-      DataInputStream input = file.openInput();
-      for (Target target : deferredTargets) {
-        RequestBody body = new RequestBody(input.readUTF(), input.readNBytes(input.readInt()));
-        sendBatch(target, () -> body);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    deferredBodies = null;
-    deferredTargets.clear();
-  }
-
-  void awaitUploads() {
-    pool.awaitRequests();
-  }
-
-  /** Waits for all acknowledgements, and updates {@code log} from the sites that were written. */
-  void finishUploads(LoggedBatches log) {
-    awaitUploads();
-    pool.runForEach(writtenSites, site -> log.readLog(client, site));
-    writtenSites.clear();
-  }
-
-  @Override
-  public void close() throws IOException {
-    if (deferredBodies != null) {
-      deferredBodies.close();
+      throw e;
     }
   }
 }

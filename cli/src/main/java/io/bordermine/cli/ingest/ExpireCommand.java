@@ -1,15 +1,19 @@
 package io.bordermine.cli.ingest;
 
 import io.bordermine.cli.client.ConnectionOptions;
-import io.bordermine.cli.ingest.LoggedBatches.LoggedBatch;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +35,13 @@ public final class ExpireCommand implements Runnable {
       description = "Expire all batches of this source, which ingest prints.")
   private @Nullable String source;
 
+  @Option(
+      names = "--date",
+      converter = IngestCommand.DateConverter.class,
+      paramLabel = "YYYY-MM-DD",
+      description = "With --source: only the batches of this date.")
+  private @Nullable LocalDate date;
+
   @Mixin private ConnectionOptions connection;
 
   private final AtomicLong batchCount = new AtomicLong();
@@ -39,14 +50,11 @@ public final class ExpireCommand implements Runnable {
   @Override
   public void run() {
     try (BordermineClient client = connection.createSiteClient(site);
-        RequestPool pool = new RequestPool(RequestPool.DEFAULT_PARALLELISM)) {
-      String statedSite = site;
+        SiteRequests requests = new SiteRequests(client, SiteRequests.DEFAULT_PARALLELISM)) {
       if (source != null && batchIds.isEmpty()) {
-        pool.runForEach(
-            findBatches(client, pool),
-            batch -> countReply(client.expireBatch(batch.site(), batch.id().toString())));
-      } else if (source == null && statedSite != null && !batchIds.isEmpty()) {
-        pool.runForEach(batchIds, batchId -> countReply(client.expireBatch(statedSite, batchId)));
+        expireSource(client, requests, source);
+      } else if (source == null && date == null && site != null && !batchIds.isEmpty()) {
+        requests.runRequests(List.of(site), target -> createRequests(target, batchIds));
       } else {
         throw Validation.createError("pass either --source NAME, or --site SITE and batch ids");
       }
@@ -54,28 +62,43 @@ public final class ExpireCommand implements Runnable {
     System.out.printf("%d baskets in %d batches expired%n", basketCount.get(), batchCount.get());
   }
 
-  private List<LoggedBatch> findBatches(BordermineClient client, RequestPool pool) {
-    LoggedBatches log = new LoggedBatches();
-    pool.runForEach(
-        site == null ? client.getSites() : List.of(site), next -> log.readLog(client, next));
-    List<Ingestion> ingestions =
-        log.getIngestions().stream()
-            .filter(ingestion -> ingestion.source().equals(source))
-            .toList();
-    if (ingestions.isEmpty()) {
+  private void expireSource(BordermineClient client, SiteRequests requests, String name) {
+    Set<String> sources = new ConcurrentSkipListSet<>();
+    Map<String, ?> filters = date == null ? Map.of() : Map.of("fromDate", date, "toDate", date);
+    List<String> sites = site == null ? client.getSites() : List.of(site);
+    requests.runRequests(
+        sites,
+        target -> {
+          List<StoredBatch> batches = StoredBatch.listBatches(client, target, filters);
+          batches.forEach(batch -> sources.add(batch.source()));
+          return createRequests(
+              target,
+              batches.stream()
+                  .filter(batch -> batch.source().equals(name))
+                  .map(batch -> batch.entry().batchId())
+                  .toList());
+        });
+    if (!sources.contains(name)
+        && sites.stream().noneMatch(target -> wasExpired(client, target, name))) {
       throw new BordermineException(
           ErrorCode.NOT_FOUND,
           "no batch has the source '%s'; the sources include %s"
-              .formatted(
-                  source,
-                  log.getIngestions().stream()
-                      .map(Ingestion::source)
-                      .distinct()
-                      .sorted()
-                      .limit(20)
-                      .toList()));
+              .formatted(name, sources.stream().limit(20).toList()));
     }
-    return ingestions.stream().flatMap(log::streamUnexpiredBatches).toList();
+  }
+
+  /** Tells a repeated expiry, which succeeds, from a misspelled source. */
+  private static boolean wasExpired(BordermineClient client, String target, String name) {
+    Map<String, ?> filters = Map.of("expired", true, "prefix", StoredBatch.getIdPrefixes(name));
+    return StoredBatch.listBatches(client, target, filters).stream()
+        .anyMatch(batch -> batch.source().equals(name));
+  }
+
+  private List<Consumer<BordermineClient>> createRequests(String target, List<String> ids) {
+    return ids.stream()
+        .<Consumer<BordermineClient>>map(
+            batchId -> client -> countReply(client.expireBatch(target, batchId)))
+        .toList();
   }
 
   private void countReply(WriteReply reply) {

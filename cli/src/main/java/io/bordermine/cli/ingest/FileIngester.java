@@ -1,126 +1,209 @@
 package io.bordermine.cli.ingest;
 
-import io.bordermine.cli.ingest.BatchId.Partition;
-import io.bordermine.cli.ingest.Destination.Routing;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.cli.ingest.SourceResolver.Resolution;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Digests;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
-import io.bordermine.formats.BasketChunk;
-import io.bordermine.formats.BasketReader;
+import io.bordermine.formats.InputFile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Routes the baskets of input files to sites, according to the options and the file's columns. */
+/** Compares one input with the sites' batches, and sends what is new. */
 final class FileIngester {
+  /** A site that is slower is compared by itself, while the others are loaded. */
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int MAX_SINGLE_BATCH_BYTES = 128 << 20;
+  private static final int MAX_FILE_NAME_LENGTH = 48;
+  private static final int PIPE_NAMING_BASKETS = 100;
+
   private final BordermineClient client;
-  private final RequestPool pool;
+  private final SiteRequests requests;
   private final BatchUploader uploader;
   private final Settings settings;
-  private final Set<String> sites;
-  private final LoggedBatches log = new LoggedBatches();
-  private final Map<String, BordermineException> logFailures = new ConcurrentHashMap<>();
-  private @Nullable BatchPlanner planner;
+  private final SpooledInput input;
+  private final List<String> sites;
+  private final List<Partition> partitions;
 
-  /** The values of {@code --site}, {@code --spread}, {@code --date} and {@code --source}. */
+  /** The options of {@code ingest} that have these names. */
   record Settings(
-      @Nullable String site, boolean spread, @Nullable LocalDate date, @Nullable String source) {}
+      @Nullable String site,
+      boolean spread,
+      @Nullable LocalDate date,
+      @Nullable String source,
+      boolean replace) {}
 
   FileIngester(
-      BordermineClient client, RequestPool pool, BatchUploader uploader, Settings settings) {
+      BordermineClient client,
+      SiteRequests requests,
+      BatchUploader uploader,
+      Settings settings,
+      SpooledInput input) {
     this.client = client;
-    this.pool = pool;
+    this.requests = requests;
     this.uploader = uploader;
     this.settings = settings;
-    sites = Set.copyOf(client.getSites());
-  }
-
-  /** Returns the ingestion of {@code file}, or null if the file has no baskets. */
-  @Nullable Ingestion ingestFile(Path file, BasketReader reader) {
-    planner = null;
-    reader.readChunks(chunk -> {
-      if (planner == null) {
-        planner = createPlanner(file, chunk);
-      }
-      planner.addBaskets(getPartition(chunk), chunk.baskets());
-    });
-    return planner == null ? null : planner.finishInput();
-  }
-
-  private BatchPlanner createPlanner(Path file, BasketChunk firstChunk) {
-    if (settings.date != null && firstChunk.date() != null) {
+    this.input = input;
+    sites = client.getSites();
+    partitions =
+        input.getBasketCount() == 0
+            ? List.of()
+            : new InputRouter(input, settings, Set.copyOf(sites)).routeInput();
+    if (settings.replace && !input.hasIds() && !partitions.isEmpty()) {
       throw Validation.createError(
-          "the input has a date column; omit --date or pass --date-column none");
+          "--replace needs a basket column; for other input, first run 'bordermine expire --source'");
     }
-    Destination destination = selectDestination(firstChunk);
-    List<String> targetSites =
-        switch (destination.routing()) {
-          case SITE -> List.of(Objects.requireNonNull(destination.site()));
-          case SPREAD -> client.getSites();
-          case COLUMN -> List.of();
-        };
-    readLogs(targetSites);
-    return new BatchPlanner(
-        log, new IngestionResolver(log, file, settings.source, destination), uploader, targetSites);
   }
 
-  private Destination selectDestination(BasketChunk firstChunk) {
-    if (settings.site != null || settings.spread) {
-      return new Destination(
-          settings.spread ? Routing.SPREAD : Routing.SITE, settings.site, settings.date);
+  /** Sends the whole input to {@code site} as the batch {@code batchId}. */
+  void ingestSingleBatch(String site, String batchId) {
+    if (partitions.size() > 1) {
+      throw Validation.createError(
+          "a batch has one date, but the input has several; omit --batch-id");
     }
-    if (firstChunk.site() != null) {
-      return new Destination(Routing.COLUMN, null, settings.date);
+    if (input.sumColumn(SpooledInput.LINE_BYTES, 0, input.getBasketCount())
+        > MAX_SINGLE_BATCH_BYTES) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED, "the input is too large for one batch; omit --batch-id");
     }
-    if (sites.size() == 1) {
-      return new Destination(Routing.SITE, client.getSites().getFirst(), settings.date);
-    }
-    throw Validation.createError(
-        "the input has no site column; pass --site SITE, --site-column NAME, or --spread to divide it among all sites");
+    var batch =
+        new BatchPlanner.Batch(
+            site,
+            partitions.isEmpty() ? settings.date : partitions.getFirst().date(),
+            IntArrayList.toList(IntStream.range(0, input.getBasketCount())));
+    uploader.countReply(uploader.sendBatch(client, input, batchId, batch));
   }
 
-  /** The logs of the other sites reveal an earlier run with other options, if they are readable. */
-  private void readLogs(List<String> targetSites) {
-    pool.runForEach(
-        targetSites.stream().filter(site -> !log.hasLog(site)).toList(),
-        site -> log.readLog(client, site));
-    BordermineClient singleAttemptClient = client.withRetryTimeout(Duration.ZERO);
-    pool.runForEach(
-        sites.stream().filter(site -> !log.hasLog(site) && !logFailures.containsKey(site)).toList(),
+  /** Loads the input, which was read from {@code file}, and returns its source. */
+  String ingestInput(Path file) {
+    String ownSource = settings.source != null ? settings.source : deriveSource(file);
+    Map<String, List<Partition>> partitionsBySite =
+        settings.spread
+            ? Map.of()
+            : partitions.stream()
+                .collect(Collectors.groupingBy(partition -> requireNonNull(partition.site())));
+    Collection<String> targetSites = settings.spread ? sites : partitionsBySite.keySet();
+    Map<String, List<StoredBatch>> listings =
+        requests.collectReplies(
+            input.hasIds() ? targetSites : sites, LISTING_TIMEOUT, this::listBatches);
+    // Without ids, and after --spread, the other sites reveal an earlier run with other options.
+    if (input.hasIds()
+        && !settings.spread
+        && listings.values().stream().flatMap(List::stream).anyMatch(StoredBatch::spread)) {
+      listings.putAll(requests.collectReplies(sites, LISTING_TIMEOUT, this::listBatches));
+    }
+    if (settings.spread || targetSites.size() == 1) {
+      targetSites.forEach(site -> listings.computeIfAbsent(site, _ -> listBatches(client, site)));
+    }
+    List<StoredBatch> stored = listings.values().stream().flatMap(List::stream).toList();
+    Resolution resolution = resolveInput(ownSource, stored);
+    Map<String, List<BatchPlanner.Batch>> spreadBatches =
+        planBatches(settings.spread ? partitions : List.of(), resolution).stream()
+            .collect(Collectors.groupingBy(BatchPlanner.Batch::site));
+    requests.runRequests(
+        targetSites,
         site -> {
-          try {
-            log.readLog(singleAttemptClient, site);
-          } catch (BordermineException e) {
-            logFailures.put(site, e);
+          List<BatchPlanner.Batch> batches = spreadBatches.getOrDefault(site, List.of());
+          List<Partition> targets = partitionsBySite.get(site);
+          if (targets != null) {
+            batches =
+                planBatches(
+                    targets,
+                    listings.containsKey(site)
+                        ? resolution
+                        : resolveInput(resolution.source(), listBatches(client, site)));
           }
+          return batches.stream()
+              .map(batch -> uploader.createRequest(input, resolution.source(), batch))
+              .toList();
         });
+    if (!input.hasIds() && uploader.getInsertedCount() > 0) {
+      checkConcurrentRuns(targetSites, resolution.source());
+    }
+    return resolution.source();
   }
 
-  private Partition getPartition(BasketChunk chunk) {
-    String site = chunk.site();
-    if (site == null || settings.spread) {
-      return new Partition(null, chunk.date());
+  private Resolution resolveInput(String source, List<StoredBatch> stored) {
+    return new SourceResolver(input, partitions, settings, source, sites.size())
+        .resolveInput(stored);
+  }
+
+  /**
+   * Lists only the input's dates, unless the same baskets under another date would be a mistake.
+   */
+  private List<StoredBatch> listBatches(BordermineClient siteClient, String site) {
+    LocalDate firstDate = partitions.getFirst().date();
+    LocalDate lastDate = partitions.getLast().date();
+    return StoredBatch.listBatches(
+        siteClient,
+        site,
+        firstDate != null && lastDate != null && (input.hasIds() || settings.date == null)
+            ? Map.of("fromDate", firstDate, "toDate", lastDate)
+            : Map.of());
+  }
+
+  private List<BatchPlanner.Batch> planBatches(List<Partition> targets, Resolution resolution) {
+    var planner = new BatchPlanner(input, sites, resolution.present());
+    List<BatchPlanner.Batch> batches = new ArrayList<>();
+    for (Partition target : targets) {
+      uploader.addPresentBaskets(
+          resolution.present().get(target.start(), target.end()).cardinality());
+      batches.addAll(planner.planBatches(target));
     }
-    if (settings.site != null) {
-      if (sites.contains(site) && !site.equals(settings.site)) {
-        throw Validation.createError(
-            "the site column has %s, but --site is %s; omit --site".formatted(site, settings.site));
-      }
-      return new Partition(null, chunk.date());
+    return batches;
+  }
+
+  /** A write of a run with other batch boundaries can commit after this run has listed the site. */
+  private void checkConcurrentRuns(Collection<String> targetSites, String source) {
+    List<StoredBatch> stored =
+        requests
+            .collectReplies(
+                targetSites,
+                LISTING_TIMEOUT,
+                (siteClient, site) -> StoredBatch.listSource(siteClient, site, source))
+            .values()
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+    var resolver = new SourceResolver(input, partitions, settings, source, sites.size());
+    if (resolver.countTargetBaskets(stored) > input.getBasketCount()) {
+      throw new BordermineException(
+          ErrorCode.BATCH_CONFLICT,
+          "another run has written batches of this input meanwhile; run 'bordermine expire --source %s' and ingest it again"
+              .formatted(source));
     }
-    if (!log.hasLog(site)) {
-      throw logFailures.getOrDefault(
-          site,
-          Validation.createError(
-              "the site column has '%s', which is not a site of the cluster; correct it, or pass --site or --spread"
-                  .formatted(site)));
+  }
+
+  /** Names a file after its path, and a pipe after its first baskets. */
+  private String deriveSource(Path file) {
+    if (InputFile.isStandardInput(file)
+        || !(Files.isRegularFile(file) || Files.isDirectory(file))) {
+      int end = Math.min(PIPE_NAMING_BASKETS, input.getBasketCount());
+      return "stdin-"
+          + HexFormat.of().toHexDigits(input.sumColumn(SpooledInput.CONTENT_HASH, 0, end));
     }
-    return new Partition(site, chunk.date());
+    String name = String.valueOf(file.getFileName()).replaceAll("[^\\w.-]", "_");
+    byte[] pathHash =
+        Digests.createSha256().digest(file.toAbsolutePath().normalize().toString().getBytes(UTF_8));
+    return name.substring(0, Math.min(name.length(), MAX_FILE_NAME_LENGTH))
+        + "-"
+        + HexFormat.of().formatHex(pathHash, 0, 4);
   }
 }

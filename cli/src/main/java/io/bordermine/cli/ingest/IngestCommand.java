@@ -4,7 +4,6 @@ import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
@@ -16,7 +15,6 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -32,7 +30,6 @@ import picocli.CommandLine.TypeConversionException;
     description = "Inserts the baskets of files. A repeated run inserts only what is missing.")
 public final class IngestCommand implements Runnable {
   private static final int MAX_PARALLELISM = 1024;
-  private static final int MAX_SINGLE_BATCH_BYTES = 128 << 20;
 
   @Parameters(
       paramLabel = "FILE",
@@ -59,6 +56,9 @@ public final class IngestCommand implements Runnable {
       description = "Identity of the input. Default: derived from its path and content.")
   private @Nullable String source;
 
+  @Option(names = "--replace", description = "Replace loaded receipts that have other items.")
+  private boolean replace;
+
   @Option(
       names = "--batch-id",
       paramLabel = "ID",
@@ -69,7 +69,7 @@ public final class IngestCommand implements Runnable {
       names = "--parallelism",
       paramLabel = "N",
       description = "Concurrent requests. Default: ${DEFAULT-VALUE}.")
-  private int parallelism = RequestPool.DEFAULT_PARALLELISM;
+  private int parallelism = SiteRequests.DEFAULT_PARALLELISM;
 
   @Mixin private InputOptions input;
   @Mixin private ConnectionOptions connection;
@@ -80,26 +80,10 @@ public final class IngestCommand implements Runnable {
     int parserThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
     try (BordermineClient client = connection.createSiteClient(site);
         ExecutorService parsers = Executors.newCachedThreadPool();
-        RequestPool pool = new RequestPool(parallelism);
-        BatchUploader uploader = new BatchUploader(client, pool)) {
-      var ingester =
-          new FileIngester(
-              client, pool, uploader, new FileIngester.Settings(site, spread, date, source));
-      for (Path file : files) {
-        BasketReader reader =
-            input.createReader(file, new ScanContext(parsers, parserThreads, () -> false));
-        reportProgress(
-            file,
-            reader,
-            uploader,
-            () -> {
-              if (site != null && batchId != null) {
-                sendSingleBatch(reader, uploader, new BatchUploader.Target(site, batchId, date));
-                return "batch " + batchId;
-              }
-              Ingestion ingestion = ingester.ingestFile(file, reader);
-              return ingestion == null ? "empty input" : "source " + ingestion.source();
-            });
+        SiteRequests requests = new SiteRequests(client, parallelism)) {
+      for (BasketReader reader :
+          input.createReaders(files, new ScanContext(parsers, parserThreads, () -> false))) {
+        ingestInput(client, requests, reader);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -128,55 +112,39 @@ public final class IngestCommand implements Runnable {
     }
   }
 
-  private static void sendSingleBatch(
-      BasketReader reader, BatchUploader uploader, BatchUploader.Target target) {
-    BasketQueue baskets = new BasketQueue();
-    reader.readBaskets(batch -> {
-      baskets.addBaskets(batch);
-      if (baskets.countBaskets(Integer.MAX_VALUE, MAX_SINGLE_BATCH_BYTES)
-          < baskets.getBasketCount()) {
-        throw new BordermineException(
-            ErrorCode.LIMIT_EXCEEDED, "the input is too large for one batch; omit --batch-id");
-      }
-    });
-    uploader.sendBatch(target, baskets::encodeBody);
-    uploader.awaitUploads();
-  }
-
-  /** Runs {@code upload}, which returns how the user can refer to the batches that it wrote. */
-  private static void reportProgress(
-      Path file, BasketReader reader, BatchUploader uploader, Supplier<String> upload) {
-    long startNanos = System.nanoTime();
-    long insertedBefore = uploader.getInsertedCount();
-    long skippedBefore = uploader.getSkippedCount();
-    Supplier<String> counts =
-        () ->
-            "%d baskets inserted, %d already present"
-                .formatted(
-                    uploader.getInsertedCount() - insertedBefore,
-                    uploader.getSkippedCount() - skippedBefore);
-    Supplier<String> progress =
-        () ->
-            "%s%s, %.0f baskets/s"
-                .formatted(
-                    Double.isNaN(reader.getProgress())
-                        ? ""
-                        : "%.0f%% read, ".formatted(100 * reader.getProgress()),
-                    counts.get(),
-                    1e9
-                        * (uploader.getInsertedCount() - insertedBefore)
-                        / (System.nanoTime() - startNanos));
+  private void ingestInput(BordermineClient client, SiteRequests requests, BasketReader reader)
+      throws IOException {
+    Path file = reader.getPaths().getFirst();
+    var settings = new FileIngester.Settings(site, spread, date, source, replace);
+    var uploader = new BatchUploader(settings);
     String reference;
-    try (var _ = new ProgressLine(progress)) {
-      reference = upload.get();
+    try (InputSpool spool = new InputSpool(spread);
+        var _ = new ProgressLine(() -> formatProgress(reader) + uploader.formatCounts())) {
+      reader.readChunks(spool::addChunk);
+      reader.getReport().forEach(System.err::println);
+      SpooledInput baskets = spool.finishInput();
+      var ingester = new FileIngester(client, requests, uploader, settings, baskets);
+      if (site != null && batchId != null) {
+        ingester.ingestSingleBatch(site, batchId);
+        reference = "batch " + batchId;
+      } else {
+        reference =
+            baskets.getBasketCount() == 0 ? "empty input" : "source " + ingester.ingestInput(file);
+      }
     } catch (BordermineException e) {
-      if (uploader.getInsertedCount() > insertedBefore) {
-        System.err.println(
-            "Some baskets were inserted. Fix the error below and repeat the command to insert the others.");
+      if (uploader.getInsertedCount() > 0) {
+        System.err.printf(
+            "%s: %s. Fix the error below and repeat the command to insert the others.%n",
+            file, uploader.formatCounts());
       }
       throw e;
     }
-    System.out.println(file + ": " + counts.get() + " (" + reference + ")");
+    System.out.println(file + ": " + uploader.formatCounts() + " (" + reference + ")");
+  }
+
+  private static String formatProgress(BasketReader reader) {
+    double progress = reader.getProgress();
+    return Double.isNaN(progress) ? "" : "%.0f%% read, ".formatted(100 * progress);
   }
 
   static final class DateConverter implements ITypeConverter<LocalDate> {

@@ -1,6 +1,5 @@
 /**
- * The commands {@code ingest} and {@code expire}. An <em>ingestion</em> is the set of batches that
- * one input file produced. Batch ids describe it completely, so the sites' logs are the only state
- * that a repeated run needs; see journal/ingest-resumption.md.
+ * The commands {@code ingest} and {@code expire}. A <em>source</em> names the batches of one input.
+ * The sites hold all the state that a repeated run needs; see journal/receipt-identity.md.
  */
 package io.bordermine.cli.ingest;

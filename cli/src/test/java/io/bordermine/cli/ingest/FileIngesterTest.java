@@ -5,85 +5,184 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.bordermine.cli.ingest.FileIngester.Settings;
-import io.bordermine.client.BordermineClient;
-import io.bordermine.client.ClientSettings;
+import io.bordermine.client.Receipt;
+import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
-import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.InputSettings;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Repeats ingestions against sites that can refuse any chosen write. */
+/** Repeats, overlaps and corrects loads against three real sites. */
 @Timeout(120)
 final class FileIngesterTest {
-  private static final Settings SPREAD = new Settings(null, true, null, null);
-  private static final Settings SITE_A = new Settings("a", false, null, null);
-  private static final Settings COLUMNS = new Settings(null, false, null, null);
+  private static final LocalDate DATE = LocalDate.of(2024, 3, 1);
+  private static final Settings SPREAD = new Settings(null, true, null, null, false);
+  private static final Settings SITE_A = new Settings("a", false, null, null, false);
+  private static final Settings COLUMNS = new Settings(null, false, null, null, false);
+  private static final Settings REPLACE = new Settings(null, false, null, null, true);
+  private static final String HEADER = "site,date,receipt,item\n";
+  private static final String DAY =
+      HEADER + "a,2024-03-01,1,11\na,2024-03-01,1,12\na,2024-03-01,2,13\nb,2024-03-01,1,11\n";
+  private static final String DAY_BASKETS = "11 12\n13\n11\n";
 
   @TempDir Path directory;
+  private InProcessSites sites;
 
-  private final Map<String, List<String>> logs =
-      Map.of("a", new ArrayList<>(), "b", new ArrayList<>(), "c", new ArrayList<>());
-  private final Map<String, List<String>> batches = new LinkedHashMap<>();
-  private final HttpServer server;
-  private final BordermineClient client;
-  private volatile String failingSite = "";
-
-  FileIngesterTest() throws IOException {
-    server =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            0,
-            "/",
-            this::handleRequest);
-    server.start();
-    List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
-    client =
-        new BordermineClient(
-            new ClientSettings(
-                urls, Map.of("a", urls, "b", urls, "c", urls), null, null, Duration.ofSeconds(30)));
+  @BeforeEach
+  void startSites() throws Exception {
+    sites = new InProcessSites(directory, "a", "b", "c");
   }
 
   @AfterEach
-  void stopServer() {
-    client.close();
-    server.stop(0);
+  void stopSites() {
+    sites.close();
+  }
+
+  @Test
+  void rerunOverlapAndLateFileCountEachReceiptOnce() throws IOException {
+    assertEquals("3 baskets inserted, 0 already present", ingestText("day.csv", DAY, COLUMNS));
+    assertEquals("0 baskets inserted, 3 already present", ingestText("copy.csv", DAY, COLUMNS));
+    assertEquals(1, sites.getClient().readLog("a", 1).size());
+    String late = HEADER + "a,2024-03-01,3,13\na,2024-03-01,2,13\n";
+    assertEquals("1 baskets inserted, 1 already present", ingestText("late.csv", late, COLUMNS));
+    assertBaskets(DAY_BASKETS + "13\n");
+
+    ingestText("day.csv", DAY.replace("03-01", "03-02"), COLUMNS);
+    assertBaskets(DAY_BASKETS + "13\n" + DAY_BASKETS);
+  }
+
+  @Test
+  void changedReceiptsConflictUntilTheyAreReplaced() throws IOException {
+    ingestText("day.csv", DAY, COLUMNS);
+    String padded = DAY.replace(",11", ",011");
+    for (String changed :
+        List.of(
+            padded,
+            HEADER + "a,2024-03-01,1,14\na,2024-03-01,9,14\n",
+            HEADER + "a,2024-03-01,1,11\n")) {
+      assertRefused("--replace", "other.csv", changed, COLUMNS);
+    }
+    assertBaskets(DAY_BASKETS);
+
+    assertEquals(
+        "0 baskets inserted, 1 already present, 2 replaced",
+        ingestText("other.csv", padded, REPLACE));
+    assertBaskets("011 12\n13\n011\n");
+    assertRefused("--replace", "day.csv", DAY, COLUMNS);
+    ingestText("day.csv", DAY, REPLACE);
+    assertBaskets(DAY_BASKETS);
+  }
+
+  @Test
+  void anotherClientsReceiptsAreSkipped() throws IOException {
+    var body = RequestBody.ofReceipts(List.of(new Receipt("1", List.of("12", "11"))));
+    sites.getClient().insertBatch("a", "till", DATE, body);
+    assertEquals("2 baskets inserted, 1 already present", ingestText("day.csv", DAY, COLUMNS));
+    assertEquals(1, sites.getClient().insertBatch("a", "again", DATE, body).skippedCount());
+    assertBaskets(DAY_BASKETS);
+  }
+
+  @Test
+  void reloadRestoresWhatOneSiteHasExpired() throws IOException {
+    for (int round = 0; round < 4; round++) {
+      expireBatches("a");
+      ingestText("day.csv", DAY, COLUMNS);
+      ingestText("x.dat", formatBaskets(0, 9), SPREAD);
+      assertBaskets(DAY_BASKETS + formatBaskets(0, 9));
+    }
+  }
+
+  @Test
+  void siteThatIsDownDoesNotStopTheOthers() throws IOException {
+    sites.stopReplica("a");
+    assertRefused("site a: ", "day.csv", DAY + "c,2024-03-02,1,15\n", COLUMNS);
+    assertEquals(1, sites.getClient().readLog("b", 1).size());
+    assertEquals(1, sites.getClient().readLog("c", 1).size());
+  }
+
+  @Test
+  void lateBadRowInsertsNothing() throws IOException {
+    String arrays = "[\"1\",\"2\",\"3\",\"4\",\"5\",\"6\",\"7\",\"8\"]\n".repeat(300_000);
+    assertRefused("line 300001", "x.jsonl", arrays + "[1.5]\n", SITE_A);
+    assertRefused("not a site", "x.csv", DAY + "z,2024-03-02,1,15\n", COLUMNS);
+    assertRefused(
+        "limit is 1024", "x.csv", DAY + "c,2024-03-02,1," + "x".repeat(1025) + "\n", COLUMNS);
+    assertRefused(
+        "limit is 255", "x.csv", DAY + "c,2024-03-02," + "7".repeat(256) + ",15\n", COLUMNS);
+    assertBaskets("");
+  }
+
+  @Test
+  void siteOptionMustAgreeWithTheSiteColumn() throws IOException {
+    assertRefused("--site is a", "x.csv", DAY, SITE_A);
+    assertRefused("--site is a", "x.csv", DAY.replace("\nb,", "\nsouth,"), SITE_A);
+    String stores = DAY.replace("\na,", "\n17,").replace("\nb,", "\n18,");
+    assertRefused("same basket id", "x.csv", stores, SITE_A);
+    ingestText("x.csv", stores.replace("18,2024-03-01,1,", "18,2024-03-01,3,"), SITE_A);
+    assertBaskets(DAY_BASKETS);
+  }
+
+  @Test
+  void spreadReceiptsCountOnce() throws IOException {
+    ingestText("x.csv", HEADER + formatReceipts(50, 200), SPREAD);
+    assertRefused("--spread", "copy.csv", HEADER + formatReceipts(50, 200), COLUMNS);
+    ingestText("y.csv", HEADER + formatReceipts(0, 100), SPREAD);
+    assertBaskets(formatBaskets(0, 200));
+  }
+
+  @Test
+  void filesOfTheFirstReleaseAreRecognized() throws IOException {
+    insertLegacyBatch("a", "one.csv-00000000.1.column.x.2024-03-01.0", formatBaskets(10, 20));
+    insertLegacyBatch("a", "two.csv-00000000.1.column.x.2024-03-01.0", formatBaskets(20, 30));
+    insertLegacyBatch("b", "x.dat-00000000.1.spread.x.x.0", formatBaskets(1000, 1200));
+    insertLegacyBatch("c", "x.dat-00000000.1.spread.x.x.200", formatBaskets(1200, 1400));
+    ingestText("one.csv", HEADER + formatReceipts(10, 20), COLUMNS);
+    assertRefused("0.1.0", "part.csv", HEADER + formatReceipts(11, 20), COLUMNS);
+    ingestText("all.csv", HEADER + formatReceipts(5, 35), COLUMNS);
+    ingestText("x.dat", formatBaskets(1000, 1500), SPREAD);
+    ingestText(
+        "late.csv",
+        HEADER + formatReceipts(35, 40),
+        new Settings(null, false, null, "late", false));
+    assertBaskets(formatBaskets(5, 40) + formatBaskets(1000, 1500));
   }
 
   @Test
   void interruptedAppendedAndRenamedFileCountsOnce() throws IOException {
-    failingSite = "b";
-    assertThrows(
-        BordermineException.class, () -> ingestText("x.dat", formatBaskets(0, 1000), SPREAD));
-    assertTrue(getBaskets().size() > 0 && getBaskets().size() < 1000);
-    failingSite = "";
+    ingestText("x.dat", formatBaskets(0, 1000), SPREAD);
+    expireBatches("b");
     for (int basketCount : new int[] {1500, 1500, 160_000, 160_001}) {
       ingestText(basketCount + ".dat", formatBaskets(0, basketCount), SPREAD);
       assertBaskets(formatBaskets(0, basketCount));
     }
+  }
+
+  @Test
+  void renamedAndShuffledFileCountsOnce() throws IOException {
+    String text = formatBaskets(0, 60_000);
+    ingestText("x.dat", text, SITE_A);
+    List<String> lines = new ArrayList<>(text.lines().toList());
+    Collections.shuffle(lines, new SplittableRandom(1));
+    assertEquals(
+        "0 baskets inserted, 60000 already present",
+        ingestText("y.dat", String.join("\n", lines), SITE_A));
   }
 
   @Test
@@ -93,154 +192,94 @@ final class FileIngesterTest {
     for (Settings settings :
         List.of(
             SITE_A,
-            new Settings("b", false, null, null),
-            new Settings(null, true, LocalDate.of(2024, 3, 1), null))) {
-      assertConflict("x.dat", text, settings);
+            new Settings("b", false, null, null, false),
+            new Settings(null, true, DATE, null, false))) {
+      assertRefused("--source", "x.dat", text, settings);
+      assertRefused("--source", "y.dat", text + "5\n", settings);
     }
-    assertConflict("x.dat", text.replace("\n5\n", "\n5 6\n"), SPREAD);
-    assertConflict("x.dat", formatBaskets(0, 600), SPREAD);
-    assertConflict("y.dat", text.replace("\n899\n", "\n1\n") + text, SPREAD);
+    assertRefused("--source", "x.dat", text.replace("\n5\n", "\n5 6\n"), SPREAD);
+    assertRefused("--source", "x.dat", formatBaskets(0, 600), SPREAD);
+    assertRefused("--source", "y.dat", text.replace("\n899\n", "\n1\n"), SPREAD);
     assertBaskets(text);
   }
 
   @Test
-  void renamedAndEditedFileNeedsSource() throws IOException {
-    String first = formatBaskets(0, 900);
-    String second = formatBaskets(1000, 1300) + formatBaskets(300, 900);
-    ingestText("x.dat", first, SPREAD);
-    for (String edited :
-        List.of(
-            second,
-            "7 8\n" + first,
-            formatBaskets(1, 899),
-            first.replace("\n5\n", "\n5 6\n"),
-            formatBaskets(890, 2000))) {
-      assertConflict("y.dat", edited, SPREAD);
-      assertConflict("y.dat", edited, SITE_A);
-    }
-    assertBaskets(first);
-    ingestText("y.dat", second, new Settings(null, true, null, "second"));
-    assertBaskets(first + second);
-  }
-
-  @Test
-  void lateOverlapStopsBeforeRepeatedBaskets() throws IOException {
-    ingestText("x.dat", formatBaskets(290_000, 300_000), new Settings("b", false, null, null));
-    assertConflict("y.dat", formatBaskets(0, 300_000), SPREAD);
-    assertEquals(getBaskets().stream().distinct().count(), getBaskets().size());
-    client.expireBatch("b", client.readLog("b", 1).getFirst().batchId());
-    ingestText("y.dat", formatBaskets(0, 300_000), SPREAD);
-    assertBaskets(formatBaskets(0, 300_000));
-  }
-
-  @Test
-  void repetitiveBasketsAndOtherSitesAreNoOverlap() throws IOException {
-    String repetitive = "tea\njam\n".repeat(200);
-    String first = formatBaskets(0, 50) + repetitive;
-    ingestText("x.dat", first, SITE_A);
-    ingestText("y.dat", repetitive, SITE_A);
-    ingestText("z.dat", formatBaskets(1, 50), new Settings("b", false, null, null));
-    assertBaskets(first + repetitive + formatBaskets(1, 50));
+  void reusedNameWithAnotherSiteOrDateIsCounted() throws IOException {
+    ingestText("x.dat", formatBaskets(0, 5), new Settings("a", false, DATE, null, false));
+    ingestText("x.dat", formatBaskets(5, 10), new Settings("b", false, DATE, null, false));
+    ingestText(
+        "x.dat", formatBaskets(10, 15), new Settings("a", false, DATE.plusDays(1), null, false));
+    assertRefused(
+        "--source", "x.dat", formatBaskets(0, 5), new Settings("c", false, DATE, null, false));
+    assertBaskets(formatBaskets(0, 15));
   }
 
   @Test
   void smallEqualFileNeedsSource() throws IOException {
     ingestText("monday.dat", "tea\n", SITE_A);
-    assertConflict("tuesday.dat", "tea\njam\n", SITE_A);
-    ingestText("tuesday.dat", "tea\njam\n", new Settings("a", false, null, "tuesday"));
-    ingestText("copy.dat", "tea\njam\n", new Settings("a", false, null, "tuesday"));
-    assertBaskets("tea\ntea\njam\n");
+    assertRefused("--source", "tuesday.dat", "tea\n", SITE_A);
+    ingestText("tuesday.dat", "tea\n", new Settings("a", false, null, "tuesday", false));
+    ingestText("copy.dat", "tea\n", new Settings("a", false, null, "tuesday", false));
+    ingestText("monday.dat", "tea\n", SITE_A);
+    assertBaskets("tea\ntea\n");
   }
 
   @Test
-  void correctedFileReplacesExpiredSource() throws IOException {
-    ingestText("x.dat", formatBaskets(0, 900), SPREAD);
-    for (String site : client.getSites()) {
-      client.readLog(site, 1).forEach(entry -> client.expireBatch(site, entry.batchId()));
-    }
-    String corrected = formatBaskets(0, 899) + "tea\n";
-    ingestText("x.dat", corrected, SPREAD);
-    assertBaskets(corrected);
+  void itemsKeepTheirPunctuation() throws IOException {
+    ingestText("x.jsonl", "[\"a,b\",\"[c]\"]\n", SITE_A);
+    ingestText("y.jsonl", "[\"green \\\"tea\\\"\",\"é\"]\n", SITE_A);
+    assertBaskets("[c] a,b\ngreen \"tea\" é\n");
   }
 
-  @Test
-  void reorderedAndAppendedReceiptsCountOnce() throws IOException {
-    String header = "site,date,receipt,item\n";
-    ingestText("x.csv", header + "a,2024-03-01,9,tea\nb,2024-03-01,9,green tea\n", COLUMNS);
-    String appended =
-        header
-            + "b,2024-03-01,9,green tea\na,2024-03-02,1,tea\na,2024-03-01,10,rye\na,2024-03-01,9,tea\n";
-    assertConflict("x.csv", appended.replace("green", "black"), COLUMNS);
-    assertEquals(2, getBaskets().size());
-    ingestText("x.csv", appended, COLUMNS);
-    assertConflict("x.csv", appended, SPREAD);
-    assertBaskets("tea\ntea\nrye\n[\"green tea\"]\n");
-  }
-
-  @Test
-  void hashOfStoredBatchIdsIsStable() {
-    BasketQueue queue = new BasketQueue();
-    queue.addBaskets(
-        new BasketBatch(new String[] {"tea", "é"}, new int[] {0, 2, 3}, new int[] {1, 0, 0}));
-    assertEquals("942224c9ae100273", HexFormat.of().toHexDigits(queue.computeHash(2)));
-  }
-
-  private void ingestText(String name, String text, Settings settings) throws IOException {
+  /** Returns the counts that the command prints. */
+  private String ingestText(String name, String text, Settings settings) throws IOException {
     Path file = Files.writeString(directory.resolve(name), text);
-    try (RequestPool pool = new RequestPool(4);
-        BatchUploader uploader = new BatchUploader(client, pool)) {
-      new FileIngester(client, pool, uploader, settings)
-          .ingestFile(file, new BasketReader(file, InputSettings.DEFAULT, ScanContext.SEQUENTIAL));
+    var uploader = new BatchUploader(settings);
+    try (var requests = new SiteRequests(sites.getClient(), 1);
+        var spool = new InputSpool(settings.spread())) {
+      new BasketReader(file, InputSettings.DEFAULT, ScanContext.SEQUENTIAL)
+          .readChunks(spool::addChunk);
+      new FileIngester(sites.getClient(), requests, uploader, settings, spool.finishInput())
+          .ingestInput(file);
     }
+    return uploader.formatCounts();
   }
 
-  private void assertConflict(String name, String text, Settings settings) {
+  private void insertLegacyBatch(String site, String fields, String text) {
+    sites
+        .getClient()
+        .insertBatch(
+            site,
+            "v1." + fields + ".942224c9ae100273".repeat(4),
+            DATE,
+            RequestBody.ofText(text.getBytes(UTF_8)));
+  }
+
+  private void expireBatches(String site) {
+    sites
+        .getClient()
+        .listBatches(site, Map.of())
+        .forEach(batch -> sites.getClient().expireBatch(site, batch.batchId()));
+  }
+
+  private void assertRefused(String expected, String name, String text, Settings settings) {
     String message =
         assertThrows(BordermineException.class, () -> ingestText(name, text, settings))
             .getMessage();
-    assertTrue(String.valueOf(message).contains("--source"), message);
+    assertTrue(String.valueOf(message).contains(expected), message);
   }
 
-  private void assertBaskets(String expected) {
-    assertEquals(expected.lines().sorted().toList(), getBaskets());
-  }
-
-  private synchronized List<String> getBaskets() {
-    return batches.values().stream().flatMap(List::stream).sorted().toList();
+  private void assertBaskets(String expected) throws IOException {
+    assertEquals(expected.lines().sorted().toList(), sites.readBaskets());
   }
 
   private static String formatBaskets(int from, int to) {
     return IntStream.range(from, to).mapToObj(item -> item + "\n").collect(Collectors.joining());
   }
 
-  private synchronized void handleRequest(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      String path = exchange.getRequestURI().getPath();
-      String[] segments = path.split("/", -1);
-      List<String> log = Objects.requireNonNull(logs.get(segments[3]));
-      List<String> baskets =
-          new String(exchange.getRequestBody().readAllBytes(), UTF_8).lines().toList();
-      boolean insert = exchange.getRequestMethod().equals("PUT");
-      String reply;
-      if (segments[4].equals("log")) {
-        reply =
-            String.join(
-                "",
-                log.subList(
-                    Integer.parseInt(exchange.getRequestURI().getQuery().replace("from=", "")) - 1,
-                    log.size()));
-      } else if (segments[3].equals(failingSite) || (insert && batches.containsKey(path))) {
-        exchange.sendResponseHeaders(500, -1);
-        return;
-      } else {
-        int basketCount = Objects.requireNonNullElse(batches.put(path, baskets), baskets).size();
-        reply =
-            "{\"sequence\":%d,\"type\":\"%s\",\"batchId\":\"%s\",\"basketCount\":%d}\n"
-                .formatted(log.size() + 1, insert ? "insert" : "expire", segments[5], basketCount);
-        log.add(reply);
-      }
-      exchange.sendResponseHeaders(200, 0);
-      exchange.getResponseBody().write(reply.getBytes(UTF_8));
-    }
+  private static String formatReceipts(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj("a,2024-03-01,%1$d,%1$d\n"::formatted)
+        .collect(Collectors.joining());
   }
 }

@@ -5,17 +5,16 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
+import io.bordermine.formats.Gzip;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
-import java.io.EOFException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
 
 /** Reads, parses and encodes request bodies within the memory budget of one process. */
 final class BatchReader {
@@ -78,8 +77,8 @@ final class BatchReader {
       return switch (body.encoding.toLowerCase(Locale.ROOT)) {
         case "", "identity" -> buffer.readAll(body.stream, body.contentLength);
         case "gzip", "x-gzip" -> {
-          try (InputStream decompressed = new GZIPInputStream(body.stream, MIN_BUFFER_BYTES)) {
-            yield buffer.readAll(decompressed, -1);
+          try (Buffer compressed = new Buffer()) {
+            yield decompressContent(compressed.readAll(body.stream, body.contentLength), buffer);
           }
         }
         default ->
@@ -87,11 +86,16 @@ final class BatchReader {
                 "Content-Encoding is " + body.encoding + ", expected gzip or none");
       };
     } catch (IOException e) {
-      // Jetty reports a lost connection with a subclass of EOFException.
-      throw e instanceof ZipException || e.getClass() == EOFException.class
-          ? Validation.createError("the body is not complete, valid gzip")
-          : new BordermineException(
-              ErrorCode.UNAVAILABLE, "cannot read the body: " + e.getMessage());
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "cannot read the body: " + e.getMessage());
+    }
+  }
+
+  private static byte[] decompressContent(byte[] compressed, Buffer buffer) {
+    try (InputStream content = Gzip.openStream(new ByteArrayInputStream(compressed))) {
+      return buffer.readAll(content, -1);
+    } catch (IOException e) {
+      throw Validation.createError("the body is not complete, valid gzip");
     }
   }
 

@@ -1,8 +1,10 @@
 package io.bordermine.site.ingestion;
 
 import static io.bordermine.site.SimulatedSite.SITE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.protocol.wire.NodeEndpoint;
@@ -174,6 +176,29 @@ class SiteRoutesTest {
   }
 
   @Test
+  void uploadThatEndsEarlyIsNeverCommitted() throws Exception {
+    var members = new ByteArrayOutputStream();
+    members.write(compressBytes("1 2\n".getBytes(UTF_8)));
+    members.write(compressBytes("3 4\n".getBytes(UTF_8)));
+    for (String encoding : List.of("identity", "gzip")) {
+      String body = encoding.equals("gzip") ? members.toString(ISO_8859_1) : "1 2\n3 4\n";
+      for (int size = 0; size < body.length(); size++) {
+        String part = body.substring(0, size);
+        String chunk = size == 0 ? "" : Integer.toHexString(size) + "\r\n" + part + "\r\n";
+        sendAndDisconnect(encoding, "Content-Length: " + body.length() + "\r\n\r\n" + part);
+        sendAndDisconnect(encoding, "Transfer-Encoding: chunked\r\n\r\n" + chunk);
+      }
+    }
+    for (int size = members.size() / 2 + 1; size < members.size(); size++) {
+      assertReply(400, "gzip", putGzip(Arrays.copyOf(members.toByteArray(), size)));
+    }
+    assertReply(
+        200,
+        "{\"sequence\":1,\"basketCount\":2,\"duplicate\":false}",
+        putGzip(members.toByteArray()));
+  }
+
+  @Test
   void refusesBadInputAndLogsNothing() throws Exception {
     assertReply(
         400, "line 2", putBatch("a", new byte[] {'1', '\n', -1}, "Content-Type", "text/plain"));
@@ -231,6 +256,20 @@ class SiteRoutesTest {
 
   private HttpResponse<String> putJson(String target, String text) throws Exception {
     return putBatch(target, text.getBytes(UTF_8), "Content-Type", "application/x-ndjson");
+  }
+
+  private void sendAndDisconnect(String encoding, String remainder) throws IOException {
+    URI url = primary.server.getUrl();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), url.getPort())) {
+      socket.setSoTimeout(20_000);
+      String request =
+          "PUT /v1/sites/%s/batches/a HTTP/1.1\r\nHost: %s\r\nContent-Type: text/plain\r\nContent-Encoding: %s\r\n%s"
+              .formatted(SITE, url.getAuthority(), encoding, remainder);
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+      socket.shutdownOutput();
+      String reply = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertFalse(reply.startsWith("HTTP/1.1 200"), reply);
+    }
   }
 
   private HttpResponse<String> putGzip(byte[] body) throws Exception {

@@ -1,0 +1,143 @@
+package io.bordermine.cli.ingest;
+
+import io.bordermine.client.BordermineClient;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs the requests of many sites with bounded parallelism. A request that is being retried does
+ * not count against the bound, so a site that is down delays no other.
+ */
+final class SiteRequests implements AutoCloseable {
+  static final int DEFAULT_PARALLELISM = 16;
+
+  private static final int MAX_REPORTED_FAILURES = 5;
+
+  private final BordermineClient client;
+  private final BordermineClient singleAttemptClient;
+  private final int parallelism;
+  private final Semaphore permits;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Queue<BordermineException> failures = new ConcurrentLinkedQueue<>();
+
+  SiteRequests(BordermineClient client, int parallelism) {
+    this.client = client;
+    this.parallelism = parallelism;
+    singleAttemptClient = client.withRetryTimeout(Duration.ZERO);
+    permits = new Semaphore(parallelism, true);
+  }
+
+  /** Asks each site once, and returns the replies that arrive within {@code timeout}. */
+  <T> Map<String, T> collectReplies(
+      Collection<String> sites, Duration timeout, BiFunction<BordermineClient, String, T> request) {
+    Map<String, T> replies = new ConcurrentHashMap<>();
+    startTasks(sites, site -> replies.put(site, request.apply(singleAttemptClient, site)))
+        .exceptionally(_ -> null)
+        .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    return new TreeMap<>(replies);
+  }
+
+  /**
+   * Runs the idempotent requests that {@code planner} returns for each site, and then throws their
+   * failures. A site's other requests continue after a conflict or a refused date.
+   */
+  void runRequests(
+      Collection<String> sites, Function<String, List<Consumer<BordermineClient>>> planner) {
+    int workersPerSite = Math.ceilDiv(parallelism, Math.max(1, sites.size()));
+    startTasks(
+            sites,
+            site -> {
+              Queue<Consumer<BordermineClient>> requests = new ConcurrentLinkedQueue<>();
+              recordFailure(site, requests, () -> requests.addAll(planner.apply(site)));
+              startTasks(
+                      Collections.nCopies(workersPerSite, site), _ -> drainRequests(site, requests))
+                  .join();
+            })
+        .join();
+    if (!failures.isEmpty()) {
+      throw summarizeFailures();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  private void drainRequests(String site, Queue<Consumer<BordermineClient>> requests) {
+    Stream.generate(requests::poll)
+        .takeWhile(Objects::nonNull)
+        .forEach(request -> recordFailure(site, requests, () -> sendRequest(request)));
+  }
+
+  private void sendRequest(Consumer<BordermineClient> request) {
+    permits.acquireUninterruptibly();
+    try {
+      request.accept(singleAttemptClient);
+      return;
+    } catch (BordermineException e) {
+      if (e.getCode().getHttpStatus() != ErrorCode.UNAVAILABLE.getHttpStatus()) {
+        throw e;
+      }
+    } finally {
+      permits.release();
+    }
+    request.accept(client);
+  }
+
+  private void recordFailure(String site, Queue<?> remainingRequests, Runnable task) {
+    try {
+      task.run();
+    } catch (BordermineException e) {
+      failures.add(new BordermineException(e.getCode(), "site " + site + ": " + e.getMessage()));
+      if (e.getCode() != ErrorCode.BATCH_CONFLICT && e.getCode() != ErrorCode.OUTSIDE_WINDOW) {
+        remainingRequests.clear();
+      }
+    }
+  }
+
+  private BordermineException summarizeFailures() {
+    List<String> messages =
+        failures.stream()
+            .map(failure -> String.valueOf(failure.getMessage()))
+            .distinct()
+            .sorted()
+            .toList();
+    String message =
+        messages.stream().limit(MAX_REPORTED_FAILURES).collect(Collectors.joining("\n  "));
+    if (messages.size() > MAX_REPORTED_FAILURES) {
+      message += "\n  and %d more".formatted(messages.size() - MAX_REPORTED_FAILURES);
+    }
+    var summary = new BordermineException(failures.element().getCode(), message);
+    failures.clear();
+    return summary;
+  }
+
+  private CompletableFuture<?> startTasks(Collection<String> sites, Consumer<String> task) {
+    return CompletableFuture.allOf(
+        sites.stream()
+            .map(site -> CompletableFuture.runAsync(() -> task.accept(site), threads))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+}

@@ -1,0 +1,216 @@
+package io.bordermine.cli.ingest;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Validation;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares an input with the stored batches. This covers what a site cannot decide by receipt
+ * identity: baskets without ids or dates, and receipts that {@code --spread} sent to other sites.
+ */
+final class SourceResolver {
+  /** Fewer equal baskets than this in two inputs can be a coincidence. */
+  private static final int MIN_IDENTIFYING_BASKETS = 100;
+
+  private final SpooledInput input;
+  private final FileIngester.Settings settings;
+  private final int siteCount;
+  private final Partition wholeInput;
+  private final Map<Key, Partition> partitions = new HashMap<>();
+  private final BatchMatcher contentMatcher;
+  private final BitSet present = new BitSet();
+  private final Map<Partition, String> unmatchedLegacySources = new LinkedHashMap<>();
+  private final String ownSource;
+  private String continuedSource;
+
+  private record Key(@Nullable String site, @Nullable LocalDate date) {}
+
+  /** The source of the new batches, and the baskets that are in the window already. */
+  record Resolution(String source, BitSet present) {}
+
+  SourceResolver(
+      SpooledInput input,
+      List<Partition> targets,
+      FileIngester.Settings settings,
+      String source,
+      int siteCount) {
+    this.input = input;
+    this.settings = settings;
+    this.siteCount = siteCount;
+    wholeInput = new Partition(null, null, 0, input.getBasketCount());
+    targets.forEach(target -> partitions.put(new Key(target.site(), target.date()), target));
+    contentMatcher = new BatchMatcher(input, SpooledInput.CONTENT_HASH);
+    ownSource = source;
+    continuedSource = source;
+  }
+
+  /** Throws if loading the input might count a basket of {@code stored} again. */
+  Resolution resolveInput(List<StoredBatch> stored) {
+    for (List<StoredBatch> batches :
+        groupBatches(stored, batch -> List.of(batch.source(), batch.hasIds()))) {
+      String source = batches.getFirst().source();
+      if (settings.source() != null && !source.equals(ownSource)) {
+        continue;
+      }
+      if (input.hasIds() && batches.getFirst().hasIds()) {
+        compareReceipts(source, batches);
+      } else {
+        compareContent(source, batches);
+      }
+    }
+    if (input.hasIds() && settings.source() == null) {
+      checkLegacyBatches();
+    }
+    return new Resolution(continuedSource, present);
+  }
+
+  /** Counts the baskets of {@code stored} that have a site and date of the input. */
+  long countTargetBaskets(List<StoredBatch> stored) {
+    return groupByPartition(stored).values().stream().mapToLong(StoredBatch::countBaskets).sum();
+  }
+
+  private void compareReceipts(String source, List<StoredBatch> batches) {
+    List<StoredBatch> rerouted =
+        batches.stream().filter(batch -> batch.spread() != settings.spread()).toList();
+    if (!rerouted.isEmpty()
+        && (source.equals(ownSource) || contentMatcher.equalsPartition(rerouted, wholeInput))) {
+      throw createConflictError("the use of --spread differs from that for", source);
+    }
+    var matcher = new BatchMatcher(input, SpooledInput.RECEIPT_HASH);
+    groupByPartition(batches.stream().filter(StoredBatch::isWhole).toList())
+        .forEach((partition, group) ->
+            markPresent(
+                partition,
+                matcher.findBatches(group, partition, partition.getBlockSize(siteCount))));
+  }
+
+  private void compareContent(String source, List<StoredBatch> batches) {
+    Map<Partition, List<StoredBatch>> groups = groupByPartition(batches);
+    boolean related =
+        source.equals(ownSource) || countEqualBaskets(groups) >= MIN_IDENTIFYING_BASKETS;
+    checkOtherTargets(source, batches, related);
+    groups.forEach((partition, group) -> {
+      boolean legacyTable =
+          input.hasIds()
+              && partition.date() != null
+              && group.stream().anyMatch(StoredBatch::datedLegacy);
+      if (!related && !legacyTable) {
+        return;
+      }
+      BatchMatcher.Match match = contentMatcher.findBatches(group, partition, 1);
+      if (match.complete()) {
+        markPresent(partition, match);
+        continuedSource = source;
+      } else if (related) {
+        throw createConflictError("the input differs from", source);
+      } else {
+        unmatchedLegacySources.put(partition, source);
+      }
+    });
+    if (contentMatcher.equalsPartition(batches, wholeInput)
+        && present.cardinality() < wholeInput.size()) {
+      throw createConflictError("the input has the same baskets as", source);
+    }
+  }
+
+  /** Counts the baskets of the equal partitions and of the equal large batches. */
+  private long countEqualBaskets(Map<Partition, List<StoredBatch>> groups) {
+    long count = 0;
+    for (Map.Entry<Partition, List<StoredBatch>> group : groups.entrySet()) {
+      Partition partition = group.getKey();
+      List<StoredBatch> large =
+          group.getValue().stream()
+              .filter(batch -> batch.size() >= MIN_IDENTIFYING_BASKETS)
+              .toList();
+      count +=
+          contentMatcher.equalsPartition(group.getValue(), partition)
+              ? partition.size()
+              : contentMatcher
+                  .findBatches(large, partition, partition.getBlockSize(siteCount))
+                  .baskets()
+                  .cardinality();
+    }
+    return count;
+  }
+
+  /** Refuses an input that contains what {@code source} has at another site or date. */
+  private void checkOtherTargets(String source, List<StoredBatch> batches, boolean related) {
+    List<StoredBatch> others =
+        batches.stream().filter(batch -> findPartition(batch) == null).toList();
+    List<List<StoredBatch>> groups =
+        new ArrayList<>(groupBatches(others, batch -> batch.entry().date()));
+    groups.addAll(groupBatches(others, batch -> new Key(batch.site(), batch.entry().date())));
+    // The other sites have the rest of a source that was spread.
+    boolean partlySpread =
+        !settings.spread()
+            && !others.isEmpty()
+            && batches.stream().anyMatch(batch -> batch.spread() && findPartition(batch) != null);
+    if ((related && partlySpread)
+        || countEqualBaskets(Map.of(wholeInput, others)) > 0
+        || groups.stream().anyMatch(group -> contentMatcher.equalsPartition(group, wholeInput))) {
+      throw createConflictError(
+          "with another --site, --spread or --date, the input repeats", source);
+    }
+  }
+
+  /** Batches of 0.1.0 have no ids, so other receipts of their site and date may repeat theirs. */
+  private void checkLegacyBatches() {
+    unmatchedLegacySources.forEach((partition, source) -> {
+      if (present.nextClearBit(partition.start()) < partition.end()) {
+        throw createConflictError(
+            "release 0.1.0 stored no receipt ids, so the receipts of %s may repeat those of"
+                .formatted(partition.date()),
+            source);
+      }
+    });
+  }
+
+  private void markPresent(Partition partition, BatchMatcher.Match match) {
+    match.baskets().stream().forEach(offset -> present.set(partition.start() + offset));
+  }
+
+  /** Returns the partition that is sent to the site and date of {@code batch}, if any. */
+  private @Nullable Partition findPartition(StoredBatch batch) {
+    String site = settings.spread() ? null : batch.site();
+    Partition dated = partitions.get(new Key(site, batch.entry().date()));
+    return dated != null ? dated : partitions.get(new Key(site, null));
+  }
+
+  private Map<Partition, List<StoredBatch>> groupByPartition(List<StoredBatch> batches) {
+    Map<Partition, List<StoredBatch>> groups = new LinkedHashMap<>();
+    for (StoredBatch batch : batches) {
+      Partition partition = findPartition(batch);
+      if (partition != null) {
+        groups.computeIfAbsent(partition, _ -> new ArrayList<>()).add(batch);
+      }
+    }
+    return groups;
+  }
+
+  private static Collection<List<StoredBatch>> groupBatches(
+      List<StoredBatch> batches, Function<StoredBatch, Object> classifier) {
+    return batches.stream()
+        .collect(Collectors.groupingBy(classifier, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
+  private static BordermineException createConflictError(String relation, String source) {
+    return Validation.createError(
+        """
+        %1$s the source %2$s.
+          To replace that source, first run: bordermine expire --source %2$s [--date DATE]
+          To count this input in addition, pass --source with a new name\
+        """
+            .formatted(relation, source));
+  }
+}

@@ -1,0 +1,94 @@
+package io.bordermine.cli.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.client.BatchEntry;
+import io.bordermine.client.BordermineClient;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * An unexpired batch that {@code ingest} has written. Its id is {@code ingest.SOURCE.NUMBER}, or
+ * {@code spread.SOURCE.NUMBER} with {@code --spread}.
+ *
+ * @param datedLegacy whether release 0.1.0 wrote it with a date, perhaps from a table with ids
+ */
+record StoredBatch(
+    String site, String source, boolean spread, boolean datedLegacy, BatchEntry entry) {
+  /** The starts of the ids, which the source follows. */
+  private static final List<String> ID_PREFIXES = List.of("ingest.", "spread.", "v1.");
+
+  private static final Pattern ID =
+      Pattern.compile("(?<routing>ingest|spread)\\.(?<source>.+)\\.[0-9a-f]{16}");
+  private static final Pattern LEGACY_ID =
+      Pattern.compile(
+          "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(?<dates>(\\.(x|[\\d-]{10})){2})\\.\\d+(\\.[0-9a-f]{16})+");
+
+  static String formatId(boolean spread, String source, long number) {
+    return (spread ? "spread." : "ingest.") + source + "." + HexFormat.of().toHexDigits(number);
+  }
+
+  /**
+   * Lists the batches of {@code site} that match {@code filters}, without those of other clients.
+   */
+  static List<StoredBatch> listBatches(
+      BordermineClient client, String site, Map<String, ?> filters) {
+    Map<String, Object> parameters = new HashMap<>(filters);
+    parameters.putIfAbsent("prefix", ID_PREFIXES);
+    List<StoredBatch> batches = new ArrayList<>();
+    for (BatchEntry entry : client.listBatches(site, parameters)) {
+      Matcher id = ID.matcher(entry.batchId());
+      boolean legacy = !id.matches();
+      if (!legacy || id.usePattern(LEGACY_ID).matches()) {
+        boolean datedLegacy = legacy && !id.group("dates").equals(".x.x");
+        batches.add(
+            new StoredBatch(
+                site,
+                id.group("source"),
+                id.group("routing").equals("spread"),
+                datedLegacy,
+                entry));
+      }
+    }
+    return batches;
+  }
+
+  static List<StoredBatch> listSource(BordermineClient client, String site, String source) {
+    return listBatches(client, site, Map.of("prefix", getIdPrefixes(source))).stream()
+        .filter(batch -> batch.source.equals(source))
+        .toList();
+  }
+
+  static List<String> getIdPrefixes(String source) {
+    return ID_PREFIXES.stream().map(prefix -> prefix + source + ".").toList();
+  }
+
+  static long countBaskets(List<StoredBatch> batches) {
+    return batches.stream().mapToLong(StoredBatch::size).sum();
+  }
+
+  int size() {
+    return entry.requestCount();
+  }
+
+  boolean hasIds() {
+    return entry.receiptHash() != null;
+  }
+
+  /** Returns whether the batch still holds every basket of its request. */
+  boolean isWhole() {
+    return entry.basketCount() == entry.requestCount();
+  }
+
+  /** Returns {@link SpooledInput#CONTENT_HASH} or {@link SpooledInput#RECEIPT_HASH}. */
+  long getHash(int column) {
+    return HexFormat.fromHexDigitsToLong(
+        requireNonNull(
+            column == SpooledInput.RECEIPT_HASH ? entry.receiptHash() : entry.contentHash()));
+  }
+}

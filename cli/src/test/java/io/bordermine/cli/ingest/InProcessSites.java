@@ -1,0 +1,131 @@
+package io.bordermine.cli.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.runtime.system.ProcessExecutors;
+import io.bordermine.runtime.transport.TcpNetwork;
+import io.bordermine.server.HttpServer;
+import io.bordermine.site.CommittedLog;
+import io.bordermine.site.SiteSettings;
+import io.bordermine.site.ingestion.IngestionService;
+import io.bordermine.site.ingestion.SiteRoutes;
+import io.bordermine.site.log.LogIndex;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The two copies of each of several sites, with real sockets, threads and files. */
+final class InProcessSites implements AutoCloseable {
+  private final ProcessExecutors executors = new ProcessExecutors(2, 2);
+  private final List<Host> hosts = List.of(new Host("primary"), new Host("replica"));
+  private final BordermineClient client;
+
+  private static final class Host {
+    final SiteRoutes routes = new SiteRoutes();
+    final HttpServer server = HttpServer.startOnLoopback(routes::registerRoutes);
+    final TcpNetwork network = new TcpNetwork("cluster", null, 1);
+    final Map<String, IngestionService> services = new HashMap<>();
+    final NodeEndpoint endpoint;
+
+    Host(String id) throws IOException {
+      endpoint =
+          NodeEndpoint.newBuilder()
+              .setId(id)
+              .setHost("127.0.0.1")
+              .setNodePort(network.bind("127.0.0.1", 0))
+              .setUrl(server.getUrl().toString())
+              .build();
+    }
+  }
+
+  InProcessSites(Path directory, String... sites) throws IOException, InterruptedException {
+    Map<String, List<URI>> urls = new HashMap<>();
+    for (String site : sites) {
+      SiteAssignment assignment =
+          SiteAssignment.newBuilder()
+              .setSite(site)
+              .setPrimary(hosts.getFirst().endpoint)
+              .setReplica(hosts.getLast().endpoint)
+              .build();
+      for (Host host : hosts.reversed()) {
+        var disk = new FileDisk(directory.resolve(host.endpoint.getId(), site));
+        var runtime = executors.createRuntime(host.network, disk);
+        var service =
+            new IngestionService(
+                runtime,
+                new SiteSettings(host.endpoint, assignment, 0),
+                new CompositeMeterRegistry());
+        host.routes.addSite(service);
+        host.services.put(site, service);
+        service.start();
+        runtime.loop().execute(() -> service.getLog().assign(assignment));
+      }
+      urls.put(site, List.of(hosts.getFirst().server.getUrl()));
+    }
+    while (!hosts.getFirst().services.values().stream()
+        .allMatch(service -> service.getLog().isReplicating())) {
+      Thread.sleep(10);
+    }
+    client =
+        new BordermineClient(
+            new ClientSettings(
+                List.of(hosts.getFirst().server.getUrl()),
+                urls,
+                null,
+                null,
+                Duration.ofSeconds(1)));
+  }
+
+  BordermineClient getClient() {
+    return client;
+  }
+
+  void stopReplica(String site) {
+    requireNonNull(hosts.getLast().services.remove(site)).close().join();
+  }
+
+  /** Returns the baskets of all windows as sorted lines of sorted items. */
+  List<String> readBaskets() throws IOException {
+    List<String> baskets = new ArrayList<>();
+    for (IngestionService service : hosts.getFirst().services.values()) {
+      LogIndex index = service.getLog().getIndex();
+      for (long sequence : index.findLiveInserts(Long.MIN_VALUE, Long.MAX_VALUE)) {
+        long batchKey = CommittedLog.createBatchKey(sequence, index.getRevisions(sequence).size());
+        BasketBatch batch = requireNonNull(service.getLog().readBatch(batchKey));
+        for (int basket = 0; basket < batch.getBasketCount(); basket++) {
+          baskets.add(
+              Arrays.stream(batch.items(), batch.offsets()[basket], batch.offsets()[basket + 1])
+                  .mapToObj(code -> batch.itemNames()[code])
+                  .sorted()
+                  .collect(Collectors.joining(" ")));
+        }
+      }
+    }
+    return baskets.stream().sorted().toList();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    for (Host host : hosts) {
+      host.services.values().forEach(service -> service.close().join());
+      host.server.close();
+      host.network.close();
+    }
+    executors.close();
+  }
+}

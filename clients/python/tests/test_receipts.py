@@ -1,0 +1,62 @@
+import datetime
+from functools import partial
+from pathlib import Path
+
+import pandas as pd
+import pytest
+from conftest import ROOT, run_command
+
+from bordermine import Client, InvalidInputError
+from bordermine.baskets import read_date_column
+
+
+def test_receipts_of_the_command_line_count_once(
+    client: Client, cluster_directory: Path, tmp_path: Path
+) -> None:
+    frame = pd.DataFrame(
+        {
+            "store": ["site-000", "site-000", "site-001"],
+            "date": "2026-03-01",
+            "receipt": [1, 1, 1],
+            "item": ["tea", "jam", "tea"],
+        }
+    )
+    file = tmp_path / "day.csv"
+    frame.to_csv(file, index=False)
+    run_command(ROOT / "bin/bordermine", "ingest", file, "--cluster", cluster_directory)
+    insert_frame = partial(
+        client.insert_receipts,
+        basket_column="receipt",
+        item_column="item",
+        site_column="store",
+        date_column="date",
+    )
+    replies = insert_frame(frame, batch_id="same")
+    assert [(reply.basket_count, reply.skipped_count) for reply in replies] == [(0, 1), (0, 1)]
+
+    corrected = frame.assign(quantity=[1, -1, 2], receipt=[1, 1, 2])
+    with pytest.raises(InvalidInputError, match="BATCH_CONFLICT"):
+        insert_frame(corrected, batch_id="corrected", quantity_column="quantity")
+    assert list(client.count_itemsets([["tea"], ["jam"]]).counts.values()) == [3, 1]
+    replies = insert_frame(
+        corrected, batch_id="corrected", quantity_column="quantity", replace=True
+    )
+    assert [reply.replaced_count for reply in replies] == [1, 0]
+    assert list(client.count_itemsets([["tea"], ["jam"]]).counts.values()) == [3, 0]
+
+
+def test_timestamps_across_daylight_saving_have_local_dates() -> None:
+    texts = ["2026-03-07T23:30:00-08:00", "2026-03-08 23:30:00-07:00"]
+    instants = pd.to_datetime(texts, format="ISO8601", utc=True)
+    frame = pd.DataFrame(
+        {
+            "text": texts,
+            "object": list(map(datetime.datetime.fromisoformat, texts)),
+            "zoned": instants.tz_convert("America/Los_Angeles"),
+            "day": [datetime.date(2026, 3, 7), "2026/3/8"],
+        }
+    )
+    expected = [datetime.date(2026, 3, 7), datetime.date(2026, 3, 8)]
+    for name in frame.columns:
+        assert read_date_column(frame, name, None) == expected
+    assert read_date_column(frame.assign(utc=instants), "utc", "America/Los_Angeles") == expected
