@@ -89,6 +89,7 @@ final class JsonLineStream {
       }
       output.write(new byte[] {'}', '\n'});
       output.flush();
+      lastLineNanos = System.nanoTime();
     } catch (IOException e) {
       throw new ClientConnection.DisconnectedException();
     }
