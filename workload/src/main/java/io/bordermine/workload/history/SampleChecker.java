@@ -2,6 +2,7 @@ package io.bordermine.workload.history;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.bordermine.client.QueryAnswer;
 import io.bordermine.workload.oracle.BatchSource;
 import io.bordermine.workload.oracle.Itemset;
 import io.bordermine.workload.oracle.ItemsetCounter;
@@ -119,7 +120,7 @@ public final class SampleChecker {
                 .toList());
   }
 
-  /** Returns the slowest query, the one with the largest result, and evenly spaced others. */
+  /** Returns the slowest query, the one with the largest final result, and evenly spaced others. */
   private static List<Query> selectQueries(List<Query> queries, int queryCount) {
     List<Query> answered =
         queries.stream()
@@ -128,7 +129,11 @@ public final class SampleChecker {
             .toList();
     List<Query> selected = new ArrayList<>();
     answered.stream()
-        .max(Comparator.comparingLong(query -> query.answers().getLast().line().itemsetCount()))
+        .max(
+            Comparator.comparing(
+                query -> query.answers().getLast().line(),
+                Comparator.comparing((QueryAnswer line) -> line.isExact() || line.converged())
+                    .thenComparingLong(QueryAnswer::itemsetCount)))
         .ifPresent(selected::add);
     answered.stream()
         .max(
@@ -186,8 +191,11 @@ public final class SampleChecker {
         .parallel()
         .forEach(index -> {
           CheckedAnswer answer = answers.get(index);
-          // Accuracy is relative to the sample, which includes the same query's exact result.
-          new AnswerComparison(answer, source, counter, counts[index], report).compareAnswer(1);
+          // Accuracy is relative to the sample, which must include the same query's exact result.
+          long completeFrom =
+              answer.query().answers().getLast().line().isExact() ? 1 : Long.MAX_VALUE;
+          new AnswerComparison(answer, source, counter, counts[index], report)
+              .compareAnswer(completeFrom);
           report.addCheckedAnswer(answer.getAnswer());
         });
     for (int index = 0; index < lookups.size(); index++) {

@@ -99,7 +99,7 @@ public record ReplayReport(
     SequenceTimeline acknowledged = SequenceTimeline.fromAcknowledgements(writes);
     Map<String, Accuracy> coldAccuracies = new LinkedHashMap<>();
     samples.stream()
-        .filter(QuerySample::cold)
+        .filter(sample -> sample.cold() && sample.probe())
         .forEach(sample ->
             findEarlyAccuracy(sample, check)
                 .ifPresent(accuracy ->
@@ -119,9 +119,14 @@ public record ReplayReport(
         phases.stream().map(phase -> summarizePhase(phase, samples, writes)).toList(),
         Stream.concat(samples.stream().map(QuerySample::error), otherErrors.stream())
             .filter(Objects::nonNull)
-            .collect(groupingBy(Function.identity(), counting())),
+            .collect(groupingBy(ReplayReport::normalizeError, counting())),
         check.getTotals(),
         check.getViolations());
+  }
+
+  /** A repeated request has only the remainder of its timeout, which the message quotes. */
+  private static String normalizeError(String error) {
+    return error.replaceAll("timeoutMs \\d+", "timeoutMs");
   }
 
   private static List<SlowQuery> listSlowestQueries(List<QuerySample> samples, long startNanos) {
@@ -184,7 +189,12 @@ public record ReplayReport(
     if (!sample.request().isPlain()) {
       return List.of(sample.request().label());
     }
-    if (sample.cold()) {
+    if (scenario.workload() == Scenario.Workload.DAY && !sample.probe()) {
+      // Analysts reach dozens of new thresholds in a day.
+      if (sample.request().support().compareTo(scenario.lowestSupport()) < 0) {
+        return List.of("below " + formatSupport(scenario.lowestSupport()));
+      }
+    } else if (sample.cold()) {
       return List.of("cold " + formatSupport(sample.request().support()));
     }
     int order = sample.request().support().compareTo(STANDARD_SUPPORT);
