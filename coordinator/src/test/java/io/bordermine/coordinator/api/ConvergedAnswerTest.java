@@ -79,12 +79,14 @@ class ConvergedAnswerTest {
 
   @Test
   void silentQueryGetsHeartbeatsOnlyOnRequest() throws Exception {
+    long startNanos = System.nanoTime();
     Iterator<JsonNode> silent = api.openStream("/v1/queries", "{'minCount': 10}");
     Iterator<JsonNode> lines =
         api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
     assertEquals(silent.next().get("itemsets"), lines.next().get("itemsets"));
     assertJson("{'status': 'heartbeat'}", lines.next());
     assertJson("{'status': 'heartbeat'}", lines.next());
+    assertTrue(System.nanoTime() - startNanos >= 1e9, "heartbeats are less than 500 ms apart");
     api.listeners.getFirst().onAnswer(EXACT);
     assertEquals("exact", silent.next().get("status").asString());
   }
