@@ -3,6 +3,7 @@ package io.bordermine.benchmarks.delivery;
 import io.bordermine.client.ResultParser;
 import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.QueryApi;
+import io.bordermine.coordinator.results.DeliveryWarmUp;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
@@ -13,6 +14,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,7 @@ public final class DeliveryServer {
 
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createDirectory(Path.of(arguments[0]));
+    DeliveryWarmUp.startAfter(Duration.ZERO);
     ReplayingEngine engine;
     try (InputStream input = Files.newInputStream(Path.of(arguments[1]))) {
       engine =
@@ -53,6 +56,7 @@ public final class DeliveryServer {
             new HttpServer.Options(
                 "", "127.0.0.1", 0, new Credentials(directory, ID), List.of(), metrics, () -> ""),
             api::registerRoutes);
+
     Files.write(
         directory.resolve("server.txt"),
         List.of(

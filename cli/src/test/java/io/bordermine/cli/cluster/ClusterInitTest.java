@@ -63,6 +63,15 @@ final class ClusterInitTest {
         certificate.getSubjectAlternativeNames().contains(List.of(7, "2001:db8:0:0:0:0:0:2")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"hq.invalid, true", "a1.invalid, false", "127.0.0.2, false"})
+  void onlyACoordinatorWithItsOwnMachineGetsAFixedHeap(String host, boolean expected)
+      throws Exception {
+    runInit(HOST_LIST.replace("hq.invalid", host));
+    Path options = directory.resolve("hosts", host, "jvm/coordinator-0.options");
+    assertEquals(expected, Files.readAllLines(options).contains("-XX:+AlwaysPreTouch"));
+  }
+
   @Test
   void addsSiteAndKeepsExistingProcessesAndTokens() throws Exception {
     ClusterConfiguration first = runInit(HOST_LIST, "--pack", "--window-days=90");

@@ -105,7 +105,7 @@ final class BlockStorage {
     }
   }
 
-  private void freeMemory() {
+  synchronized void freeMemory() {
     if (!resident.isEmpty()) {
       totalResidentBytes.addAndGet(-getResidentBytes());
       resident.clear();

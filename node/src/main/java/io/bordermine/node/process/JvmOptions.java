@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
+import io.bordermine.runtime.security.Loopback;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -84,6 +85,17 @@ public final class JvmOptions {
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=CompileThresholdScaling,io.bordermine.counting.VectorPrimitives::*,0.02");
 
+  /** Leaves half of the host to results outside the heap and to the page cache of the vectors. */
+  private static final int DEDICATED_COORDINATOR_PERCENT = 50;
+
+  /** Page faults inside a collection can outlast the election timeout; see result-delivery.md. */
+  private static final List<String> FIXED_HEAP_OPTIONS =
+      List.of(
+          "-XX:InitialRAMPercentage=" + DEDICATED_COORDINATOR_PERCENT,
+          "-XX:MaxHeapFreeRatio=100",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages");
+
   private JvmOptions() {}
 
   public static Path getFile(Path directory, String processId) {
@@ -100,7 +112,7 @@ public final class JvmOptions {
     double minPercent = Math.min(25, 100 * MIN_LOCAL_HEAP_BYTES / memoryBytes);
     for (ProcessConfiguration process : cluster.processes()) {
       double percent = computeHeapPercent(process.role(), cluster.processes());
-      List<String> options = createOptions(cluster, process, Math.max(minPercent, percent));
+      List<String> options = createOptions(cluster, process, Math.max(minPercent, percent), false);
       if (process.role() != Role.COORDINATOR && coreShare < coreCount) {
         options.add("-XX:ActiveProcessorCount=" + coreShare);
       }
@@ -114,7 +126,12 @@ public final class JvmOptions {
       throws IOException {
     for (ProcessConfiguration process : hostProcesses) {
       double percent = computeHeapPercent(process.role(), hostProcesses);
-      writeFile(directory, process, createOptions(cluster, process, percent));
+      // Several loopback addresses are one machine.
+      boolean fixedHeap =
+          process.role() == Role.COORDINATOR
+              && hostProcesses.size() == 1
+              && !Loopback.isLoopback(process.url().getHost());
+      writeFile(directory, process, createOptions(cluster, process, percent, fixedHeap));
     }
     // These files also list the processes of the host, so those of removed processes must go.
     var expected = hostProcesses.stream().map(process -> getFile(directory, process.id())).toList();
@@ -133,14 +150,17 @@ public final class JvmOptions {
     boolean dedicated = sameRoleCount == hostProcesses.size();
     return switch (role) {
       // Only the leader fills its heap.
-      case COORDINATOR -> hostProcesses.size() == 1 ? 70 : 25;
+      case COORDINATOR -> hostProcesses.size() == 1 ? DEDICATED_COORDINATOR_PERCENT : 25;
       case AGGREGATOR -> (dedicated ? 70.0 : 10.0) / sameRoleCount;
       case SITE -> (dedicated ? 50.0 : 40.0) / sameRoleCount;
     };
   }
 
   private static List<String> createOptions(
-      ClusterConfiguration cluster, ProcessConfiguration process, double heapPercent) {
+      ClusterConfiguration cluster,
+      ProcessConfiguration process,
+      double heapPercent,
+      boolean fixedHeap) {
     List<String> options = new ArrayList<>(List.of(HEADER));
     options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
     options.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:+UseG1GC"));
@@ -151,8 +171,13 @@ public final class JvmOptions {
       // C2 stops at this limit, and C1 then compiles the method without profiling.
       C1_ONLY_PACKAGES.forEach(
           name -> options.add("-XX:CompileCommand=MaxNodeLimit," + name + ".*::*,1"));
+    } else if (fixedHeap) {
+      options.addAll(FIXED_HEAP_OPTIONS);
     } else {
       options.add("-Xms64m");
+    }
+    if (process.role() == Role.COORDINATOR) {
+      options.add("-XX:MaxGCPauseMillis=50");
     }
     if (process.role() == Role.SITE) {
       // The default would limit the off-heap baskets to the size of the heap.

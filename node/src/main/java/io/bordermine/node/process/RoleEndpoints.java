@@ -3,6 +3,7 @@ package io.bordermine.node.process;
 import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.MembershipApi;
 import io.bordermine.coordinator.api.QueryApi;
+import io.bordermine.coordinator.results.DeliveryWarmUp;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;
 import io.bordermine.node.NodeContext;
@@ -15,6 +16,7 @@ import io.bordermine.site.ingestion.SiteRoutes;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -46,6 +48,8 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
                         context.cluster().settings().minDisclosedCount(),
                         QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT)),
             context.metrics());
+    // Not at once, because a restarted coordinator first has to catch up.
+    DeliveryWarmUp.startAfter(Duration.ofSeconds(20));
     var membership =
         new MembershipApi(
             services.membership(),

@@ -1,0 +1,83 @@
+package io.bordermine.coordinator.results;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.Widening;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/**
+ * Has the JVM compile the loops over result rows. A follower never runs them, and would otherwise
+ * meet all analysts' queries with interpreted code when it becomes the leader. See
+ * journal/result-delivery.md.
+ */
+public final class DeliveryWarmUp {
+  private static final int ITEM_COUNT = 300;
+  private static final int ITEMSET_COUNT = 20_000;
+  private static final int REPEAT_COUNT = 100;
+
+  private DeliveryWarmUp() {}
+
+  /** Uses one core for about a second, after {@code delay}. */
+  public static void startAfter(Duration delay) {
+    CompletableFuture.delayedExecutor(
+            delay.toMillis(),
+            TimeUnit.MILLISECONDS,
+            Thread.ofPlatform().name("warm-up").daemon()::start)
+        .execute(DeliveryWarmUp::deliverResults);
+  }
+
+  private static void deliverResults() {
+    SplittableRandom random = new SplittableRandom(1);
+    Plan plan = createPlan(random);
+    var writer = new ZstdNdjsonWriter(0);
+    for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
+      long[] counts = random.longs(plan.size(), 1, 1 << 20).toArray();
+      boolean exact = repeat % 2 == 0;
+      var snapshot = new CountSnapshot(plan, counts, counts, exact ? counts : counts.clone());
+      // Nothing is spilled, so the path is not used.
+      var storage = new BlockStorage(Path.of(""), new AtomicLong());
+      var sorted =
+          new SortedSnapshot(storage, new IncludedItems(snapshot.getItemNames(), List.of()));
+      try {
+        List<RowBlock> blocks = sorted.selectRows(snapshot, 1 << 16, Runnable::run);
+        writer.writeRows(
+            new ResultRows(sorted.getItemNames(), blocks, exact, Widening.NONE, new Disclosure(2)),
+            Runnable::run,
+            OutputStream.nullOutputStream());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } finally {
+        storage.freeMemory();
+      }
+    }
+  }
+
+  private static Plan createPlan(SplittableRandom random) {
+    List<String> names = IntStream.range(0, ITEM_COUNT).mapToObj(Integer::toString).toList();
+    IntArrayList lastItems = IntArrayList.toList(IntStream.range(-1, ITEM_COUNT));
+    Set<Long> keys = new LinkedHashSet<>();
+    while (lastItems.size() < ITEMSET_COUNT) {
+      int parent = random.nextInt(lastItems.size());
+      int item = random.nextInt(ITEM_COUNT);
+      if (item < lastItems.getInt(parent) && keys.add(Plan.createKey(parent, item))) {
+        lastItems.add(item);
+      }
+    }
+    return Plan.EMPTY.extend(
+        new PlanDelta(0, names, keys.stream().mapToLong(Long::longValue).toArray(), new int[0]));
+  }
+}
