@@ -49,6 +49,8 @@ public final class SimulatedSite {
   /** Applies to nodes that start later. */
   public ZoneId timeZone = ZoneOffset.UTC;
 
+  public LogSettings logSettings = SMALL_LOG;
+
   /** What a coordinator sends to each starting node; null while none is reachable. */
   public @Nullable SiteAssignment startAssignment;
 
@@ -128,7 +130,7 @@ public final class SimulatedSite {
       SiteAssignment initial = createAssignment(0, primary, replica);
       List<NodeEndpoint> spares = spareConfigured ? List.of(spare.getEndpoint()) : List.of();
       var settings =
-          new SiteSettings(getEndpoint(), initial, spares, windowDays, timeZone, SMALL_LOG);
+          new SiteSettings(getEndpoint(), initial, spares, windowDays, timeZone, logSettings);
       runtime = machine.start();
       service = new IngestionService(runtime, settings, new CompositeMeterRegistry());
       service.start();
@@ -185,7 +187,7 @@ public final class SimulatedSite {
     }
 
     public List<RecordHeader> getCommittedHeaders() {
-      return LongStream.rangeClosed(1, getCommitted().sequence())
+      return LongStream.rangeClosed(getLog().getBaseSequence() + 1, getCommitted().sequence())
           .mapToObj(getLog().getIndex()::getHeader)
           .toList();
     }

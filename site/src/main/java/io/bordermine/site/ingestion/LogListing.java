@@ -38,7 +38,9 @@ final class LogListing {
 
   void writeOperations(long firstSequence, Predicate<RecordHeader> filter) throws IOException {
     JsonGenerator json = startReply();
-    for (long sequence = firstSequence; sequence <= committedSequence; sequence++) {
+    for (long sequence = Math.max(firstSequence, index.getBase().getSequence() + 1);
+        sequence <= committedSequence;
+        sequence++) {
       RecordHeader header = index.getHeader(sequence);
       if (filter.test(header)) {
         startLine(json, header, header.summary().basketCount()).writeEndObject().writeRaw('\n');

@@ -7,13 +7,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Rewrites sealed segments to reclaim payloads, to merge small files and to remove corruption. */
+/**
+ * Rewrites sealed segments to reclaim old payloads and records, merge small files and remove
+ * corruption.
+ */
 final class Compactor {
   private final SegmentFiles files;
   private final LogIndex index;
   private final LogSettings settings;
   private long lastScrubbedSegment;
+
+  /** The log when it last needed no rewrite. */
+  private @Nullable Extent compactExtent;
+
+  private record Extent(long sequence, int segmentCount, long liveBytes) {}
 
   /** One sealed segment, and the size that a rewrite would leave. */
   private static final class Usage {
@@ -21,7 +30,7 @@ final class Compactor {
     final int size;
     long firstSequence = Long.MAX_VALUE;
     long lastSequence;
-    long retainedSize = SegmentFormat.FILE_HEADER_SIZE;
+    long retainedSize = SegmentFormat.FILE_HEADER_SIZE + LogBase.ENCODED_SIZE;
 
     Usage(long segment, int size) {
       this.segment = segment;
@@ -41,6 +50,14 @@ final class Compactor {
 
   /** Does at most one rewrite, and returns whether it did. */
   boolean compactOnce() throws IOException {
+    var extent =
+        new Extent(
+            index.getCommitted().sequence(), files.getSealedSizes().size(), index.getLiveBytes());
+    if (isNearCompactExtent(extent)) {
+      return false;
+    }
+    compactExtent = null;
+    dropOldRecords();
     long reclaimSequence = findReclaimSequence();
     List<Usage> usages = List.copyOf(measureSegments(reclaimSequence).values());
     // With this much garbage tolerated, expiry in insertion order never copies a payload.
@@ -57,7 +74,43 @@ final class Compactor {
         return true;
       }
     }
+    compactExtent = extent;
     return false;
+  }
+
+  /** Measuring reads every index entry, which a few small writes are not worth. */
+  private boolean isNearCompactExtent(Extent extent) {
+    long recordCount = extent.sequence - index.getBase().getSequence();
+    return compactExtent != null
+        && extent.segmentCount == compactExtent.segmentCount
+        && Math.abs(extent.liveBytes - compactExtent.liveBytes) < settings.segmentBytes()
+        && Math.abs(extent.sequence - compactExtent.sequence) < recordCount / 64;
+  }
+
+  /** Advances the base up to the first record whose batch is unexpired or expired recently. */
+  private void dropOldRecords() {
+    long committedSequence = index.getCommitted().sequence();
+    long limit = committedSequence - settings.minRetainedRecords();
+    if (limit <= index.getBase().getSequence()) {
+      return;
+    }
+    List<RecordHeader> recent = List.of(index.getHeader(limit), index.getHeader(committedSequence));
+    while (true) {
+      RecordHeader first = index.getHeader(index.getBase().getSequence() + 1);
+      RecordHeader expiry = first.isInsert() ? index.findExpiry(first.getSequence()) : first;
+      if (expiry == null
+          || expiry.getSequence() >= limit
+          || recent.stream().anyMatch(header -> isWithinRetention(expiry, header))) {
+        return;
+      }
+      index.dropFirstRecord(expiry);
+    }
+  }
+
+  /** In either direction, so that a record from a clock that was years ahead is dropped too. */
+  private boolean isWithinRetention(RecordHeader first, RecordHeader second) {
+    return Math.abs(second.stamp().timeMillis() - first.stamp().timeMillis())
+        < settings.retention().toMillis();
   }
 
   /** Verifies the next sealed segment in rotation, and rewrites it if any byte is invalid. */
@@ -70,12 +123,13 @@ final class Compactor {
     Map.Entry<Long, Usage> next = usages.higherEntry(lastScrubbedSegment);
     Usage usage = (next == null ? usages.firstEntry() : next).getValue();
     lastScrubbedSegment = usage.segment;
+    SegmentFormat.Content content = files.scanSegment(usage.segment);
     int validSize =
-        files.scanSegment(usage.segment).stream()
+        content.frames().stream()
             .filter(frame -> frame.payload() != SegmentFormat.Payload.CORRUPT)
             .mapToInt(SegmentFormat.Frame::size)
             .sum();
-    if (SegmentFormat.FILE_HEADER_SIZE + validSize != usage.size) {
+    if (content.headerSize() + validSize != usage.size) {
       rewriteSegments(List.of(usage), reclaimSequence);
     }
   }
@@ -84,7 +138,7 @@ final class Compactor {
   private long findReclaimSequence() {
     long remaining = Math.max(settings.minRetainedBytes(), index.getLiveBytes() / 10);
     long sequence = index.getCommitted().sequence();
-    for (; sequence > 0 && remaining > 0; sequence--) {
+    for (; sequence > index.getBase().getSequence() && remaining > 0; sequence--) {
       RecordHeader header = index.getHeader(sequence);
       remaining -= header.isInsert() ? 0 : header.summary().payloadSize();
     }
@@ -97,7 +151,7 @@ final class Compactor {
         .getSealedSizes()
         .forEach((segment, size) -> usages.put(segment, new Usage(segment, size)));
     long lastSequence = index.getTail().sequence();
-    for (long sequence = 1; sequence <= lastSequence; sequence++) {
+    for (long sequence = index.getBase().getSequence() + 1; sequence <= lastSequence; sequence++) {
       IndexEntry entry = index.findEntry(sequence);
       Usage usage = entry == null ? null : usages.get(entry.segment());
       if (entry != null && usage != null) {

@@ -103,6 +103,14 @@ final class EntryTable {
     getBuffer(sequence).putInt(getRow(sequence) + HEADER_SIZE, 0);
   }
 
+  /** Removes the lowest entry, and frees its page if it is the last row. */
+  void removeFirstEntry(long sequence) {
+    removeEntry(sequence);
+    if ((sequence + 1) % PAGE_ROWS == 0) {
+      pages.remove(sequence / PAGE_ROWS).block.release();
+    }
+  }
+
   /** Frees the pages that hold only sequences below {@code sequence}. */
   void releasePagesBefore(long sequence) {
     for (long pageNumber : pages.keySet().toLongArray()) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** The headers of all durable records, off the heap. Methods are thread-safe and do no I/O. */
 public final class LogIndex {
   /**
-   * The unbroken hash chain up to {@link #tail}, and recovered records beyond a gap, which join the
-   * chain when the gap is filled.
+   * The unbroken hash chain from {@link #base} to {@link #tail}, and recovered records beyond a
+   * gap, which join the chain when the gap is filled.
    */
   private EntryTable entries = new EntryTable();
 
@@ -31,6 +31,7 @@ public final class LogIndex {
 
   private final NavigableSet<Long> missingPayloads = new TreeSet<>();
   private long liveBytes;
+  private LogBase base = LogBase.ORIGIN;
   private SitePosition tail = SitePosition.ORIGIN;
   private RecordId committed = RecordId.ORIGIN;
 
@@ -42,15 +43,21 @@ public final class LogIndex {
   }
 
   public synchronized SitePosition getPosition(long sequence) {
-    return sequence == 0 ? SitePosition.ORIGIN : getHeader(sequence).position();
+    return sequence == base.getSequence() ? base.position() : getHeader(sequence).position();
   }
 
   public synchronized RecordHeader getHeader(long sequence) {
     return getEntry(sequence).header();
   }
 
+  public synchronized LogBase getBase() {
+    return base;
+  }
+
+  /** A record below the base can no longer be compared, and counts as contained. */
   public synchronized boolean containsRecord(RecordId id) {
-    return id.equals(RecordId.ORIGIN)
+    return (id.sequence() >= 0 && id.sequence() < base.getSequence())
+        || id.equals(RecordId.of(base.position()))
         || (isInChain(id.sequence()) && entries.getChainHash(id.sequence()) == id.chainHash());
   }
 
@@ -74,17 +81,20 @@ public final class LogIndex {
     }
   }
 
+  /** Returns the last insert of an id: the other copy may have dropped an earlier one. */
   public synchronized @Nullable RecordHeader findInsert(String batchId) {
+    RecordHeader last = null;
     long hash = hashBatchId(batchId);
     for (long slot = insertsByBatchId.findSlot(hash);
         slot != NativeHashTable.ABSENT;
         slot = insertsByBatchId.findNextSlot(hash, slot)) {
       RecordHeader insert = getHeader(insertsByBatchId.getValue(slot, 0));
-      if (insert.batchId().equals(batchId)) {
-        return insert;
+      if (insert.batchId().equals(batchId)
+          && (last == null || insert.getSequence() > last.getSequence())) {
+        last = insert;
       }
     }
-    return null;
+    return last;
   }
 
   public synchronized @Nullable RecordHeader findExpiry(long insertSequence) {
@@ -94,7 +104,8 @@ public final class LogIndex {
 
   public synchronized boolean isExpiredAt(long insertSequence, long sequence) {
     long expirySequence = getExpirySequence(insertSequence);
-    return expirySequence != 0 && expirySequence <= sequence;
+    return insertSequence <= base.getSequence()
+        || (expirySequence != 0 && expirySequence <= sequence);
   }
 
   /** Returns up to {@code limit} unexpired batches dated before {@code epochDay}, oldest first. */
@@ -107,6 +118,13 @@ public final class LogIndex {
   /** Returns the insert sequences of the unexpired batches in an inclusive range of epoch days. */
   public synchronized long[] findLiveInserts(long firstDay, long lastDay) {
     return liveBatches.findSequences(firstDay, lastDay, Integer.MAX_VALUE);
+  }
+
+  /** Returns the removals of {@code header} from batches above the base. */
+  public synchronized List<Removal> getRemovals(RecordHeader header) {
+    List<Removal> removals = new ArrayList<>(header.summary().receipts().removals());
+    removals.removeIf(removal -> !isInChain(removal.insertSequence()));
+    return removals;
   }
 
   /** Returns the basket indexes that each later insert has removed from a batch, in log order. */
@@ -146,10 +164,10 @@ public final class LogIndex {
       if (header.isInsert()) {
         removeInsert(header);
         setLive(entry, false);
-        for (Removal removal : header.summary().receipts().removals()) {
+        for (Removal removal : getRemovals(header)) {
           requireNonNull(revisions.get(removal.insertSequence())).removeLast();
         }
-      } else {
+      } else if (isInChain(header.insertSequence())) {
         entries.setExpirySequence(header.insertSequence(), 0);
         setLive(getEntry(header.insertSequence()), true);
       }
@@ -168,23 +186,53 @@ public final class LogIndex {
   }
 
   /** Replaces the content with the result of a recovery. */
-  synchronized void resetEntries(EntryTable recovered, RecordId recoveredCommitted) {
+  synchronized void resetEntries(
+      EntryTable recovered, RecordId recoveredCommitted, LogBase recoveredBase) {
     entries.releasePagesBefore(Long.MAX_VALUE);
     entries = recovered;
+    committed = recoveredCommitted;
+    restartChain(recoveredBase);
+  }
+
+  synchronized void adoptBase(LogBase newBase) {
+    truncateChain(newBase.getSequence());
+    restartChain(newBase);
+  }
+
+  /** Drops the record after the base, whose batch {@code expiry} has expired. */
+  synchronized void dropFirstRecord(RecordHeader expiry) {
+    RecordHeader first = getHeader(base.getSequence() + 1);
+    if (first.isInsert()) {
+      removeInsert(first);
+    }
+    RecordId lastExpiry =
+        expiry.getSequence() > base.lastExpiry().sequence() ? expiry.getId() : base.lastExpiry();
+    base = new LogBase(first.position(), first.stamp().timeMillis(), lastExpiry);
+    entries.removeFirstEntry(first.getSequence());
+  }
+
+  private void restartChain(LogBase newBase) {
+    entries.releasePagesBefore(newBase.getSequence() + 1);
     insertsByBatchId.release();
     insertsByBatchId = new NativeHashTable(1);
     liveBatches = new LiveBatches();
     revisions.clear();
     missingPayloads.clear();
     liveBytes = 0;
-    tail = SitePosition.ORIGIN;
-    committed = recoveredCommitted;
+    base = newBase;
+    tail = base.position();
+    if (base.lastExpiry().sequence() > committed.sequence()) {
+      committed = base.lastExpiry();
+    }
     addEntries(List.of());
   }
 
   /** Adds entries that link to the chain. An entry with a new hash replaces the chain's suffix. */
   synchronized void addEntries(List<IndexEntry> additions) {
     for (IndexEntry entry : additions) {
+      if (entry.getSequence() <= base.getSequence()) {
+        continue;
+      }
       if (containsRecord(entry.header().getId())) {
         replaceEntry(getEntry(entry.getSequence()), entry);
       } else {
@@ -219,7 +267,7 @@ public final class LogIndex {
   }
 
   private boolean isInChain(long sequence) {
-    return sequence >= 1 && sequence <= tail.sequence();
+    return sequence > base.getSequence() && sequence <= tail.sequence();
   }
 
   private void extendChain(IndexEntry entry) {
@@ -229,12 +277,12 @@ public final class LogIndex {
       long slot = insertsByBatchId.addSlot(hashBatchId(header.batchId()));
       insertsByBatchId.setValue(slot, 0, header.getSequence());
       setLive(entry, true);
-      for (Removal removal : header.summary().receipts().removals()) {
+      for (Removal removal : getRemovals(header)) {
         revisions
             .computeIfAbsent(removal.insertSequence(), _ -> new ArrayList<>())
             .add(removal.basketIndexes());
       }
-    } else {
+    } else if (isInChain(header.insertSequence())) {
       entries.setExpirySequence(header.insertSequence(), header.getSequence());
       setLive(getEntry(header.insertSequence()), false);
     }

@@ -41,8 +41,11 @@ public final class LogStore implements Closeable {
     Generation stored = generationFiles.readGeneration();
     generation = stored.number();
     RecordId committed = stored.committed();
+    LogBase base = LogBase.ORIGIN;
     for (long segment : files.listSegments()) {
-      for (Frame frame : files.scanSegment(segment)) {
+      SegmentFormat.Content content = files.scanSegment(segment);
+      base = content.base().getSequence() > base.getSequence() ? content.base() : base;
+      for (Frame frame : content.frames()) {
         recoverFrame(segment, frame, entries, corruptSequences);
         if (frame.committed().sequence() > committed.sequence()) {
           committed = frame.committed();
@@ -55,7 +58,7 @@ public final class LogStore implements Closeable {
         entries.removeEntry(sequence);
       }
     }
-    index.resetEntries(entries, committed);
+    index.resetEntries(entries, committed, base);
   }
 
   /** A later frame supersedes an earlier one, unless it is a worse copy of the same record. */
@@ -101,7 +104,16 @@ public final class LogStore implements Closeable {
    */
   public void appendRecords(List<LogRecord> records) throws IOException {
     if (!records.isEmpty()) {
-      index.addEntries(writer.writeRecords(records, index.getCommitted()));
+      index.addEntries(writer.writeRecords(records, index.getCommitted(), index.getBase()));
+    }
+  }
+
+  /** Durably restarts the log at the other copy's {@code base}, which this log does not contain. */
+  public void adoptBase(LogBase base) throws IOException {
+    synchronized (compactor) {
+      writer.sealSegment();
+      var _ = writer.writeRecords(List.of(), index.getCommitted(), base);
+      index.adoptBase(base);
     }
   }
 
@@ -125,7 +137,9 @@ public final class LogStore implements Closeable {
 
   /** Reads every payload, so that the index lists all that are corrupt. */
   public void verifyPayloads() throws IOException {
-    for (long sequence = 1; sequence <= index.getTail().sequence(); sequence++) {
+    for (long sequence = index.getBase().getSequence() + 1;
+        sequence <= index.getTail().sequence();
+        sequence++) {
       files.readPayload(sequence);
     }
   }
@@ -153,7 +167,7 @@ public final class LogStore implements Closeable {
       files.archiveSegments();
       generationFiles.writeGeneration(Generation.NONE);
       generation = 0;
-      index.resetEntries(new EntryTable(), RecordId.ORIGIN);
+      index.resetEntries(new EntryTable(), RecordId.ORIGIN, LogBase.ORIGIN);
     }
   }
 

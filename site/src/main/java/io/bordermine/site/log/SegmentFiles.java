@@ -63,7 +63,7 @@ final class SegmentFiles {
   }
 
   /** Syncs, seals and reads a segment: after a crash it may exist only in the page cache. */
-  List<SegmentFormat.Frame> scanSegment(long segment) throws IOException {
+  SegmentFormat.Content scanSegment(long segment) throws IOException {
     try (Disk.File file = disk.open(formatName(segment))) {
       file.sync();
       byte[] bytes = new byte[Math.toIntExact(file.size())];
@@ -112,7 +112,8 @@ final class SegmentFiles {
   void replaceSegments(List<Long> segments, List<IndexEntry> entries, List<LogRecord> records)
       throws IOException {
     long target = segments.getLast();
-    SegmentFormat.Block block = format.encodeBlock(0, records, index.getCommitted());
+    SegmentFormat.Block block =
+        format.encodeBlock(0, records, index.getCommitted(), index.getBase());
     int size = block.bytes().remaining();
     try (Disk.File file = disk.open(TEMPORARY_NAME)) {
       file.truncate(0);

@@ -1,6 +1,7 @@
 package io.bordermine.site.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -8,9 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of a segment file: a file header, then frames. See docs/storage-formats.md. */
+/**
+ * The bytes of a segment file: a file header, any base, then frames. See docs/storage-formats.md.
+ */
 final class SegmentFormat {
-  /** Version 1 is a subset without receipt ids. */
+  /** Version 1 has no base and no receipt ids. */
   private static final int VERSION = 2;
 
   static final int FILE_HEADER_SIZE = 20;
@@ -38,6 +41,9 @@ final class SegmentFormat {
   /** Bytes to write at a file offset, and the frames that they hold. */
   record Block(ByteBuffer bytes, List<Frame> frames) {}
 
+  /** The valid parts of a file. */
+  record Content(LogBase base, int headerSize, List<Frame> frames) {}
+
   private final String site;
   private final long siteHash;
 
@@ -47,9 +53,9 @@ final class SegmentFormat {
   }
 
   /** Encodes {@code records}, after a file header if {@code fileOffset} is 0. */
-  Block encodeBlock(int fileOffset, List<LogRecord> records, RecordId committed) {
+  Block encodeBlock(int fileOffset, List<LogRecord> records, RecordId committed, LogBase base) {
     List<byte[]> headers = new ArrayList<>();
-    int size = FILE_HEADER_SIZE;
+    int size = FILE_HEADER_SIZE + LogBase.ENCODED_SIZE;
     for (LogRecord record : records) {
       headers.add(record.header().toBytes());
       size += PREFIX_SIZE + headers.getLast().length + record.getPayloadSize();
@@ -59,6 +65,9 @@ final class SegmentFormat {
     if (fileOffset == 0) {
       output.putInt(FILE_MAGIC).putInt(VERSION).putLong(siteHash);
       output.putInt(Checksums.computeCrc(bytes, 0, output.position()));
+      if (base.getSequence() > 0) {
+        output.put(base.toBytes());
+      }
     }
     List<Frame> frames = new ArrayList<>();
     for (LogRecord record : records) {
@@ -82,10 +91,12 @@ final class SegmentFormat {
   }
 
   /** Returns the frames of a whole file, and skips bytes that belong to no valid frame. */
-  List<Frame> scanFile(String name, byte[] bytes) throws IOException {
+  Content scanFile(String name, byte[] bytes) throws IOException {
     checkFileHeader(name, bytes);
     List<Frame> frames = new ArrayList<>();
-    int offset = FILE_HEADER_SIZE;
+    LogBase base = LogBase.parseFrom(bytes, FILE_HEADER_SIZE);
+    int headerSize = FILE_HEADER_SIZE + (base == null ? 0 : LogBase.ENCODED_SIZE);
+    int offset = headerSize;
     while (offset < bytes.length) {
       Frame frame = parseFrame(bytes, offset);
       if (frame == null) {
@@ -95,7 +106,7 @@ final class SegmentFormat {
         offset += frame.size;
       }
     }
-    return frames;
+    return new Content(requireNonNullElse(base, LogBase.ORIGIN), headerSize, frames);
   }
 
   /** Refuses another version or site. A corrupt file header does not invalidate the frames. */

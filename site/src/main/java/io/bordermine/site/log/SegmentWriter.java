@@ -22,7 +22,8 @@ final class SegmentWriter {
   }
 
   /** Makes {@code records} durable with one write and one sync, and returns their locations. */
-  List<IndexEntry> writeRecords(List<LogRecord> records, RecordId committed) throws IOException {
+  List<IndexEntry> writeRecords(List<LogRecord> records, RecordId committed, LogBase base)
+      throws IOException {
     // Not directly after the last write: compaction would see the segment before it is indexed.
     if (durableSize >= segmentBytes) {
       sealSegment();
@@ -36,7 +37,7 @@ final class SegmentWriter {
     }
     discardFailedWrite(target);
     int offset = durableSize;
-    SegmentFormat.Block block = files.getFormat().encodeBlock(offset, records, committed);
+    SegmentFormat.Block block = files.getFormat().encodeBlock(offset, records, committed, base);
     int size = offset + block.bytes().remaining();
     try {
       target.write(offset, block.bytes());

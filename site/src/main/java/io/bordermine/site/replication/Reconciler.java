@@ -66,7 +66,7 @@ final class Reconciler {
   /** Sends the log from its start, because the first stale sequence is unknown. */
   private ReplicationRequest.Builder resendLog(ReplicationReply reply) throws IOException {
     Transfer resent = transfers.readTransfer(reply.getTransfer(), resentCount + 1);
-    resentCount += resent.getRecordsCount();
+    resentCount = RecordTransfer.getNextSequence(resent, resentCount + 1) - 1;
     return ReplicationRequest.newBuilder().setTransfer(resent);
   }
 
@@ -91,7 +91,7 @@ final class Reconciler {
       return resendLog(reply);
     } else {
       transfers.checkReplaceable(replicaTail);
-      long nextSequence = findFetchSequence(linked, received.getRecordsCount());
+      long nextSequence = findFetchSequence(linked, received);
       fetchSequence = Math.min(nextSequence, replicaTail.sequence());
     }
     return ReplicationRequest.newBuilder()
@@ -136,12 +136,12 @@ final class Reconciler {
     return (replicaIsOld || reply.getIncomplete()) && index.containsRecord(getCommitted(reply));
   }
 
-  private long findFetchSequence(boolean linked, int receivedCount) {
+  private long findFetchSequence(boolean linked, Transfer received) throws IOException {
     if (fetchSequence == 0) {
       return Math.min(index.getCommitted().sequence(), index.getTail().sequence()) + 1;
     }
     // The logs diverge earlier than the committed record implies, so compare them from the start.
-    return linked ? fetchSequence + receivedCount : 1;
+    return linked ? RecordTransfer.getNextSequence(received, fetchSequence) : 1;
   }
 
   private void requireRecord(RecordId committed) throws IOException {

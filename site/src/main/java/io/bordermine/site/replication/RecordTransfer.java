@@ -1,6 +1,7 @@
 package io.bordermine.site.replication;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.bordermine.site.log.LogBase;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogRecord;
 import io.bordermine.site.log.LogSettings;
@@ -17,6 +18,7 @@ final class RecordTransfer {
   private final LogStore store;
   private final LogIndex index;
   private final int groupBytes;
+  private final long retentionMillis;
   private final Appender appender;
 
   /** Makes records durable in the store. */
@@ -39,6 +41,7 @@ final class RecordTransfer {
     this.store = store;
     index = store.getIndex();
     groupBytes = settings.groupBytes();
+    retentionMillis = settings.retention().toMillis();
   }
 
   /** Reads the repairs that {@code received} asks for and, unless it is 0, from a sequence on. */
@@ -52,7 +55,13 @@ final class RecordTransfer {
     Transfer.Builder transfer = Transfer.newBuilder();
     long lastSequence = firstSequence > 0 ? maxSequence : Long.MIN_VALUE;
     int size = 0;
-    for (long sequence = firstSequence; sequence <= lastSequence && size < groupBytes; sequence++) {
+    LogBase base = index.getBase();
+    if (firstSequence > 0 && firstSequence <= base.getSequence()) {
+      transfer.setBase(UnsafeByteOperations.unsafeWrap(base.toBytes()));
+    }
+    for (long sequence = Math.max(firstSequence, base.getSequence() + 1);
+        sequence <= lastSequence && size < groupBytes;
+        sequence++) {
       LogRecord record = store.readRecord(sequence);
       if (record.header().isInsert()
           && record.payload() == null
@@ -79,6 +88,9 @@ final class RecordTransfer {
    * writes nothing, if the log lacks the predecessor of the first.
    */
   boolean applyTransfer(Transfer transfer) throws IOException {
+    if (!transfer.getBase().isEmpty()) {
+      adoptBase(parseBase(transfer));
+    }
     List<LogRecord> additions = new ArrayList<>();
     RecordId last = null;
     for (EncodedRecord encoded : transfer.getRecordsList()) {
@@ -114,16 +126,51 @@ final class RecordTransfer {
     return true;
   }
 
+  /**
+   * Returns the sequence that follows {@code transfer}, which was read from {@code firstSequence}.
+   */
+  static long getNextSequence(Transfer transfer, long firstSequence) throws IOException {
+    return (transfer.getBase().isEmpty() ? firstSequence : parseBase(transfer).getSequence() + 1)
+        + transfer.getRecordsCount();
+  }
+
+  private static LogBase parseBase(Transfer transfer) throws IOException {
+    LogBase base = LogBase.parseFrom(transfer.getBase().toByteArray(), 0);
+    if (base == null) {
+      throw new IOException("the received base of the log is corrupt");
+    }
+    return base;
+  }
+
+  private void adoptBase(LogBase base) throws IOException {
+    RecordId id = RecordId.of(base.position());
+    if (index.containsRecord(id)) {
+      return;
+    }
+    checkReplaceable(id);
+    // No hash links this log to the base. Its time shows whether it can be an earlier part.
+    long sequence = Math.min(index.getCommitted().sequence(), index.getTail().sequence());
+    if (sequence > index.getBase().getSequence()
+        && index.getHeader(sequence).stamp().timeMillis() > base.timeMillis() + retentionMillis) {
+      throw createHistoryError(sequence);
+    }
+    store.adoptBase(base);
+  }
+
   /** Throws if adopting {@code id}, which the log lacks, would erase a committed record. */
   void checkReplaceable(RecordId id) throws IOException {
     RecordId committed = index.getCommitted();
     if ((id.sequence() <= committed.sequence() && index.isComplete())
         || (id.sequence() == committed.sequence() && !id.equals(committed))) {
-      throw new IOException(
-          ("the two copies hold different committed histories at sequence %d; move the data"
-                  + " directory of the wrong one away")
-              .formatted(id.sequence()));
+      throw createHistoryError(id.sequence());
     }
+  }
+
+  private static IOException createHistoryError(long sequence) {
+    return new IOException(
+        ("the two copies hold different committed histories at sequence %d; move the data"
+                + " directory of the wrong one away")
+            .formatted(sequence));
   }
 
   private static EncodedRecord encodeRecord(LogRecord record) {

@@ -140,10 +140,15 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
+  public long getBaseSequence() {
+    return index.getBase().getSequence();
+  }
+
+  @Override
   public Operation getOperation(long sequence) {
     RecordHeader header = index.getHeader(sequence);
     List<Revision> revisions = new ArrayList<>();
-    for (ReceiptSummary.Removal removal : header.summary().receipts().removals()) {
+    for (ReceiptSummary.Removal removal : index.getRemovals(header)) {
       long revised = removal.insertSequence();
       int earlierCount = index.getRevisions(revised).indexOf(removal.basketIndexes());
       revisions.add(
