@@ -9,9 +9,11 @@ import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -80,11 +82,16 @@ public final class IngestCommand implements Runnable {
     int parserThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
     try (BordermineClient client = connection.createSiteClient(site);
         ExecutorService parsers = Executors.newCachedThreadPool();
-        SiteRequests requests = new SiteRequests(client, parallelism)) {
+        SiteRequests requests = new SiteRequests(client, parallelism);
+        Arena arena = Arena.ofShared()) {
+      List<Runnable> uploads = new ArrayList<>();
       for (BasketReader reader :
           input.createReaders(files, new ScanContext(parsers, parserThreads, () -> false))) {
-        ingestInput(client, requests, reader);
+        SpooledInput baskets = readInput(reader, arena);
+        Path file = reader.getPaths().getFirst();
+        uploads.add(() -> ingestInput(client, requests, file, baskets));
       }
+      runUploads(uploads);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -112,17 +119,39 @@ public final class IngestCommand implements Runnable {
     }
   }
 
-  private void ingestInput(BordermineClient client, SiteRequests requests, BasketReader reader)
-      throws IOException {
-    Path file = reader.getPaths().getFirst();
+  private SpooledInput readInput(BasketReader reader, Arena arena) throws IOException {
+    SpooledInput baskets;
+    try (var _ = new ProgressLine(() -> formatProgress(reader))) {
+      baskets = InputSpool.readInput(reader, spread, arena);
+    }
+    reader.getReport().forEach(System.err::println);
+    return baskets;
+  }
+
+  /** Continues after a failure, because the next file may be for another site. Throws the last. */
+  private static void runUploads(List<Runnable> uploads) {
+    BordermineException failure = null;
+    for (Runnable upload : uploads) {
+      try {
+        upload.run();
+      } catch (BordermineException e) {
+        if (failure != null) {
+          System.err.println(failure.getMessage());
+        }
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void ingestInput(
+      BordermineClient client, SiteRequests requests, Path file, SpooledInput baskets) {
     var settings = new FileIngester.Settings(site, spread, date, source, replace);
     var uploader = new BatchUploader(settings);
     String reference;
-    try (InputSpool spool = new InputSpool(spread);
-        var _ = new ProgressLine(() -> formatProgress(reader) + uploader.formatCounts())) {
-      reader.readChunks(spool::addChunk);
-      reader.getReport().forEach(System.err::println);
-      SpooledInput baskets = spool.finishInput();
+    try (var _ = new ProgressLine(uploader::formatCounts)) {
       var ingester = new FileIngester(client, requests, uploader, settings, baskets);
       if (site != null && batchId != null) {
         ingester.ingestSingleBatch(site, batchId);
@@ -137,14 +166,14 @@ public final class IngestCommand implements Runnable {
             "%s: %s. Fix the error below and repeat the command to insert the others.%n",
             file, uploader.formatCounts());
       }
-      throw e;
+      throw new BordermineException(e.getCode(), file + ": " + e.getMessage());
     }
     System.out.println(file + ": " + uploader.formatCounts() + " (" + reference + ")");
   }
 
   private static String formatProgress(BasketReader reader) {
     double progress = reader.getProgress();
-    return Double.isNaN(progress) ? "" : "%.0f%% read, ".formatted(100 * progress);
+    return Double.isNaN(progress) ? "reading" : "%.0f%% read".formatted(100 * progress);
   }
 
   static final class DateConverter implements ITypeConverter<LocalDate> {

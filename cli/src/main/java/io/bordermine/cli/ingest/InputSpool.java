@@ -8,6 +8,7 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.formats.BasketChunk;
+import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.SpillFile;
 import io.bordermine.site.log.BasketHashes;
 import io.bordermine.site.log.BatchCodec;
@@ -33,7 +34,6 @@ final class InputSpool implements Closeable {
 
   private final SpillFile lines = new SpillFile();
   private final SpillFile rows = new SpillFile();
-  private final Arena arena = Arena.ofShared();
   private final boolean qualifiesIds;
   private final List<Partition> partitions = new ArrayList<>();
 
@@ -44,13 +44,25 @@ final class InputSpool implements Closeable {
   private boolean hasIds;
   private boolean needsJson;
 
-  /** With {@code qualifiesIds}, an id starts with the site column, because sites will be mixed. */
-  InputSpool(boolean qualifiesIds) throws IOException {
+  private InputSpool(boolean qualifiesIds) throws IOException {
     this.qualifiesIds = qualifiesIds;
     rows.getOutput().write(new byte[Long.BYTES * sums.length]);
   }
 
-  void addChunk(BasketChunk chunk) {
+  /**
+   * Returns the input, which is valid until {@code arena} is closed.
+   *
+   * @param qualifiesIds whether an id starts with the site column, because sites will be mixed
+   */
+  static SpooledInput readInput(BasketReader reader, boolean qualifiesIds, Arena arena)
+      throws IOException {
+    try (InputSpool spool = new InputSpool(qualifiesIds)) {
+      reader.readChunks(spool::addChunk);
+      return spool.finishInput(arena);
+    }
+  }
+
+  private void addChunk(BasketChunk chunk) {
     int chunkSize = chunk.baskets().getBasketCount();
     if (chunkSize > MAX_BASKET_COUNT - basketCount) {
       throw new BordermineException(
@@ -69,17 +81,15 @@ final class InputSpool implements Closeable {
     hasIds |= chunk.basketIds() != null;
   }
 
-  /** Returns the input, which is valid until {@link #close}. */
-  SpooledInput finishInput() throws IOException {
+  private SpooledInput finishInput(Arena arena) throws IOException {
     return new SpooledInput(
         lines.mapContent(arena), rows.mapContent(arena), partitions, hasIds, hasIds || needsJson);
   }
 
   @Override
   public void close() throws IOException {
-    try (lines;
-        rows) {
-      arena.close();
+    try (lines) {
+      rows.close();
     }
   }
 

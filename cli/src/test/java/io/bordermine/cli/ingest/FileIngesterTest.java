@@ -13,6 +13,7 @@ import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.InputSettings;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -236,11 +237,10 @@ final class FileIngesterTest {
     Path file = Files.writeString(directory.resolve(name), text);
     var uploader = new BatchUploader(settings);
     try (var requests = new SiteRequests(sites.getClient(), 1);
-        var spool = new InputSpool(settings.spread())) {
-      new BasketReader(file, InputSettings.DEFAULT, ScanContext.SEQUENTIAL)
-          .readChunks(spool::addChunk);
-      new FileIngester(sites.getClient(), requests, uploader, settings, spool.finishInput())
-          .ingestInput(file);
+        var arena = Arena.ofShared()) {
+      var reader = new BasketReader(file, InputSettings.DEFAULT, ScanContext.SEQUENTIAL);
+      SpooledInput input = InputSpool.readInput(reader, settings.spread(), arena);
+      new FileIngester(sites.getClient(), requests, uploader, settings, input).ingestInput(file);
     }
     return uploader.formatCounts();
   }
