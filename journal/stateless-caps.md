@@ -43,3 +43,8 @@ in rows far from it. The plan uses the join of two expanded siblings instead, wh
 border. New candidates then lie only beside or below the newly expanded itemset, so an incremental scan
 can skip every other subtree, and the kernel needs no subset lookups. The bound stays sound: every
 untracked itemset has a subset that is either a candidate or tracked and not expanded.
+
+## Later
+
+Since 0.2.0 the coordinator also stores each site's replies, and aggregators no longer add them. The caps are still a function
+of the count, which is what makes that cheap; see [independent-plan-versions.md](independent-plan-versions.md).

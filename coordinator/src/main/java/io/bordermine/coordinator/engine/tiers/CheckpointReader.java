@@ -253,7 +253,8 @@ final class CheckpointReader {
       TierCounts counts, Chains chains, String key, StoredReply stored) {
     StoredContribution target = stored.getTarget();
     Site site = directory.findSite(target.getSite(), target.getJoinedVersion()).orElse(null);
-    if (site == null || !chains.hasOwnVersion(target.getPlanVersion())) {
+    SiteVector forecast = new SiteVector(List.copyOf(stored.getForecastKeysList()));
+if (site == null || !vectors.isReadable(forecast) || !chains.hasOwnVersion(target.getPlanVersion())) {
       return CompletableFuture.completedFuture(null);
     }
     if (!counts.getContributions().containsKey(site)) {
@@ -270,7 +271,7 @@ final class CheckpointReader {
         state,
         site.acceptVerified(state.position(), target.getConfirmedMillis()),
         stored.getReply(),
-        new SiteVector(List.of(key)));
+        new SiteVector(List.of(key)), forecast);
   }
 
   private CompletableFuture<Void> migrateSingleEntry(

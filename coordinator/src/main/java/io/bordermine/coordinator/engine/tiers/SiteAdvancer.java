@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import io.bordermine.protocol.wire.SiteRange;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -51,6 +52,7 @@ final class SiteAdvancer {
   private final VectorStore vectors;
   private final long tierId;
   private final TierCounts counts;
+private final ExpiryForecasts forecasts;
   private final Map<String, String> preferredNodes = new HashMap<>();
   private final Map<Site, Advance> advances = new LinkedHashMap<>();
   private long preparedVersion;
@@ -60,20 +62,20 @@ final class SiteAdvancer {
       Call call,
       PlanVersion version,
       VerifiedPosition position,
-      long expectedBytes,
-      long startNanos) {}
+      Optional<ExpiryForecasts.Forecast> forecast, long expectedBytes, long startNanos) {}
 
   SiteAdvancer(
       EngineContext context,
       RequestDispatcher dispatcher,
       VectorStore vectors,
       long tierId,
-      TierCounts counts) {
+      TierCounts counts, ExpiryForecasts forecasts) {
     this.context = context;
     this.dispatcher = dispatcher;
     this.vectors = vectors;
     this.tierId = tierId;
     this.counts = counts;
+this.forecasts = forecasts;
   }
 
   /** Returns how requests that make a site scan its window are routed. */
@@ -141,8 +143,9 @@ final class SiteAdvancer {
         Call call =
             callsByBase.computeIfAbsent(
                 from.version(), base -> createCall(base, newest, callPriority));
-        call.addSite(site, from.position(), to.getPosition());
-        advances.put(site, new Advance(call, newest, to, expectedBytes, context.nanoTime()));
+        var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
+call.addSite(site, from.position(), to.getPosition(), SiteRange.newBuilder().setForecastId(forecast.map(ExpiryForecasts.Forecast::id).orElse(0L)));
+        advances.put(site, new Advance(call, newest, to, forecast, expectedBytes, context.nanoTime()));
         pendingBytes += expectedBytes;
       }
     }
@@ -192,15 +195,16 @@ final class SiteAdvancer {
               ? reply.getRanges(0).getBasketCount()
               : position.getBasketCount();
       SiteState target = new SiteState(advance.version(), position, basketCount);
-      SiteVector chunk =
+      SiteVector forecast = advance.forecast().filter(offered -> offered.id() == reply.getRanges(0).getForecastId()).map(ExpiryForecasts.Forecast::changes).orElse(SiteVector.EMPTY);
+SiteVector chunk =
           vectors.saveReply(
               tierId,
               StoredReply.newBuilder()
                   .setBaseVersion(from.version().id())
                   .setFrom(Positions.encode(from.position()))
                   .setTarget(StoredForms.encodeState(site, target, advance.position()))
-                  .setReply(reply));
-      var _ = counts.applyAdvance(site, target, advance.position(), reply, chunk);
+                  .addAllForecastKeys(forecast.keys()).setReply(reply));
+      var _ = counts.applyAdvance(site, target, advance.position(), reply, chunk, forecast);
       if (!from.version().isEmpty() && !from.position().equals(position)) {
         context.metrics().siteRefreshes().increment();
       }

@@ -45,6 +45,7 @@ public final class Tier {
   private final TierCounts counts;
   final SiteAdvancer advancer;
   final Growth growth;
+final ExpiryForecasts forecasts;
   private TierState state;
   private double support;
   private double freshSizeRatio;
@@ -84,7 +85,8 @@ public final class Tier {
     support = description.support();
     countedAhead = description.countedAhead();
     freshSizeRatio = description.freshSizeRatio();
-    advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts);
+    forecasts = new ExpiryForecasts(context, dispatcher, vectors);
+advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts);
     growth = new Growth(context, dispatcher, counts, advancer, new GrowthListener());
     lastUseNanos = context.nanoTime();
     nextStatisticsNanos = lastUseNanos;
@@ -245,7 +247,12 @@ public final class Tier {
     return sum;
   }
 
-  void updateStatisticsIfDue(Cut published) {
+  /** A small tier's refresh is short even after an expiry. */
+void requestForecastsIfLarge() {
+if (isServing() && counts.getSpace().equals(SearchSpace.DEFAULT) && counts.getSettled().size() > context.tuning().largePlanSize()) {forecasts.requestMissingForecasts(counts, advancer.getScanRouting());}
+}
+
+void updateStatisticsIfDue(Cut published) {
     if (isServing()
         && statisticsRevision != counts.getRevision()
         && context.nanoTime() >= nextStatisticsNanos) {
@@ -339,6 +346,7 @@ public final class Tier {
         reason);
     state = state.moveTo(TierState.CLOSED);
     growth.close();
+forecasts.cancelRequests(_ -> true);
     advancer.abandonAdvances(_ -> true);
     counts.close();
   }

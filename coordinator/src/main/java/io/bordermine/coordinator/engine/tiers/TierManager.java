@@ -213,7 +213,8 @@ public final class TierManager {
     observer.observeSites();
     for (Tier tier : tiers.values()) {
       tier.updateStatisticsIfDue(publisher.getPublished());
-      borrowVectors(tier.getCounts());
+      tier.requestForecastsIfLarge();
+borrowVectors(tier.getCounts());
     }
     if (restored) {
       compactor.selectVectors(tiers.values());

@@ -1,0 +1,106 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import io.bordermine.coordinator.engine.sites.Call;
+import java.util.concurrent.CompletableFuture;
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.protocol.wire.ForecastTask;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.coordinator.engine.sites.RequestDispatcher;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.VectorCodec;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import static java.util.Objects.requireNonNull;
+/**
+ * Fetches the counts of each site's oldest day ahead of its expiry, so that the refresh at midnight
+ * need not carry them over a slow link.
+ */
+final class ExpiryForecasts implements Call.Handler {
+  private static final int MAX_CONCURRENT_REQUESTS = 64;
+
+  private final EngineContext context;
+  private final RequestDispatcher dispatcher;
+  private final VectorStore vectors;
+  private final Map<Site, Forecast> forecasts = new HashMap<>();
+  private final Map<Site, Call> requests = new LinkedHashMap<>();
+
+  /**
+   * One site's forecast.
+   *
+   * @param id 0 if the site has declined
+   * @param changes the negated counts of the batches
+   * @param obsoleteAt the site's number of expired baskets at which to ask again
+   */
+  record Forecast(long id, SiteVector changes, long obsoleteAt) {}
+
+  ExpiryForecasts(EngineContext context, RequestDispatcher dispatcher, VectorStore vectors) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.vectors = vectors;
+  }
+
+  /** Returns the forecast that a site may use when it moves between two positions. */
+  Optional<Forecast> findForecast(Site site, SitePosition from, SitePosition to) {
+    return Optional.ofNullable(forecasts.get(site)).filter(forecast -> forecast.id() != 0 && from.sequence() > 0 && to.expiredBaskets() > from.expiredBaskets() && vectors.isReadable(forecast.changes()));
+  }
+
+  List<String> listKeys() {
+    return forecasts.values().stream().flatMap(forecast -> forecast.changes().keys().stream()).toList();
+  }
+
+  void requestMissingForecasts(TierCounts counts, Call.Routing routing) {
+    Map<Site, Contribution> contributions = counts.getContributions();
+    cancelRequests(site -> site.isUnreachable() || !contributions.containsKey(site) || !counts.getContribution(site).state().version().equals(counts.getSettled()));
+    forecasts.entrySet().removeIf(entry -> !contributions.containsKey(entry.getKey()) || counts.getContribution(entry.getKey()).state().position().expiredBaskets() >= entry.getValue().obsoleteAt());
+    contributions.forEach((site, contribution) -> {
+      SiteState state = contribution.getSummedState();
+      if (requests.size() < MAX_CONCURRENT_REQUESTS && !forecasts.containsKey(site) && !requests.containsKey(site) && state.version().equals(counts.getSettled()) && !site.isUnreachable()) {
+        Call call = dispatcher.createCall(Priority.BACKGROUND.createRequest().setForecast(ForecastTask.newBuilder().setPlanVersion(state.version().id())), routing, this);
+        call.addSite(site, SitePosition.ORIGIN, state.position());
+        requests.put(site, call);
+        call.start();
+      }
+    });
+  }
+
+  void cancelRequests(Predicate<Site> filter) {
+    requests.keySet().stream().filter(filter).toList().forEach(site -> requireNonNull(requests.remove(site)).cancel());
+  }
+
+  @Override
+  public void onReply(Reply reply, List<Site> sites) {
+    Site site = sites.getFirst();
+    SiteRange range = reply.getRanges(0);
+    if (range.getForecastId() == 0) {
+      recordDecline(site);
+      return;
+    }
+    context.continueWith(CompletableFuture.supplyAsync(() -> VectorCodec.encode(SparseVector.EMPTY.subtract(VectorCodec.decode(reply.getCounts()))), context.runtime().backgroundWorkers()), negated -> {
+      if (requests.containsKey(site)) {
+        cancelRequests(site::equals);
+        forecasts.put(site, new Forecast(range.getForecastId(), vectors.saveCounts(Reply.newBuilder().setCounts(negated).build()), range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount())));
+      }
+    }, _ -> recordDecline(site));
+  }
+
+  @Override
+  public void onRefusal(Refusal refusal, Site site) {
+    recordDecline(site);
+  }
+
+  private void recordDecline(Site site) {
+    cancelRequests(site::equals);
+    forecasts.put(site, new Forecast(0, SiteVector.EMPTY, site.getVerified().getPosition().expiredBaskets() + context.tuning().bulkChangeCount()));
+  }
+}
