@@ -88,7 +88,7 @@ final class CandidateSearch {
                 : counts[index];
       }
     }
-    visitNamedJoins((_, _, bound) -> cutoff = bound);
+    visitNamedJoins(1, (_, _, bound) -> cutoff = bound);
     return Math.min(cutoff, layout.basketCount());
   }
 
@@ -107,10 +107,10 @@ final class CandidateSearch {
   }
 
   /** Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum. */
-  SparseVector selectJoins(long minBound) {
+  SparseVector selectJoins(int firstParent, long minBound) {
     Long2LongOpenHashMap bounds = new Long2LongOpenHashMap();
     cutoff = minBound - 1;
-    visitNamedJoins((parent, item, bound) -> bounds.put(Plan.createKey(parent, item), bound));
+    visitNamedJoins(firstParent, (parent, item, bound) -> bounds.put(Plan.createKey(parent, item), bound));
     return CountSums.createVector(
         new LongArrayList(bounds.keySet()), new LongArrayList(bounds.values()));
   }
@@ -120,8 +120,7 @@ final class CandidateSearch {
   }
 
   /** Visits the joins above the cutoff. One may come twice, the second time with its full bound. */
-  private void visitNamedJoins(JoinVisitor visitor) {
-    for (int index = 1; index < settled.size(); index++) {
+  private void visitNamedJoins(int firstParent, JoinVisitor visitor) { for (int index = firstParent; index < settled.size(); index++) {
       if (quotaSum + maxSurplus + sums.excesses.getRowBound(index) > cutoff
           && counts[index] > cutoff
           && settled.isExpanded(index)) {

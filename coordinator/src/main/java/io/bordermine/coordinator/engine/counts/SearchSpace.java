@@ -44,15 +44,10 @@ public record SearchSpace(Set<String> sites, PlanScope scope, int maxLength) {
         || scope.requiredItems().contains(lastItem);
   }
 
-  /** Returns the same for the itemset that adds {@code item} to the one at index {@code parent}. */
+  static int getLength(Plan plan, int index) {return index == Plan.ROOT ? 0 : 1 + getLength(plan, plan.getParent(index));}
+
+/** Returns the same for the itemset that adds {@code item} to the one at index {@code parent}. */
   boolean isLeaf(Plan plan, int parent, int item) {
-    if (!isRestricted()) {
-      return false;
-    }
-    int length = 1;
-    for (int index = parent; index != Plan.ROOT; index = plan.getParent(index)) {
-      length++;
-    }
-    return isLeaf(length, plan.getItemNames().get(item));
+    return isRestricted() && isLeaf(1 + getLength(plan, parent), plan.getItemNames().get(item));
   }
 }

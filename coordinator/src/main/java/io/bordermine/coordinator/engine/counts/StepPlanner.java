@@ -34,6 +34,9 @@ public final class StepPlanner {
 
   private static final int HIGHEST_MIN_QUOTA = 16;
 
+/** Without any margin, each new batch would lift a few more candidates to the threshold. */
+private static final double MAX_TARGET_FRACTION = 0.985;
+
   private final CountSums sums;
   private final TierSnapshot snapshot;
   private final TierLayout layout;
@@ -55,6 +58,7 @@ public final class StepPlanner {
    *     large
    * @param widening the changes of the absent sites that the tier has not counted
    * @param windowSizes the baskets of each site
+   * @param firstNewIndex items from this plan index on are polled early; above the plan's size for none
    * @param maxExpansions the most itemsets that one step expands
    * @param itemRanks the order of the items that another tier of the same scope tracks
    */
@@ -66,14 +70,17 @@ public final class StepPlanner {
       double targetSupport,
       CutChanges widening,
       long[] windowSizes,
-      int maxExpansions,
+      int firstNewIndex, int maxExpansions,
       Map<String, Integer> itemRanks) {}
 
   /** The outcome of planning. */
   public sealed interface Decision {}
 
-  /** The next plan. */
-  public record Step(PlanDelta delta) implements Decision {}
+  /**
+ * The next plan.
+ *
+ * @param level the length of the shortest itemset that the threshold requires to be polled. It rises with each step unless new baskets keep adding shorter ones.
+ */ public record Step(PlanDelta delta, int level) implements Decision {}
 
   /** The goal is reached. */
   public record Complete(long minCount, long basketCount) implements Decision {}
@@ -107,18 +114,18 @@ public final class StepPlanner {
 
   public Decision planStep() {
     if (layout.settled().isEmpty()) {
-      return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())));
+      return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())), 0);
     }
     long reservedCount = layout.getPresentQuotaSum() + allowedWidth;
     // Close above the quotas, nearly every named candidate would be polled.
     long lowestTarget = reservedCount + 1 + (minCount - reservedCount) / 2;
     long target =
         Math.min(
-            minCount, Math.max(lowestTarget, Floor.toCount(goal.targetSupport(), basketCount)));
+            minCount, Math.max(lowestTarget, Math.min((long) Math.ceil(MAX_TARGET_FRACTION * minCount), Floor.toCount(goal.targetSupport(), basketCount))));
     long bound = snapshot.getPollableBound() + allowedWidth;
     if (bound < Math.max((double) target, goal.triggerFactor() * minCount)) {
-      return new Complete(minCount, basketCount);
-    }
+EarlyPolls early = new EarlyPolls(sums, snapshot, minCount, goal.firstNewIndex());
+return early.areDue() && goal.maxExpansions() > 0 ? createStep(early.joins, early.minBound, minCount) : new Complete(minCount, basketCount); }
     if (reservedCount > MAX_QUOTA_FRACTION * minCount) {
       if (goal.maxExpansions() == 0) {
         return describeRefusal();
@@ -127,7 +134,7 @@ public final class StepPlanner {
       double highestQuota =
           (MAX_NEW_QUOTA_FRACTION * minCount - allowedWidth) / Math.max(1, layout.basketCount());
       return new Step(
-          createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))));
+          createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))), 0);
     }
     return planPolls(target - allowedWidth, minCount - allowedWidth);
   }
@@ -171,7 +178,7 @@ public final class StepPlanner {
 
   /** Both bounds leave out the absent sites' widths. */
   private Decision planPolls(long marginBound, long requiredBound) {
-    SparseVector joins = search.selectJoins(marginBound);
+    SparseVector joins = search.selectJoins(1, marginBound);
     // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
     long frequentCount =
         countAtLeast(snapshot.lowerBounds, minCount)
@@ -194,10 +201,14 @@ public final class StepPlanner {
         marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
             || plan.size() + joins.size() > 0.9 * computeMaxPlanSize(settings)
             || goal.maxExpansions() == 0;
-    long minBound = marginOmitted ? requiredBound : marginBound;
+    return createStep(joins, marginOmitted ? requiredBound : marginBound, requiredBound);
+}
+
+private Decision createStep(SparseVector joins, long minBound, long requiredBound) {
+Map<String, Long> itemCaps = search.sumItemCaps();
 
     List<String> items =
-        search.sumItemCaps().entrySet().stream()
+        itemCaps.entrySet().stream()
             .filter(entry -> entry.getValue() >= minBound)
             .sorted(
                 Comparator.<Map.Entry<String, Long>>comparingInt(
@@ -225,8 +236,8 @@ public final class StepPlanner {
             keys,
             expanded,
             goal.tierId(),
-            plan.getMinQuota(),
-            PlanScope.ALL));
+            plan.getMinQuota(), PlanScope.ALL),
+itemCaps.values().stream().anyMatch(cap -> cap >= requiredBound) ? 1 : IntStream.range(0, joins.size()).filter(offset -> joins.values()[offset] >= requiredBound).map(offset -> 1 + SearchSpace.getLength(plan, Plan.getKeyParent(joins.keys()[offset]))).min().orElse(0));
   }
 
   private static long countAtLeast(long[] values, long minValue) {

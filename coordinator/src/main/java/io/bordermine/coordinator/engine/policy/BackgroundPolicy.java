@@ -25,17 +25,12 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
    */
   private static final int MIN_SPLIT_SIZE_RATIO = 16;
 
-  boolean needsGrowth(TierView tier) {
-    if (tier.failure() != null || !tier.isServing()) {
-      return tier.failure() == null && tier.countedAhead();
-    }
-    return tier.activity() == TierView.Activity.GROWING
-        || (tier.activity() == TierView.Activity.IDLE
-            && tier.findCurrentStatistics()
-                .filter(
-                    statistics -> statistics.pollableSupport() >= GROWTH_TRIGGER * tier.support())
-                .isPresent());
-  }
+Optional<TierAction> selectGrowth(TierView tier) {
+Optional<TierStatistics> statistics = tier.findCurrentStatistics().filter(_ -> tier.isServing());
+boolean needsMargin = !tier.isServing() ? tier.countedAhead() : tier.activity() == TierView.Activity.GROWING
+ || (tier.activity() == TierView.Activity.IDLE && statistics.filter(known -> known.pollableSupport() >= GROWTH_TRIGGER * tier.support()).isPresent());
+return tier.failure() == null && (needsMargin || statistics.filter(TierStatistics::hasEarlyPolls).isPresent()) ? Optional.of(new TierAction.GrowInBackground(tier.id(), needsMargin)) : Optional.empty();
+}
 
   /** Selects one tier to build, unless one is being built. */
   Optional<TierAction> selectBuild() {

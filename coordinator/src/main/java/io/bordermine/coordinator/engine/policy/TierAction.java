@@ -16,8 +16,8 @@ public sealed interface TierAction {
   /** Takes a tier's next step, toward the {@code threshold} that a query waits for. */
   record GrowForQuery(long tierId, Threshold threshold) implements TierAction {}
 
-  /** Takes a tier's next step toward its own support and margin. */
-  record GrowInBackground(long tierId) implements TierAction {}
+  /** Takes a tier's next step toward its own support, with the margin or only the early polls. */
+record GrowInBackground(long tierId, boolean withMargin) implements TierAction {}
 
   /** Ends the queries that wait for {@code demand}. */
   record Refuse(Demand demand, BordermineException error) implements TierAction {}

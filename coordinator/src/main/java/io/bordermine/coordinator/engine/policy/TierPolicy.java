@@ -71,8 +71,7 @@ public final class TierPolicy {
         (tier, threshold) -> actions.add(new TierAction.GrowForQuery(tier.id(), threshold)));
     BackgroundPolicy background = new BackgroundPolicy(tiers, cluster, settings);
     tiers.stream()
-        .filter(tier -> !policy.awaitedTiers.containsKey(tier) && background.needsGrowth(tier))
-        .forEach(tier -> actions.add(new TierAction.GrowInBackground(tier.id())));
+        .filter(tier -> !policy.awaitedTiers.containsKey(tier) ).forEach(tier -> background.selectGrowth(tier).ifPresent(actions::add));
     List<TierAction> evictions =
         new EvictionPolicy(tiers, policy.awaitedTiers.keySet(), settings).selectEvictions();
     actions.addAll(evictions);

@@ -114,7 +114,7 @@ this.forecasts = forecasts;
   /**
    * Asks the sites that lack the newest version and, if {@code refreshes}, those with new commits.
    */
-  void advanceSites(boolean refreshes, Priority priority) {
+  void advanceSites(boolean refreshes, boolean holdsCut, Priority priority) {
     abandonAdvances(Site::isUnreachable);
     if (priority != Priority.BACKGROUND) {
       advances.values().forEach(advance -> advance.call().prioritize());
@@ -127,7 +127,7 @@ this.forecasts = forecasts;
     for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
       Site site = entry.getKey();
       SiteState from = entry.getValue().getSummedState();
-      VerifiedPosition to = site.getVerified();
+      VerifiedPosition to = holdsCut && !from.version().isEmpty() && !from.version().isBefore(counts.getSettled()) ? entry.getValue().position() : site.getVerified();
       boolean isDue =
           from.version().isBefore(newest)
               ? to.getSequence() > 0

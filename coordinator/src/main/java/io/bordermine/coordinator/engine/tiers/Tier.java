@@ -39,14 +39,17 @@ public final class Tier {
 
   private static final Duration STATISTICS_INTERVAL = Duration.ofSeconds(1);
 
-  private final EngineContext context;
+  private static final int MAX_REPEATED_LEVELS = 2;
+
+private final EngineContext context;
   private final long id;
   private final boolean countedAhead;
   private final TierCounts counts;
   final SiteAdvancer advancer;
   final Growth growth;
 final ExpiryForecasts forecasts;
-  private TierState state;
+  private final int firstOrdinal;
+private TierState state;
   private double support;
   private double freshSizeRatio;
   private @Nullable TierStatistics statistics;
@@ -55,6 +58,9 @@ final ExpiryForecasts forecasts;
   private @Nullable Attempt lastAttempt;
   private OptionalLong growthStartNanos = OptionalLong.empty();
   private boolean marginPending;
+private int freshSize;
+private int lastLevel;
+private int repeatedLevelCount;
   private long statisticsRevision = -1;
   private long nextStatisticsNanos;
   private long backoffEndNanos;
@@ -69,8 +75,11 @@ final ExpiryForecasts forecasts;
   public record Description(
       long id, TierState state, double support, boolean countedAhead, double freshSizeRatio) {}
 
-  /** A request for growth. Repeating one that has ended without a step would change nothing. */
-  private record Attempt(Threshold threshold, boolean background, long revision) {}
+  /** Why a tier grows. */
+enum Purpose { QUERY, MARGIN, NEW_ITEMS }
+
+/** A request for growth. Repeating one that has ended without a step would change nothing. */
+  private record Attempt(Threshold threshold, Purpose purpose, long revision) {}
 
   Tier(
       EngineContext context,
@@ -88,7 +97,9 @@ final ExpiryForecasts forecasts;
     forecasts = new ExpiryForecasts(context, dispatcher, vectors);
 advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts);
     growth = new Growth(context, dispatcher, counts, advancer, new GrowthListener());
-    lastUseNanos = context.nanoTime();
+    firstOrdinal = counts.getPlan().getVersion().ordinal();
+freshSize = counts.getPlan().getVersion().size();
+lastUseNanos = context.nanoTime();
     nextStatisticsNanos = lastUseNanos;
     backoffEndNanos = lastUseNanos;
   }
@@ -199,7 +210,8 @@ advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts)
   }
 
   /** Takes the next step toward {@code threshold}, unless one is in progress. */
-  void grow(Threshold threshold, boolean background, GrowthInputs inputs) {
+  void grow(Threshold threshold, Purpose purpose, GrowthInputs inputs) {
+boolean background = purpose != Purpose.QUERY;
     if (!background) {
       markUsed();
       growth.setPriority(
@@ -207,15 +219,14 @@ advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts)
               ? Priority.WARM
               : Priority.COLD);
     }
-    Attempt attempt = new Attempt(threshold, background, counts.getRevision());
+    Attempt attempt = new Attempt(threshold, purpose, counts.getRevision());
     if (!growth.isIdle() || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt))) {
       return;
     }
     lastAttempt = attempt;
     // A query does not wait for the margin, unless that comes almost for free with a small tier.
     boolean withMargin =
-        background
-            || (!isServing() && counts.getSettled().size() <= context.tuning().largePlanSize());
+        purpose == Purpose.MARGIN || (!isServing() && counts.getSettled().size() <= context.tuning().largePlanSize());
     long[] windowSizes =
         counts.getContributions().keySet().stream()
             .mapToLong(site -> site.getVerified().getPosition().getBasketCount())
@@ -224,17 +235,26 @@ advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts)
         new StepPlanner.Goal(
             id,
             threshold,
-            background && isServing() ? BACKGROUND_TRIGGER : 1,
+            purpose == Purpose.MARGIN && isServing() ? BACKGROUND_TRIGGER : 1,
             support,
             withMargin ? Floor.below(support) : support,
             computeAbsentChanges(inputs.getPublishedCut()),
             windowSizes,
-            growth.getMaxExpansions(),
+            background ? getFirstNewIndex() : Integer.MAX_VALUE, growth.getMaxExpansions(),
             isServing() ? Map.of() : inputs.getItemRanks(this)),
         !isServing() && inputs.allowsPrediction(this));
   }
 
-  /** Returns what the tier lacks, and cannot get now, of the cut that an answer would name. */
+  /** The next deeper tier answers while a small one grows, so only large ones poll early. */
+private int getFirstNewIndex() {return isServing() && freshSize > context.tuning().largePlanSize() ? freshSize : Integer.MAX_VALUE;}
+
+/** A tier that is being built, or that new baskets keep from converging, grows at a fixed cut. */
+void advanceSites(boolean refreshes) {
+boolean holdsCut = isServing() ? repeatedLevelCount >= MAX_REPEATED_LEVELS && growth.getPriority() != Priority.BACKGROUND : counts.getPlan().getVersion().ordinal() > firstOrdinal + 1;
+advancer.advanceSites(refreshes, holdsCut, growth.getPriority());
+}
+
+/** Returns what the tier lacks, and cannot get now, of the cut that an answer would name. */
   private CutChanges computeAbsentChanges(Cut published) {
     CutChanges sum = CutChanges.NONE;
     for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
@@ -261,21 +281,22 @@ void updateStatisticsIfDue(Cut published) {
       long startNanos = context.nanoTime();
       CutChanges widening = computeAbsentChanges(published);
       double currentSupport = support;
+int firstNewIndex = getFirstNewIndex();
       context.continueWith(
           counts.inspect(
-              (sums, snapshot) -> TierStatistics.compute(sums, snapshot, currentSupport, widening)),
+              (sums, snapshot) -> TierStatistics.compute(sums, snapshot, currentSupport, widening, firstNewIndex)),
           computed -> {
             statistics = computed;
             if (freshSizeRatio == 0) {
               freshSizeRatio = computed.computeSizeRatio(support);
             }
-            // Large tiers spend at most a few percent of a core on this.
+            // A large tier's statistics take tens of milliseconds.
             nextStatisticsNanos =
                 startNanos
                     + Math.clamp(
                         30 * (context.nanoTime() - startNanos),
                         STATISTICS_INTERVAL.toNanos(),
-                        5 * STATISTICS_INTERVAL.toNanos());
+                        2 * STATISTICS_INTERVAL.toNanos());
           },
           _ -> {});
     }
@@ -285,9 +306,14 @@ void updateStatisticsIfDue(Cut published) {
     @Override
     public void onDecision(StepPlanner.Decision decision, TierStatistics current) {
       statistics = current;
+if (!(decision instanceof StepPlanner.Step)) {lastLevel = 0;
+repeatedLevelCount = 0;}
       switch (decision) {
-        case StepPlanner.Step _ ->
-            growthStartNanos = OptionalLong.of(growthStartNanos.orElse(context.nanoTime()));
+        case StepPlanner.Step step -> {
+if (requireNonNull(lastAttempt).purpose() != Purpose.NEW_ITEMS) {growthStartNanos = OptionalLong.of(growthStartNanos.orElse(context.nanoTime()));}
+if (step.level() > 0) {repeatedLevelCount += step.level() <= lastLevel ? 1 : 0;
+lastLevel = step.level();}
+}
         case StepPlanner.Complete complete -> completeGrowth(complete, current);
         case StepPlanner.TooLarge tooLarge -> {
           limitFailure = tooLarge;
@@ -307,7 +333,7 @@ void updateStatisticsIfDue(Cut published) {
   }
 
   private void completeGrowth(StepPlanner.Complete complete, TierStatistics current) {
-    boolean background = requireNonNull(lastAttempt).background();
+    boolean background = requireNonNull(lastAttempt).purpose() != Purpose.QUERY;
     boolean lowered =
         isServing()
             && !background
@@ -315,8 +341,9 @@ void updateStatisticsIfDue(Cut published) {
     if (lowered) {
       support = Floor.toSupport(complete.minCount(), complete.basketCount());
     }
-    if (freshSizeRatio == 0 || lowered || (marginPending && background)) {
+    if (freshSizeRatio == 0 || lowered || (marginPending && lastAttempt.purpose() == Purpose.MARGIN)) {
       marginPending = !isServing() || lowered;
+freshSize = marginPending ? current.planSize() : freshSize;
       freshSizeRatio = current.computeSizeRatio(support);
     }
     long durationNanos = context.nanoTime() - growthStartNanos.orElse(context.nanoTime());
@@ -331,7 +358,7 @@ void updateStatisticsIfDue(Cut published) {
     }
     if (!isServing()) {
       state = state.moveTo(TierState.SERVING);
-    } else if (background) {
+    } else if (lastAttempt.purpose() == Purpose.MARGIN) {
       backoffEndNanos =
           context.nanoTime() + STATISTICS_INTERVAL.toNanos() + BACKOFF_RATIO * durationNanos;
     }

@@ -203,7 +203,7 @@ public final class TierManager {
       boolean refreshes =
           tier.isServing()
               && (refreshRequests.contains(tier) || (inUse && followsCommits.test(tier)));
-      tier.advancer.advanceSites(refreshes, tier.growth.getPriority());
+      tier.advanceSites(refreshes);
     }
     refreshRequests.clear();
   }
@@ -247,10 +247,10 @@ borrowVectors(tier.getCounts());
           startTier(createEmptyCounts(create.space()), create.support(), create.countedAhead(), 0);
       case TierAction.Fork fork -> forkTier(fork);
       case TierAction.GrowForQuery grow ->
-          getTier(grow.tierId()).grow(grow.threshold(), false, new Inputs());
+          getTier(grow.tierId()).grow(grow.threshold(), Tier.Purpose.QUERY, new Inputs());
       case TierAction.GrowInBackground grow -> {
         Tier tier = getTier(grow.tierId());
-        tier.grow(Floor.toThreshold(tier.getSupport()), true, new Inputs());
+        tier.grow(Floor.toThreshold(tier.getSupport()), grow.withMargin() ? Tier.Purpose.MARGIN : Tier.Purpose.NEW_ITEMS, new Inputs());
       }
       case TierAction.Refuse refuse -> onRefusal.accept(refuse.demand(), refuse.error());
       case TierAction.Discard discard -> {

@@ -32,7 +32,7 @@ class TierPolicyTest {
     long[] counts = new long[(int) (2 * 17_000 * Math.pow(0.0005 / support, EXPONENT))];
     Arrays.setAll(counts, rank -> (long) (0.0005 * BASKET_COUNT * Math.pow(17_000.0 / (rank + 1), 1 / EXPONENT)));
     SizeCurve curve = new SizeCurve(counts, Floor.toCount(Floor.below(support), BASKET_COUNT), BASKET_COUNT);
-    TierStatistics statistics = new TierStatistics(curve, Floor.below(support), counts.length, 0, 200L * counts.length);
+    TierStatistics statistics = new TierStatistics(curve, Floor.below(support), false, counts.length, 0, 200L * counts.length);
     Duration unusedTime = state == TierState.SERVING ? Duration.ofMinutes(60 - tiers.size()) : Duration.ZERO;
     tiers.add(new TierView(tiers.size(), space, state, TierView.Activity.IDLE, support, false, counts.length, 1, BASKET_COUNT, 0, true, 0, unusedTime, 2, statistics, null));
   }
