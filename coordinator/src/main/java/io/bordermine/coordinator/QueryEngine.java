@@ -50,6 +50,15 @@ public interface QueryEngine {
     void onAnswer(Answer answer);
 
     void onError(BordermineException error);
+
+    /**
+     * Returns whether a watch may, after its first answer, deliver <em>proven sets</em>: answers
+     * that are neither exact nor converged, but list exactly the frequent itemsets. They need no
+     * refresh. Their intervals usually have width 0 near the threshold.
+     */
+    default boolean acceptsProvenSets() {
+      return false;
+    }
   }
 
   /** Which sites an exact answer may hold at an older sequence. */

@@ -92,7 +92,7 @@ final class LeaderSession implements ChildRegistry.Listener {
             new VectorStore(context, store),
             this::refuseDemand);
     monitor = new FrequentSetMonitor(context, directory, dispatcher, tiers);
-    sources = new QuerySources(context, directory, dispatcher, prober, publisher, tiers);
+    sources = new QuerySources(context, directory, dispatcher, prober, publisher, tiers, monitor);
     nextAnnouncementNanos = context.nanoTime();
     activeUntilNanos = context.nanoTime();
     nextPassNanos = context.nanoTime();
@@ -144,7 +144,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   }
 
   EngineStatus getStatus() {
-    return StatusReport.create(sources, executions.size(), monitor.describeSets());
+    return StatusReport.create(sources, executions.size());
   }
 
   void submit(ClientRequest request) {
@@ -154,7 +154,7 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   void addWatch(ThresholdWatch watch) {
     watches.add(watch);
-    watch.startRequestIfDue(sources, monitor).ifPresent(this::submit);
+    watch.startRequestIfDue(sources).ifPresent(this::submit);
   }
 
   private void refuseDemand(Demand demand, BordermineException error) {
@@ -254,7 +254,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     if (tiers.isRestored()) {
       monitor.advance(
           watches.stream().map(ThresholdWatch::getDemand).toList(), this::isFollowingCommits);
-      watches.forEach(watch -> watch.startRequestIfDue(sources, monitor).ifPresent(this::submit));
+      watches.forEach(watch -> watch.startRequestIfDue(sources).ifPresent(this::submit));
       if (monitor.isMonitoring() || !watches.isEmpty() || directory.hasUnverifiedLoad()) {
         prober.probeChangedSites();
       }

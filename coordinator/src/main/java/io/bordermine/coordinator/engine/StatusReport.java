@@ -15,8 +15,7 @@ import java.util.stream.Collectors;
 final class StatusReport {
   private StatusReport() {}
 
-  static EngineStatus create(
-      QuerySources sources, int requestCount, List<EngineStatus.FrequentSetStatus> sets) {
+  static EngineStatus create(QuerySources sources, int requestCount) {
     return new EngineStatus(
         sources.directory().getMembership(),
         sources.publisher().getPublished(),
@@ -28,7 +27,7 @@ final class StatusReport {
                 Comparator.comparing((EngineStatus.TierStatus tier) -> !tier.ready())
                     .thenComparingInt(EngineStatus.TierStatus::trackedItemsetCount))
             .toList(),
-        sets,
+        sources.monitor().describeSets(),
         sources.directory().getSites().stream().map(site -> describeSite(sources, site)).toList());
   }
 

@@ -164,6 +164,9 @@ public final class Approximation {
     if (previous.counts.equals(counts) && previous.widening.equals(widening)) {
       return previous;
     }
+    if (refines(previous)) {
+      return this;
+    }
     var union = new PlanUnion(plan, previous.plan, List.of());
     int[] sources = previous.listed.stream().toArray();
     int[] indexes = Arrays.stream(sources).map(union::addItemset).toArray();
@@ -219,6 +222,23 @@ public final class Approximation {
     }
     return items.size() <= subspace.maxLength()
         && items.containsAll(subspace.scope().requiredItems());
+  }
+
+  /** Detects the usual case, in which this answer can go on sharing its rows with other streams. */
+  private boolean refines(Approximation previous) {
+    if (plan.getVersion() != previous.plan.getVersion()
+        || unlistedBound > Math.max(previous.unlistedBound, minCount - 1)) {
+      return false;
+    }
+    return previous.listed.stream()
+            .allMatch(index ->
+                estimates[index] >= 0 && (listed.get(index) || getUpperBound(index) < minCount))
+        && listed.stream()
+            .allMatch(index ->
+                previous.listed.get(index)
+                    ? getLowerBound(index) >= previous.getLowerBound(index)
+                        && getUpperBound(index) <= previous.getUpperBound(index)
+                    : getUpperBound(index) <= previous.unlistedBound);
   }
 
   public SearchSpace getSpace() {

@@ -110,7 +110,8 @@ final class CandidateSearch {
   SparseVector selectJoins(int firstParent, long minBound) {
     Long2LongOpenHashMap bounds = new Long2LongOpenHashMap();
     cutoff = minBound - 1;
-    visitNamedJoins(firstParent, (parent, item, bound) -> bounds.put(Plan.createKey(parent, item), bound));
+    visitNamedJoins(
+        firstParent, (parent, item, bound) -> bounds.put(Plan.createKey(parent, item), bound));
     return CountSums.createVector(
         new LongArrayList(bounds.keySet()), new LongArrayList(bounds.values()));
   }
@@ -120,7 +121,8 @@ final class CandidateSearch {
   }
 
   /** Visits the joins above the cutoff. One may come twice, the second time with its full bound. */
-  private void visitNamedJoins(int firstParent, JoinVisitor visitor) { for (int index = firstParent; index < settled.size(); index++) {
+  private void visitNamedJoins(int firstParent, JoinVisitor visitor) {
+    for (int index = firstParent; index < settled.size(); index++) {
       if (quotaSum + maxSurplus + sums.excesses.getRowBound(index) > cutoff
           && counts[index] > cutoff
           && settled.isExpanded(index)) {

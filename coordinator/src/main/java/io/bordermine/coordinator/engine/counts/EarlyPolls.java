@@ -1,33 +1,44 @@
+package io.bordermine.coordinator.engine.counts;
+
+import java.util.Arrays;
+import io.bordermine.core.plan.SparseVector;
 /**
  * The single items, and the joins of items that are new to a tier, that have barely passed the
  * quotas. A launch crosses the whole margin before an ordinary step ends, while a step for new
  * items reads only the newest batches.
  */
 final class EarlyPolls {
-/** Fractions of the distance from the quota sum to the threshold. */
-private static final double TARGET = 0.1;
+  /** Fractions of the distance from the quota sum to the threshold. */
+  private static final double TARGET = 0.1;
 
-private static final double TRIGGER = 0.2;
+  private static final double TRIGGER = 0.2;
 
-/** More joins than this come from dense data, where polling early would multiply the plan. */
-private static final int MAX_JOIN_COUNT = 20_000;
+  /** More joins than this come from dense data, where polling early would multiply the plan. */
+  private static final int MAX_JOIN_COUNT = 20_000;
 
-final long minBound;
-final SparseVector joins;
-private final boolean due;
+  final long minBound;
+  final SparseVector joins;
+  private final boolean due;
 
-/** There are no early polls if {@code firstNewIndex} is above the plan's size. */
-EarlyPolls(CountSums sums, TierSnapshot snapshot, long minCount, int firstNewIndex) {
-TierLayout layout = snapshot.getLayout();
-long quotaSum = layout.getPresentQuotaSum();
-long slack = Math.max(0, minCount - quotaSum);
-CandidateSearch search = CandidateSearch.createWithoutWidths(sums, layout, snapshot.lowerBounds);
-minBound = quotaSum + 1 + (long) (TARGET * slack);
-joins = search.selectJoins(firstNewIndex, minBound);
-long trigger = quotaSum + 1 + (long) (TRIGGER * slack);
-due = firstNewIndex <= layout.settled().size() && joins.size() <= MAX_JOIN_COUNT && layout.settled().size() < 1.25 * firstNewIndex
- && (Arrays.stream(joins.values()).anyMatch(bound -> bound >= trigger) || search.sumItemCaps().values().stream().anyMatch(cap -> cap >= trigger));
-}
+  /** There are no early polls if {@code firstNewIndex} is above the plan's size. */
+  EarlyPolls(CountSums sums, TierSnapshot snapshot, long minCount, int firstNewIndex) {
+    TierLayout layout = snapshot.getLayout();
+    long quotaSum = layout.getPresentQuotaSum();
+    long slack = Math.max(0, minCount - quotaSum);
+    CandidateSearch search =
+        CandidateSearch.createWithoutWidths(sums, layout, snapshot.lowerBounds);
+    minBound = quotaSum + 1 + (long) (TARGET * slack);
+    joins = search.selectJoins(firstNewIndex, minBound);
+    long trigger = quotaSum + 1 + (long) (TRIGGER * slack);
+    due =
+        firstNewIndex <= layout.settled().size()
+            && joins.size() <= MAX_JOIN_COUNT
+            && layout.settled().size() < 1.25 * firstNewIndex
+            && (Arrays.stream(joins.values()).anyMatch(bound -> bound >= trigger)
+                || search.sumItemCaps().values().stream().anyMatch(cap -> cap >= trigger));
+  }
 
-boolean areDue() {return due;}
+  boolean areDue() {
+    return due;
+  }
 }

@@ -34,8 +34,8 @@ public final class StepPlanner {
 
   private static final int HIGHEST_MIN_QUOTA = 16;
 
-/** Without any margin, each new batch would lift a few more candidates to the threshold. */
-private static final double MAX_TARGET_FRACTION = 0.985;
+  /** Without any margin, each new batch would lift a few more candidates to the threshold. */
+  private static final double MAX_TARGET_FRACTION = 0.985;
 
   private final CountSums sums;
   private final TierSnapshot snapshot;
@@ -58,7 +58,8 @@ private static final double MAX_TARGET_FRACTION = 0.985;
    *     large
    * @param widening the changes of the absent sites that the tier has not counted
    * @param windowSizes the baskets of each site
-   * @param firstNewIndex items from this plan index on are polled early; above the plan's size for none
+   * @param firstNewIndex items from this plan index on are polled early; above the plan's size for
+   *     none
    * @param maxExpansions the most itemsets that one step expands
    * @param itemRanks the order of the items that another tier of the same scope tracks
    */
@@ -70,17 +71,20 @@ private static final double MAX_TARGET_FRACTION = 0.985;
       double targetSupport,
       CutChanges widening,
       long[] windowSizes,
-      int firstNewIndex, int maxExpansions,
+      int firstNewIndex,
+      int maxExpansions,
       Map<String, Integer> itemRanks) {}
 
   /** The outcome of planning. */
   public sealed interface Decision {}
 
   /**
- * The next plan.
- *
- * @param level the length of the shortest itemset that the threshold requires to be polled. It rises with each step unless new baskets keep adding shorter ones.
- */ public record Step(PlanDelta delta, int level) implements Decision {}
+   * The next plan.
+   *
+   * @param level the length of the shortest itemset that the threshold requires to be polled. It
+   *     rises with each step unless new baskets keep adding shorter ones.
+   */
+  public record Step(PlanDelta delta, int level) implements Decision {}
 
   /** The goal is reached. */
   public record Complete(long minCount, long basketCount) implements Decision {}
@@ -121,11 +125,19 @@ private static final double MAX_TARGET_FRACTION = 0.985;
     long lowestTarget = reservedCount + 1 + (minCount - reservedCount) / 2;
     long target =
         Math.min(
-            minCount, Math.max(lowestTarget, Math.min((long) Math.ceil(MAX_TARGET_FRACTION * minCount), Floor.toCount(goal.targetSupport(), basketCount))));
+            minCount,
+            Math.max(
+                lowestTarget,
+                Math.min(
+                    (long) Math.ceil(MAX_TARGET_FRACTION * minCount),
+                    Floor.toCount(goal.targetSupport(), basketCount))));
     long bound = snapshot.getPollableBound() + allowedWidth;
     if (bound < Math.max((double) target, goal.triggerFactor() * minCount)) {
-EarlyPolls early = new EarlyPolls(sums, snapshot, minCount, goal.firstNewIndex());
-return early.areDue() && goal.maxExpansions() > 0 ? createStep(early.joins, early.minBound, minCount) : new Complete(minCount, basketCount); }
+      EarlyPolls early = new EarlyPolls(sums, snapshot, minCount, goal.firstNewIndex());
+      return early.areDue() && goal.maxExpansions() > 0
+          ? createStep(early.joins, early.minBound, minCount)
+          : new Complete(minCount, basketCount);
+    }
     if (reservedCount > MAX_QUOTA_FRACTION * minCount) {
       if (goal.maxExpansions() == 0) {
         return describeRefusal();
@@ -202,10 +214,10 @@ return early.areDue() && goal.maxExpansions() > 0 ? createStep(early.joins, earl
             || plan.size() + joins.size() > 0.9 * computeMaxPlanSize(settings)
             || goal.maxExpansions() == 0;
     return createStep(joins, marginOmitted ? requiredBound : marginBound, requiredBound);
-}
+  }
 
-private Decision createStep(SparseVector joins, long minBound, long requiredBound) {
-Map<String, Long> itemCaps = search.sumItemCaps();
+  private Decision createStep(SparseVector joins, long minBound, long requiredBound) {
+    Map<String, Long> itemCaps = search.sumItemCaps();
 
     List<String> items =
         itemCaps.entrySet().stream()
@@ -236,8 +248,16 @@ Map<String, Long> itemCaps = search.sumItemCaps();
             keys,
             expanded,
             goal.tierId(),
-            plan.getMinQuota(), PlanScope.ALL),
-itemCaps.values().stream().anyMatch(cap -> cap >= requiredBound) ? 1 : IntStream.range(0, joins.size()).filter(offset -> joins.values()[offset] >= requiredBound).map(offset -> 1 + SearchSpace.getLength(plan, Plan.getKeyParent(joins.keys()[offset]))).min().orElse(0));
+            plan.getMinQuota(),
+            PlanScope.ALL),
+        itemCaps.values().stream().anyMatch(cap -> cap >= requiredBound)
+            ? 1
+            : IntStream.range(0, joins.size())
+                .filter(offset -> joins.values()[offset] >= requiredBound)
+                .map(offset ->
+                    1 + SearchSpace.getLength(plan, Plan.getKeyParent(joins.keys()[offset])))
+                .min()
+                .orElse(0));
   }
 
   private static long countAtLeast(long[] values, long minValue) {

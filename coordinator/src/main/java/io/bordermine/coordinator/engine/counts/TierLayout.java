@@ -22,6 +22,10 @@ public record TierLayout(
     long quotaSum,
     long newestQuotaSum,
     AbsentBounds absent) {
+  public boolean hasAbsentBaskets() {
+    return absent.getBasketCount() > 0;
+  }
+
   /** Returns the quotas of the sites that have the settled version or the newest. */
   public long getPresentQuotaSum() {
     return quotaSum - absent.getQuotaSum();

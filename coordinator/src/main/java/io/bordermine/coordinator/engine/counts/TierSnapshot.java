@@ -5,6 +5,7 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** An immutable copy of what a tier knows at its cut. It serves every threshold. */
 public final class TierSnapshot {
@@ -35,6 +36,24 @@ public final class TierSnapshot {
         layout.absent().getBasketCount() == 0
             ? untrackedBound
             : CandidateSearch.createWithoutWidths(sums, layout, lowerBounds).computeBound();
+  }
+
+  /** Widens {@code rounded}, whose totals have the given errors. */
+  public TierSnapshot(TierSnapshot rounded, IntToLongFunction maxErrors, long untrackedBound) {
+    layout = rounded.layout;
+    estimates = rounded.estimates.clone();
+    lowerBounds = new long[estimates.length];
+    upperBounds = new long[estimates.length];
+    for (int index = 1; index < layout.settled().size(); index++) {
+      long error = maxErrors.applyAsLong(index);
+      lowerBounds[index] = Math.max(0, rounded.lowerBounds[index] - error);
+      upperBounds[index] = Math.min(layout.basketCount(), rounded.upperBounds[index] + error);
+      estimates[index] = Math.clamp(estimates[index], lowerBounds[index], upperBounds[index]);
+    }
+    counts = new CountSnapshot(layout.plan(), estimates, lowerBounds, upperBounds);
+    this.untrackedBound = untrackedBound;
+    pollableBound = untrackedBound;
+    uncertainBound = layout.basketCount();
   }
 
   /** Returns what is known before any site has counted. */

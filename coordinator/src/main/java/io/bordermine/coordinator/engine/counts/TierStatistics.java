@@ -6,9 +6,18 @@ package io.bordermine.coordinator.engine.counts;
  * @param pollableSupport the support above which the reachable sites have nothing more to count
  */
 public record TierStatistics(
-    SizeCurve curve, double pollableSupport, boolean hasEarlyPolls, int planSize, long candidateCount, long byteSize) {
+    SizeCurve curve,
+    double pollableSupport,
+    boolean hasEarlyPolls,
+    int planSize,
+    long candidateCount,
+    long byteSize) {
   public static TierStatistics compute(
-      CountSums sums, TierSnapshot snapshot, double support, CutChanges widening, int firstNewIndex) {
+      CountSums sums,
+      TierSnapshot snapshot,
+      double support,
+      CutChanges widening,
+      int firstNewIndex) {
     TierLayout layout = snapshot.getLayout();
     long bound =
         snapshot.getPollableBound()
@@ -16,7 +25,9 @@ public record TierStatistics(
     return new TierStatistics(
         new SizeCurve(snapshot),
         (double) bound / Math.max(1, layout.basketCount()),
-        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), firstNewIndex).areDue(), layout.settled().size(),
+        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), firstNewIndex)
+            .areDue(),
+        layout.settled().size(),
         sums.excesses.countEntries(),
         StepPlanner.estimateByteSize(sums, layout.plan().size()));
   }

@@ -5,8 +5,10 @@ import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.DriftSteps;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +38,19 @@ record DriftEstimate(TierSnapshot snapshot, DriftSteps steps, int movedSiteCount
             && IntStream.range(1, getPlanSize()).allMatch(index -> getSlack(index, minCount) >= 0)
         ? Optional.of(FrequentSet.select(snapshot, threshold))
         : Optional.empty();
+  }
+
+  /** Returns intervals that hold, given the thresholds whose sets {@link #proveSet} has proved. */
+  Optional<TierSnapshot> boundCounts(Set<Threshold> provenThresholds) {
+    if (movedSiteCount == 0 || snapshot.getLayout().hasAbsentBaskets()) {
+      return Optional.empty();
+    }
+    return provenThresholds.stream()
+        .map(this::getMinCount)
+        .min(Comparator.naturalOrder())
+        .map(minCount ->
+            new TierSnapshot(
+                snapshot, index -> getMaxError(steps.getCountStep(index)), minCount - 1));
   }
 
   /** Returns the largest steps whose errors take at most half of each count's slack. */

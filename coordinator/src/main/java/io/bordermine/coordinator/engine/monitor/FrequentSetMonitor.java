@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -87,7 +88,10 @@ public final class FrequentSetMonitor {
         requireNonNull(monitors.remove(tier)).close();
       }
     }
-    watched.forEach(demand -> findTier(demand).ifPresent(Tier::markUsed));
+    List<Tier> watchedTiers =
+        watched.stream().flatMap(demand -> findTier(demand).stream()).toList();
+    watchedTiers.forEach(Tier::markUsed);
+    monitors.forEach((tier, monitor) -> monitor.setWatched(watchedTiers.contains(tier)));
     thresholdsByTier.forEach((tier, covered) ->
         monitors
             .computeIfAbsent(tier, _ -> new TierMonitor(context, dispatcher, tiers, tier))
@@ -130,6 +134,34 @@ public final class FrequentSetMonitor {
     return current == null
         ? evaluation.unprovable().contains(demand.threshold())
         : !current.hasSameItemsets(answered);
+  }
+
+  /**
+   * Returns intervals from drift summaries, at a newer cut than that of {@code tier}, if they list
+   * all that is frequent at {@code threshold}.
+   */
+  public Optional<TierSnapshot> findSummarizedSnapshot(Tier tier, Threshold threshold) {
+    return Optional.ofNullable(monitors.get(tier))
+        .flatMap(TierMonitor::findSummarizedSnapshot)
+        .filter(snapshot ->
+            snapshot.getUntrackedBound() < threshold.getMinCount(snapshot.getLayout().basketCount())
+                && snapshot.getLayout().cut().includes(tier.getCounts().getCut()))
+        // Publishing a position that the tier cannot reach would rule out exact answers.
+        .filter(_ ->
+            tier.getCounts().getContributions().keySet().stream().noneMatch(Site::isUnreachable));
+  }
+
+  /** A frequent set with intervals of which none contains its threshold. */
+  public record ProvenSet(FrequentSet set, TierSnapshot snapshot) {}
+
+  /** Returns the set of {@code demand} if drift summaries have proved it. */
+  public Optional<ProvenSet> findProvenSet(Demand demand) {
+    return findTier(demand)
+        .flatMap(tier -> findSummarizedSnapshot(tier, demand.threshold()))
+        .flatMap(snapshot ->
+            findEvaluation(demand)
+                .map(evaluation -> evaluation.sets().get(demand.threshold()))
+                .map(set -> new ProvenSet(set, snapshot)));
   }
 
   private void updateStatuses(List<Demand> demands) {

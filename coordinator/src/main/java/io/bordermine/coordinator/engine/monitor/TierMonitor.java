@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.TierLayout;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
@@ -53,12 +54,14 @@ final class TierMonitor {
   private long evaluatedRevision = -1;
   private boolean evaluating;
   private boolean closed;
+  private boolean watched;
 
   /**
    * What is known at {@code cut}.
    *
    * @param sets the proven sets
    * @param unprovable the thresholds that need growth, or that new steps have not proven either
+   * @param summarized the intervals that follow from drift summaries, if any were used
    * @param newTask the steps to use from now on, if they change
    */
   record Evaluation(
@@ -67,6 +70,7 @@ final class TierMonitor {
       List<Threshold> thresholds,
       Map<Threshold, FrequentSet> sets,
       List<Threshold> unprovable,
+      Optional<TierSnapshot> summarized,
       DriftSum.@Nullable Task newTask) {}
 
   TierMonitor(EngineContext context, RequestDispatcher dispatcher, TierManager tiers, Tier tier) {
@@ -77,8 +81,16 @@ final class TierMonitor {
     this.counts = tier.getCounts();
   }
 
+  Optional<TierSnapshot> findSummarizedSnapshot() {
+    return drift == null || evaluation == null ? Optional.empty() : evaluation.summarized();
+  }
+
   @Nullable Evaluation getEvaluation() {
     return evaluation;
+  }
+
+  void setWatched(boolean watched) {
+    this.watched = watched;
   }
 
   /** Takes the next step. While the tier is {@code followingCommits}, no request is needed. */
@@ -163,7 +175,14 @@ final class TierMonitor {
       DriftSteps steps = estimate.selectSteps(thresholds);
       newTask = new DriftSum.Task(taskId, steps, steps.encode(version));
     }
-    return new Evaluation(layout.cut(), version, thresholds, sets, unprovable, newTask);
+    return new Evaluation(
+        layout.cut(),
+        version,
+        thresholds,
+        sets,
+        unprovable,
+        estimate.boundCounts(sets.keySet()),
+        newTask);
   }
 
   private void startRound(Evaluation last, boolean followingCommits) {
@@ -201,7 +220,10 @@ final class TierMonitor {
         || verified.countChangesSince(contribution.state().position())
             > Math.max(
                 MIN_REFRESH_BULK_RATIO * context.tuning().bulkChangeCount(),
-                MAX_CHANGED_FRACTION * verified.getBasketCount());
+
+                // A watch publishes the summaries' cuts. If a site then fails, its backlog widens
+                // all intervals.
+                watched ? 0 : MAX_CHANGED_FRACTION * verified.getBasketCount());
   }
 
   private void refreshTier() {

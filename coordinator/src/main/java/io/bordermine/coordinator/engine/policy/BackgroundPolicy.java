@@ -25,12 +25,22 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
    */
   private static final int MIN_SPLIT_SIZE_RATIO = 16;
 
-Optional<TierAction> selectGrowth(TierView tier) {
-Optional<TierStatistics> statistics = tier.findCurrentStatistics().filter(_ -> tier.isServing());
-boolean needsMargin = !tier.isServing() ? tier.countedAhead() : tier.activity() == TierView.Activity.GROWING
- || (tier.activity() == TierView.Activity.IDLE && statistics.filter(known -> known.pollableSupport() >= GROWTH_TRIGGER * tier.support()).isPresent());
-return tier.failure() == null && (needsMargin || statistics.filter(TierStatistics::hasEarlyPolls).isPresent()) ? Optional.of(new TierAction.GrowInBackground(tier.id(), needsMargin)) : Optional.empty();
-}
+  Optional<TierAction> selectGrowth(TierView tier) {
+    Optional<TierStatistics> statistics =
+        tier.findCurrentStatistics().filter(_ -> tier.isServing());
+    boolean needsMargin =
+        !tier.isServing()
+            ? tier.countedAhead()
+            : tier.activity() == TierView.Activity.GROWING
+                || (tier.activity() == TierView.Activity.IDLE
+                    && statistics
+                        .filter(known -> known.pollableSupport() >= GROWTH_TRIGGER * tier.support())
+                        .isPresent());
+    return tier.failure() == null
+            && (needsMargin || statistics.filter(TierStatistics::hasEarlyPolls).isPresent())
+        ? Optional.of(new TierAction.GrowInBackground(tier.id(), needsMargin))
+        : Optional.empty();
+  }
 
   /** Selects one tier to build, unless one is being built. */
   Optional<TierAction> selectBuild() {
@@ -108,7 +118,7 @@ return tier.failure() == null && (needsMargin || statistics.filter(TierStatistic
         || deepest == null
         || statistics == null
         || deepest.activity() == TierView.Activity.GROWING
-        || !deepest.isWarmFor(settings.usualThreshold())) {
+        || !deepest.isWarmFor(new Demand(SearchSpace.DEFAULT, settings.usualThreshold()))) {
       return Optional.empty();
     }
     List<TierView> defaults =

@@ -17,7 +17,7 @@ public sealed interface TierAction {
   record GrowForQuery(long tierId, Threshold threshold) implements TierAction {}
 
   /** Takes a tier's next step toward its own support, with the margin or only the early polls. */
-record GrowInBackground(long tierId, boolean withMargin) implements TierAction {}
+  record GrowInBackground(long tierId, boolean withMargin) implements TierAction {}
 
   /** Ends the queries that wait for {@code demand}. */
   record Refuse(Demand demand, BordermineException error) implements TierAction {}

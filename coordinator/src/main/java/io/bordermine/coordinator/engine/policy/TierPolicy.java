@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.policy;
 
+import java.math.BigDecimal;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.ResultLimit;
@@ -38,6 +39,9 @@ public final class TierPolicy {
 
   private static final int MAX_CONCURRENT_BUILDS = 4;
 
+/** From this count in the window on, rounding hardly changes the support in a part of it. */
+private static final int MIN_UNROUNDED_COUNT = 5000;
+
   private final List<TierView> tiers;
   private final ClusterView cluster;
   private final EngineSettings settings;
@@ -71,7 +75,8 @@ public final class TierPolicy {
         (tier, threshold) -> actions.add(new TierAction.GrowForQuery(tier.id(), threshold)));
     BackgroundPolicy background = new BackgroundPolicy(tiers, cluster, settings);
     tiers.stream()
-        .filter(tier -> !policy.awaitedTiers.containsKey(tier) ).forEach(tier -> background.selectGrowth(tier).ifPresent(actions::add));
+        .filter(tier -> !policy.awaitedTiers.containsKey(tier))
+        .forEach(tier -> background.selectGrowth(tier).ifPresent(actions::add));
     List<TierAction> evictions =
         new EvictionPolicy(tiers, policy.awaitedTiers.keySet(), settings).selectEvictions();
     actions.addAll(evictions);
@@ -89,7 +94,7 @@ public final class TierPolicy {
             .toList();
     List<TierView> warm =
         eligible.stream()
-            .filter(tier -> tier.isWarmFor(demand.threshold()))
+            .filter(tier -> tier.isWarmFor(demand))
             .sorted(Comparator.comparingInt(TierView::size))
             .toList();
     if (!warm.isEmpty()) {
@@ -97,7 +102,7 @@ public final class TierPolicy {
     }
     return eligible.stream()
         .filter(tier ->
-            tier.space().equals(demand.space()) && tier.covers(demand.threshold(), IN_PLACE_RATIO))
+            tier.space().equals(demand.space()) && tier.covers(demand, IN_PLACE_RATIO))
         .min(Comparator.comparingDouble(TierView::support))
         .stream()
         .toList();
@@ -114,7 +119,7 @@ public final class TierPolicy {
     Optional<BordermineException> refusal =
         findFailure(demand)
             .or(() ->
-                serving.filter(tier -> tier.isWarmFor(demand.threshold())).isPresent()
+                serving.filter(tier -> tier.isWarmFor(demand)).isPresent()
                     ? Optional.empty()
                     : predictFailure(demand));
     if (refusal.isPresent()) {
@@ -228,11 +233,11 @@ public final class TierPolicy {
     List<TierView> warm =
         streamTiers(new SearchSpace(Set.of(), space.scope(), space.maxLength()))
             .filter(tier ->
-                !space.sites().isEmpty() && tier.isServing() && tier.isWarmFor(demand.threshold()))
+                !space.sites().isEmpty() && tier.isServing() && tier.isWarmFor(demand))
             .sorted(Comparator.comparingDouble(TierView::support))
             .toList();
     return warm.stream()
-        .filter(tier -> !tier.covers(demand.threshold(), MAX_STAGE_RATIO))
+        .filter(tier -> !tier.covers(demand, MAX_STAGE_RATIO))
         .findFirst()
         .or(() -> warm.reversed().stream().findFirst());
   }
@@ -242,11 +247,11 @@ public final class TierPolicy {
     long windowSize = cluster.windowSizes().applyAsLong(demand.space());
     if (parent.isEmpty()
         && demand.space().scope().limitsDates()
-        && threshold instanceof Threshold.MinCount) {
-      // This first tier only learns how many baskets are in scope.
-      return 1;
+        ) {
+// With the support 1, a first tier only learns how many baskets are in scope.
+return threshold instanceof Threshold.MinSupport(BigDecimal fraction) && threshold.getMinCount(windowSize) >= MIN_UNROUNDED_COUNT ? fraction.doubleValue() : 1;
     }
-    long basketCount = parent.map(TierView::basketCount).orElse(windowSize);
+    long basketCount = demand.basketCount().orElse(parent.map(TierView::basketCount).orElse(windowSize));
     double support = Floor.toSupport(threshold.getMinCount(basketCount), basketCount);
     double usualSupport =
         Floor.toSupport(settings.usualThreshold().getMinCount(basketCount), basketCount);

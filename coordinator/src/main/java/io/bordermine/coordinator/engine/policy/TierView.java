@@ -56,13 +56,12 @@ public record TierView(
     return state == TierState.SERVING;
   }
 
-  /** Returns whether {@code threshold} is at least {@code ratio} times the tier's support. */
-  boolean covers(Threshold threshold, double ratio) {
-    return threshold.getMinCount(basketCount) >= Floor.toCount(ratio * support, basketCount);
+  /** Returns whether the threshold of {@code demand} is at least {@code ratio} times the tier's support. */
+  boolean covers(Demand demand, double ratio) {long count = demand.basketCount().orElse(basketCount);
+return demand.threshold().getMinCount(count) >= Floor.toCount(ratio * support, count);
   }
 
-  boolean isWarmFor(Threshold threshold) {
-    return covers(threshold, 1 / SUPPORT_TOLERANCE);
+  boolean isWarmFor(Demand demand) { return covers(demand, 1 / SUPPORT_TOLERANCE);
   }
 
   /** Returns the statistics unless a bulk load has outdated them. */

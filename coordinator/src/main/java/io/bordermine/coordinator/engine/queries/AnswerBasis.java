@@ -9,6 +9,7 @@ import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SizeCurve;
 import io.bordermine.coordinator.engine.counts.TierLayout;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
@@ -25,19 +26,19 @@ record AnswerBasis(
     long basketCount,
     long minCount) {
   /** Selects the lowest permitted cut. */
-  static AnswerBasis select(TierSnapshot snapshot, Execution query, Threshold threshold) {
+  static AnswerBasis select(
+      TierSnapshot snapshot, List<Site> sites, Cut minimumCut, Threshold threshold) {
     TierLayout layout = snapshot.getLayout();
     Cut cut =
         SiteDirectory.createCut(
-            query.sites,
+            sites,
             site ->
-                site.selectAnswerPosition(
-                    layout.cut().getPosition(site.getName()), query.getMinimumCut()));
+                site.selectAnswerPosition(layout.cut().getPosition(site.getName()), minimumCut));
     long timeMillis =
-        query.sites.stream()
+        sites.stream()
             .mapToLong(site -> site.getConfirmedMillis(cut.getPosition(site.getName())))
             .min()
-            .orElse(query.context.loop().currentTimeMillis());
+            .orElse(0);
     CutChanges widening = CutChanges.between(layout.cut(), cut);
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     return new AnswerBasis(

@@ -40,10 +40,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private static final Duration EVALUATION_INTERVAL = Duration.ofMillis(250);
 
   private final QueryEngine.Query query;
-  private final Demand demand;
+  
   private final Consumer<Answer> onAnswer;
   private final Map<Long, Evaluation> evaluationsByTier = new HashMap<>();
-  private State state = State.WAITING;
+  private Demand demand;
+private State state = State.WAITING;
   private boolean demanding;
   private boolean approximating;
   private long nextApproximationNanos;
@@ -115,12 +116,13 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   @Override
   public void advance() {
     var _ = getMinimumCut();
+
     List<Tier> serving = sources.tiers().findServingTiers(demand);
     if (serving.isEmpty()) {
       demanding = isPastSlowSiteDelay() || haveReachableSitesAnswered();
     } else if (state == State.WAITING) {
-      pursueFinalAnswer(serving);
-    }
+      pursueFinalAnswer(serving); }
+if (demanding) {demand = sources.tiers().findBasketCount(demand.space()).map(demand::fixBasketCount).orElse(demand);}
     if (state == State.WAITING
         && !approximating
         && !query.exactOnly()
@@ -129,7 +131,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     }
   }
 
-  /** Tries a larger tier only if the smaller one is current, but cannot give the exact answer. */
+  /** Tries a larger tier only if the smaller one is current, but must grow or is not exact. */
   private void pursueFinalAnswer(List<Tier> serving) {
     for (Tier tier : serving) {
       sources.tiers().requestRefresh(tier);
@@ -142,7 +144,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         evaluateTier(tier, lag, tier.equals(serving.getFirst()));
         return;
       }
-      if (demanding || !lag.permitsExact()) {
+      if (!demanding && !lag.permitsExact()) {
         return;
       }
     }
@@ -169,11 +171,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         counts.takeSnapshot(),
         () -> state = State.WAITING,
         basis -> {
-          demanding = isSmallest && basis.needsGrowth();
+          demanding = isSmallest ? basis.needsGrowth() : demanding;
           if (lag.permitsExact() && basis.isExact()) {
             sendExactAnswer(basis, lag);
-          } else if (isSmallest
-              && !demanding
+          } else if ((isSmallest || demanding)
+              && !basis.needsGrowth()
               && !(isStepIncomplete && basis.mayOmitFrequentItemsets())
               && !lag.unreachableSites().isEmpty()
               && !lag.unreachableSites().equals(convergedWithout)) {
@@ -197,8 +199,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         snapshot.thenApply(Optional::of).exceptionally(_ -> Optional.empty()),
         taken -> {
           onEnd.run();
-          taken.ifPresent(
-              value -> action.accept(AnswerBasis.select(value, this, demand.threshold())));
+          taken.ifPresent(value ->
+              action.accept(AnswerBasis.select(value, sites, getMinimumCut(), demand.threshold())));
         });
   }
 
@@ -266,7 +268,12 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     int earlierAnswerCount = answerCount;
     float[] estimates = tier.map(Tier::getEstimates).orElse(new float[0]);
     readSnapshot(
-        tier.map(present -> present.getCounts().takeRecentSnapshot())
+        tier.map(present ->
+                sources
+                    .monitor()
+                    .findSummarizedSnapshot(present, demand.threshold())
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(present.getCounts()::takeRecentSnapshot))
             .orElseGet(
                 () -> CompletableFuture.completedFuture(TierSnapshot.createEmpty(demand.space()))),
         () -> approximating = false,

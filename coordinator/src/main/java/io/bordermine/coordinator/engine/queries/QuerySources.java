@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.monitor.FrequentSetMonitor;
 import io.bordermine.coordinator.engine.sites.CutPublisher;
 import io.bordermine.coordinator.engine.sites.Prober;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
@@ -14,4 +15,5 @@ public record QuerySources(
     RequestDispatcher dispatcher,
     Prober prober,
     CutPublisher publisher,
-    TierManager tiers) {}
+    TierManager tiers,
+    FrequentSetMonitor monitor) {}

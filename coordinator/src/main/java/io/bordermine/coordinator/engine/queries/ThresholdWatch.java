@@ -9,13 +9,17 @@ import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.result.ItemsetListing;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A series of queries, each of which starts when the frequent set may have changed. */
+/**
+ * A series of answers, one whenever the frequent set may have changed. Each comes from drift
+ * summaries if they prove the set, and otherwise from a query.
+ */
 public final class ThresholdWatch {
   private final QueryEngine.Query query;
   private final Demand demand;
@@ -23,6 +27,7 @@ public final class ThresholdWatch {
   private @Nullable ClientRequest runningRequest;
   private @Nullable CompletableFuture<FrequentSet> answeredSet;
   private List<String> answeredWithout = List.of();
+  private boolean sendingProvenSet;
   private boolean cancelled;
 
   public ThresholdWatch(
@@ -52,11 +57,20 @@ public final class ThresholdWatch {
   }
 
   /** Returns the next query's request, if none is running and the last answer may be outdated. */
-  public Optional<ClientRequest> startRequestIfDue(
-      QuerySources sources, FrequentSetMonitor monitor) {
+  public Optional<ClientRequest> startRequestIfDue(QuerySources sources) {
     if (runningRequest != null
         || cancelled
-        || (answeredSet != null && !isOutdated(answeredSet, sources, monitor))) {
+        || sendingProvenSet
+        || (answeredSet != null && !isOutdated(answeredSet, sources))) {
+      return Optional.empty();
+    }
+    Optional<FrequentSetMonitor.ProvenSet> proven =
+        sources
+            .monitor()
+            .findProvenSet(demand)
+            .filter(_ ->
+                answeredSet != null && answeredWithout.isEmpty() && listener.acceptsProvenSets());
+    if (proven.isPresent() && trySendProvenSet(sources, proven.get())) {
       return Optional.empty();
     }
     runningRequest =
@@ -68,10 +82,44 @@ public final class ThresholdWatch {
     return Optional.of(runningRequest);
   }
 
-  private boolean isOutdated(
-      CompletableFuture<FrequentSet> set, QuerySources sources, FrequentSetMonitor monitor) {
+  /** Returns false if a newer cut has been published meanwhile. */
+  private boolean trySendProvenSet(QuerySources sources, FrequentSetMonitor.ProvenSet proven) {
+    AnswerBasis basis =
+        AnswerBasis.select(
+            proven.snapshot(),
+            sources.directory().selectSites(demand.space().sites()),
+            sources.publisher().getPublished(),
+            demand.threshold());
+    if (!sources.publisher().isCertain() || !basis.cut().equals(proven.set().cut())) {
+      return false;
+    }
+    Answer answer =
+        basis.createAnswer(
+            sources.directory().getMembership(),
+            new Lag(List.of(), List.of(), false),
+            demand.space(),
+            new ItemsetListing(proven.snapshot().getCounts(), basis.minCount(), new int[0], false),
+            basis.minCount() - 1,
+            false);
+    sendingProvenSet = true;
+    sources
+        .context()
+        .continueWith(
+            sources.publisher().publish(basis.cut(), basis.cutTimeMillis()),
+            _ -> {
+              sendingProvenSet = false;
+              if (!cancelled && answeredSet != null) {
+                answeredSet = CompletableFuture.completedFuture(proven.set());
+                listener.onAnswer(answer);
+              }
+            },
+            _ -> sendingProvenSet = false);
+    return true;
+  }
+
+  private boolean isOutdated(CompletableFuture<FrequentSet> set, QuerySources sources) {
     return set.isDone()
-        && (monitor.mayHaveChanged(demand, set.resultNow())
+        && (sources.monitor().mayHaveChanged(demand, set.resultNow())
             || !answeredWithout.equals(
                 SiteDirectory.listNames(
                     sources.directory().selectSites(demand.space().sites()), Site::isUnreachable)));

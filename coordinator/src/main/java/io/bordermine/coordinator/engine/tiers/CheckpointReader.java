@@ -254,7 +254,9 @@ final class CheckpointReader {
     StoredContribution target = stored.getTarget();
     Site site = directory.findSite(target.getSite(), target.getJoinedVersion()).orElse(null);
     SiteVector forecast = new SiteVector(List.copyOf(stored.getForecastKeysList()));
-if (site == null || !vectors.isReadable(forecast) || !chains.hasOwnVersion(target.getPlanVersion())) {
+    if (site == null
+        || !vectors.isReadable(forecast)
+        || !chains.hasOwnVersion(target.getPlanVersion())) {
       return CompletableFuture.completedFuture(null);
     }
     if (!counts.getContributions().containsKey(site)) {
@@ -271,7 +273,8 @@ if (site == null || !vectors.isReadable(forecast) || !chains.hasOwnVersion(targe
         state,
         site.acceptVerified(state.position(), target.getConfirmedMillis()),
         stored.getReply(),
-        new SiteVector(List.of(key)), forecast);
+        new SiteVector(List.of(key)),
+        forecast);
   }
 
   private CompletableFuture<Void> migrateSingleEntry(

@@ -165,7 +165,7 @@ final class CheckpointWriter {
       usedKeys.addAll(
           List.of(StoredForms.getPlanKey(tier.getId()), StoredForms.getSumsKey(tier.getId())));
       usedKeys.addAll(saved.keys);
-usedKeys.addAll(tier.forecasts.listKeys());
+      usedKeys.addAll(tier.forecasts.listKeys());
       usedKeys.addAll(vectors.listReplyKeys(tier.getId(), saved.sequence));
     });
     vectors.deleteUnusedEntries(usedKeys);

@@ -1,27 +1,29 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import io.bordermine.coordinator.engine.sites.Call;
-import java.util.concurrent.CompletableFuture;
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.sites.Call;
+import io.bordermine.coordinator.engine.sites.RequestDispatcher;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.ForecastTask;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.SiteRange;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import io.bordermine.protocol.wire.Refusal;
-import io.bordermine.protocol.wire.Reply;
-import io.bordermine.coordinator.engine.sites.RequestDispatcher;
-import io.bordermine.coordinator.engine.sites.Site;
-import io.bordermine.core.SitePosition;
-import io.bordermine.protocol.wire.SiteRange;
-import io.bordermine.coordinator.engine.counts.SiteState;
-import io.bordermine.coordinator.engine.storage.SiteVector;
-import io.bordermine.core.plan.SparseVector;
-import io.bordermine.protocol.VectorCodec;
-import io.bordermine.coordinator.engine.storage.VectorStore;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Fetches the counts of each site's oldest day ahead of its expiry, so that the refresh at midnight
  * need not carry them over a slow link.
@@ -52,21 +54,46 @@ final class ExpiryForecasts implements Call.Handler {
 
   /** Returns the forecast that a site may use when it moves between two positions. */
   Optional<Forecast> findForecast(Site site, SitePosition from, SitePosition to) {
-    return Optional.ofNullable(forecasts.get(site)).filter(forecast -> forecast.id() != 0 && from.sequence() > 0 && to.expiredBaskets() > from.expiredBaskets() && vectors.isReadable(forecast.changes()));
+    return Optional.ofNullable(forecasts.get(site))
+        .filter(forecast ->
+            forecast.id() != 0
+                && from.sequence() > 0
+                && to.expiredBaskets() > from.expiredBaskets()
+                && vectors.isReadable(forecast.changes()));
   }
 
   List<String> listKeys() {
-    return forecasts.values().stream().flatMap(forecast -> forecast.changes().keys().stream()).toList();
+    return forecasts.values().stream()
+        .flatMap(forecast -> forecast.changes().keys().stream())
+        .toList();
   }
 
   void requestMissingForecasts(TierCounts counts, Call.Routing routing) {
     Map<Site, Contribution> contributions = counts.getContributions();
-    cancelRequests(site -> site.isUnreachable() || !contributions.containsKey(site) || !counts.getContribution(site).state().version().equals(counts.getSettled()));
-    forecasts.entrySet().removeIf(entry -> !contributions.containsKey(entry.getKey()) || counts.getContribution(entry.getKey()).state().position().expiredBaskets() >= entry.getValue().obsoleteAt());
+    cancelRequests(site ->
+        site.isUnreachable()
+            || !contributions.containsKey(site)
+            || !counts.getContribution(site).state().version().equals(counts.getSettled()));
+    forecasts
+        .entrySet()
+        .removeIf(entry ->
+            !contributions.containsKey(entry.getKey())
+                || counts.getContribution(entry.getKey()).state().position().expiredBaskets()
+                    >= entry.getValue().obsoleteAt());
     contributions.forEach((site, contribution) -> {
       SiteState state = contribution.getSummedState();
-      if (requests.size() < MAX_CONCURRENT_REQUESTS && !forecasts.containsKey(site) && !requests.containsKey(site) && state.version().equals(counts.getSettled()) && !site.isUnreachable()) {
-        Call call = dispatcher.createCall(Priority.BACKGROUND.createRequest().setForecast(ForecastTask.newBuilder().setPlanVersion(state.version().id())), routing, this);
+      if (requests.size() < MAX_CONCURRENT_REQUESTS
+          && !forecasts.containsKey(site)
+          && !requests.containsKey(site)
+          && state.version().equals(counts.getSettled())
+          && !site.isUnreachable()) {
+        Call call =
+            dispatcher.createCall(
+                Priority.BACKGROUND
+                    .createRequest()
+                    .setForecast(ForecastTask.newBuilder().setPlanVersion(state.version().id())),
+                routing,
+                this);
         call.addSite(site, SitePosition.ORIGIN, state.position());
         requests.put(site, call);
         call.start();
@@ -75,7 +102,10 @@ final class ExpiryForecasts implements Call.Handler {
   }
 
   void cancelRequests(Predicate<Site> filter) {
-    requests.keySet().stream().filter(filter).toList().forEach(site -> requireNonNull(requests.remove(site)).cancel());
+    requests.keySet().stream()
+        .filter(filter)
+        .toList()
+        .forEach(site -> requireNonNull(requests.remove(site)).cancel());
   }
 
   @Override
@@ -86,12 +116,24 @@ final class ExpiryForecasts implements Call.Handler {
       recordDecline(site);
       return;
     }
-    context.continueWith(CompletableFuture.supplyAsync(() -> VectorCodec.encode(SparseVector.EMPTY.subtract(VectorCodec.decode(reply.getCounts()))), context.runtime().backgroundWorkers()), negated -> {
-      if (requests.containsKey(site)) {
-        cancelRequests(site::equals);
-        forecasts.put(site, new Forecast(range.getForecastId(), vectors.saveCounts(Reply.newBuilder().setCounts(negated).build()), range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount())));
-      }
-    }, _ -> recordDecline(site));
+    context.continueWith(
+        CompletableFuture.supplyAsync(
+            () ->
+                VectorCodec.encode(
+                    SparseVector.EMPTY.subtract(VectorCodec.decode(reply.getCounts()))),
+            context.runtime().backgroundWorkers()),
+        negated -> {
+          if (requests.containsKey(site)) {
+            cancelRequests(site::equals);
+            forecasts.put(
+                site,
+                new Forecast(
+                    range.getForecastId(),
+                    vectors.saveCounts(Reply.newBuilder().setCounts(negated).build()),
+                    range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount())));
+          }
+        },
+        _ -> recordDecline(site));
   }
 
   @Override
@@ -101,6 +143,12 @@ final class ExpiryForecasts implements Call.Handler {
 
   private void recordDecline(Site site) {
     cancelRequests(site::equals);
-    forecasts.put(site, new Forecast(0, SiteVector.EMPTY, site.getVerified().getPosition().expiredBaskets() + context.tuning().bulkChangeCount()));
+    forecasts.put(
+        site,
+        new Forecast(
+            0,
+            SiteVector.EMPTY,
+            site.getVerified().getPosition().expiredBaskets()
+                + context.tuning().bulkChangeCount()));
   }
 }

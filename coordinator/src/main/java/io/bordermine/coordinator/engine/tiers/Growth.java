@@ -10,6 +10,7 @@ import io.bordermine.coordinator.engine.prediction.Speculation;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.Refusal;
@@ -28,6 +29,9 @@ final class Growth {
   private static final Logger LOGGER = LoggerFactory.getLogger(Growth.class);
   private static final int MAX_EXPANSIONS = 1_000_000;
   private static final float[] NO_ESTIMATES = {};
+
+  /** The allowance covers this share of the baskets, so that their counts rarely need a step. */
+  private static final double MAX_PIPELINED_SHARE = 0.08;
 
   private final EngineContext context;
   private final RequestDispatcher dispatcher;
@@ -127,7 +131,8 @@ final class Growth {
         counts.inspect((sums, snapshot) ->
             new Outcome(
                 new StepPlanner(sums, snapshot, goal, context.settings()).planStep(),
-                TierStatistics.compute(sums, snapshot, goal.support(), goal.widening()))),
+                TierStatistics.compute(
+                    sums, snapshot, goal.support(), goal.widening(), goal.firstNewIndex()))),
         outcome -> {
           listener.onDecision(outcome.decision(), outcome.statistics());
           if (!(outcome.decision() instanceof StepPlanner.Step step)) {
@@ -284,11 +289,23 @@ final class Growth {
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }
     if (phase instanceof Advancing advancing
-        && advancing.barrier().isPassed(sites, this::isAtSettledVersion)) {
+        && (advancing.barrier().isPassed(sites, this::isAtSettledVersion)
+            || canRepairPrediction(advancing, sites))) {
       advancing.preparation().ifPresent(Call::cancel);
       counts.settleVersion();
       phase = new Idle();
     }
+  }
+
+  /**
+   * The fast links show what a predicted plan misses while the slow ones still carry it. Those then
+   * catch up with all repairs in one step.
+   */
+  private boolean canRepairPrediction(Advancing advancing, Set<Site> sites) {
+    return advancing.estimates().length > context.tuning().largePlanSize()
+        && SiteDirectory.countVerifiedBaskets(
+                sites.stream().filter(this::isAtSettledVersion).toList())
+            < MAX_PIPELINED_SHARE * SiteDirectory.countVerifiedBaskets(List.copyOf(sites));
   }
 
   /** A site that is already behind catches up by itself, and no step waits for it. */

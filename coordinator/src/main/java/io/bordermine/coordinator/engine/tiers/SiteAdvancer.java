@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import io.bordermine.protocol.wire.SiteRange;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -20,6 +19,7 @@ import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.StoredReply;
 import java.time.Duration;
 import java.util.HashMap;
@@ -52,7 +52,7 @@ final class SiteAdvancer {
   private final VectorStore vectors;
   private final long tierId;
   private final TierCounts counts;
-private final ExpiryForecasts forecasts;
+  private final ExpiryForecasts forecasts;
   private final Map<String, String> preferredNodes = new HashMap<>();
   private final Map<Site, Advance> advances = new LinkedHashMap<>();
   private long preparedVersion;
@@ -62,20 +62,23 @@ private final ExpiryForecasts forecasts;
       Call call,
       PlanVersion version,
       VerifiedPosition position,
-      Optional<ExpiryForecasts.Forecast> forecast, long expectedBytes, long startNanos) {}
+      Optional<ExpiryForecasts.Forecast> forecast,
+      long expectedBytes,
+      long startNanos) {}
 
   SiteAdvancer(
       EngineContext context,
       RequestDispatcher dispatcher,
       VectorStore vectors,
       long tierId,
-      TierCounts counts, ExpiryForecasts forecasts) {
+      TierCounts counts,
+      ExpiryForecasts forecasts) {
     this.context = context;
     this.dispatcher = dispatcher;
     this.vectors = vectors;
     this.tierId = tierId;
     this.counts = counts;
-this.forecasts = forecasts;
+    this.forecasts = forecasts;
   }
 
   /** Returns how requests that make a site scan its window are routed. */
@@ -127,7 +130,10 @@ this.forecasts = forecasts;
     for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
       Site site = entry.getKey();
       SiteState from = entry.getValue().getSummedState();
-      VerifiedPosition to = holdsCut && !from.version().isEmpty() && !from.version().isBefore(counts.getSettled()) ? entry.getValue().position() : site.getVerified();
+      VerifiedPosition to =
+          holdsCut && !from.version().isEmpty() && !from.version().isBefore(counts.getSettled())
+              ? entry.getValue().position()
+              : site.getVerified();
       boolean isDue =
           from.version().isBefore(newest)
               ? to.getSequence() > 0
@@ -144,8 +150,14 @@ this.forecasts = forecasts;
             callsByBase.computeIfAbsent(
                 from.version(), base -> createCall(base, newest, callPriority));
         var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
-call.addSite(site, from.position(), to.getPosition(), SiteRange.newBuilder().setForecastId(forecast.map(ExpiryForecasts.Forecast::id).orElse(0L)));
-        advances.put(site, new Advance(call, newest, to, forecast, expectedBytes, context.nanoTime()));
+        call.addSite(
+            site,
+            from.position(),
+            to.getPosition(),
+            SiteRange.newBuilder()
+                .setForecastId(forecast.map(ExpiryForecasts.Forecast::id).orElse(0L)));
+        advances.put(
+            site, new Advance(call, newest, to, forecast, expectedBytes, context.nanoTime()));
         pendingBytes += expectedBytes;
       }
     }
@@ -195,15 +207,21 @@ call.addSite(site, from.position(), to.getPosition(), SiteRange.newBuilder().set
               ? reply.getRanges(0).getBasketCount()
               : position.getBasketCount();
       SiteState target = new SiteState(advance.version(), position, basketCount);
-      SiteVector forecast = advance.forecast().filter(offered -> offered.id() == reply.getRanges(0).getForecastId()).map(ExpiryForecasts.Forecast::changes).orElse(SiteVector.EMPTY);
-SiteVector chunk =
+      SiteVector forecast =
+          advance
+              .forecast()
+              .filter(offered -> offered.id() == reply.getRanges(0).getForecastId())
+              .map(ExpiryForecasts.Forecast::changes)
+              .orElse(SiteVector.EMPTY);
+      SiteVector chunk =
           vectors.saveReply(
               tierId,
               StoredReply.newBuilder()
                   .setBaseVersion(from.version().id())
                   .setFrom(Positions.encode(from.position()))
                   .setTarget(StoredForms.encodeState(site, target, advance.position()))
-                  .addAllForecastKeys(forecast.keys()).setReply(reply));
+                  .addAllForecastKeys(forecast.keys())
+                  .setReply(reply));
       var _ = counts.applyAdvance(site, target, advance.position(), reply, chunk, forecast);
       if (!from.version().isEmpty() && !from.position().equals(position)) {
         context.metrics().siteRefreshes().increment();

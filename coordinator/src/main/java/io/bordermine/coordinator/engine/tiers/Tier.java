@@ -41,15 +41,15 @@ public final class Tier {
 
   private static final int MAX_REPEATED_LEVELS = 2;
 
-private final EngineContext context;
+  private final EngineContext context;
   private final long id;
   private final boolean countedAhead;
   private final TierCounts counts;
   final SiteAdvancer advancer;
   final Growth growth;
-final ExpiryForecasts forecasts;
+  final ExpiryForecasts forecasts;
   private final int firstOrdinal;
-private TierState state;
+  private TierState state;
   private double support;
   private double freshSizeRatio;
   private @Nullable TierStatistics statistics;
@@ -58,9 +58,9 @@ private TierState state;
   private @Nullable Attempt lastAttempt;
   private OptionalLong growthStartNanos = OptionalLong.empty();
   private boolean marginPending;
-private int freshSize;
-private int lastLevel;
-private int repeatedLevelCount;
+  private int freshSize;
+  private int lastLevel;
+  private int repeatedLevelCount;
   private long statisticsRevision = -1;
   private long nextStatisticsNanos;
   private long backoffEndNanos;
@@ -76,9 +76,13 @@ private int repeatedLevelCount;
       long id, TierState state, double support, boolean countedAhead, double freshSizeRatio) {}
 
   /** Why a tier grows. */
-enum Purpose { QUERY, MARGIN, NEW_ITEMS }
+  enum Purpose {
+    QUERY,
+    MARGIN,
+    NEW_ITEMS
+  }
 
-/** A request for growth. Repeating one that has ended without a step would change nothing. */
+  /** A request for growth. Repeating one that has ended without a step would change nothing. */
   private record Attempt(Threshold threshold, Purpose purpose, long revision) {}
 
   Tier(
@@ -95,11 +99,11 @@ enum Purpose { QUERY, MARGIN, NEW_ITEMS }
     countedAhead = description.countedAhead();
     freshSizeRatio = description.freshSizeRatio();
     forecasts = new ExpiryForecasts(context, dispatcher, vectors);
-advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts);
+    advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts);
     growth = new Growth(context, dispatcher, counts, advancer, new GrowthListener());
     firstOrdinal = counts.getPlan().getVersion().ordinal();
-freshSize = counts.getPlan().getVersion().size();
-lastUseNanos = context.nanoTime();
+    freshSize = counts.getPlan().getVersion().size();
+    lastUseNanos = context.nanoTime();
     nextStatisticsNanos = lastUseNanos;
     backoffEndNanos = lastUseNanos;
   }
@@ -211,7 +215,7 @@ lastUseNanos = context.nanoTime();
 
   /** Takes the next step toward {@code threshold}, unless one is in progress. */
   void grow(Threshold threshold, Purpose purpose, GrowthInputs inputs) {
-boolean background = purpose != Purpose.QUERY;
+    boolean background = purpose != Purpose.QUERY;
     if (!background) {
       markUsed();
       growth.setPriority(
@@ -226,7 +230,8 @@ boolean background = purpose != Purpose.QUERY;
     lastAttempt = attempt;
     // A query does not wait for the margin, unless that comes almost for free with a small tier.
     boolean withMargin =
-        purpose == Purpose.MARGIN || (!isServing() && counts.getSettled().size() <= context.tuning().largePlanSize());
+        purpose == Purpose.MARGIN
+            || (!isServing() && counts.getSettled().size() <= context.tuning().largePlanSize());
     long[] windowSizes =
         counts.getContributions().keySet().stream()
             .mapToLong(site -> site.getVerified().getPosition().getBasketCount())
@@ -240,21 +245,30 @@ boolean background = purpose != Purpose.QUERY;
             withMargin ? Floor.below(support) : support,
             computeAbsentChanges(inputs.getPublishedCut()),
             windowSizes,
-            background ? getFirstNewIndex() : Integer.MAX_VALUE, growth.getMaxExpansions(),
+            background ? getFirstNewIndex() : Integer.MAX_VALUE,
+            growth.getMaxExpansions(),
             isServing() ? Map.of() : inputs.getItemRanks(this)),
         !isServing() && inputs.allowsPrediction(this));
   }
 
   /** The next deeper tier answers while a small one grows, so only large ones poll early. */
-private int getFirstNewIndex() {return isServing() && freshSize > context.tuning().largePlanSize() ? freshSize : Integer.MAX_VALUE;}
+  private int getFirstNewIndex() {
+    return isServing() && freshSize > context.tuning().largePlanSize()
+        ? freshSize
+        : Integer.MAX_VALUE;
+  }
 
-/** A tier that is being built, or that new baskets keep from converging, grows at a fixed cut. */
-void advanceSites(boolean refreshes) {
-boolean holdsCut = isServing() ? repeatedLevelCount >= MAX_REPEATED_LEVELS && growth.getPriority() != Priority.BACKGROUND : counts.getPlan().getVersion().ordinal() > firstOrdinal + 1;
-advancer.advanceSites(refreshes, holdsCut, growth.getPriority());
-}
+  /** A tier that is being built, or that new baskets keep from converging, grows at a fixed cut. */
+  void advanceSites(boolean refreshes) {
+    boolean holdsCut =
+        isServing()
+            ? repeatedLevelCount >= MAX_REPEATED_LEVELS
+                && growth.getPriority() != Priority.BACKGROUND
+            : counts.getPlan().getVersion().ordinal() > firstOrdinal + 1;
+    advancer.advanceSites(refreshes, holdsCut, growth.getPriority());
+  }
 
-/** Returns what the tier lacks, and cannot get now, of the cut that an answer would name. */
+  /** Returns what the tier lacks, and cannot get now, of the cut that an answer would name. */
   private CutChanges computeAbsentChanges(Cut published) {
     CutChanges sum = CutChanges.NONE;
     for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
@@ -268,11 +282,15 @@ advancer.advanceSites(refreshes, holdsCut, growth.getPriority());
   }
 
   /** A small tier's refresh is short even after an expiry. */
-void requestForecastsIfLarge() {
-if (isServing() && counts.getSpace().equals(SearchSpace.DEFAULT) && counts.getSettled().size() > context.tuning().largePlanSize()) {forecasts.requestMissingForecasts(counts, advancer.getScanRouting());}
-}
+  void requestForecastsIfLarge() {
+    if (isServing()
+        && counts.getSpace().equals(SearchSpace.DEFAULT)
+        && counts.getSettled().size() > context.tuning().largePlanSize()) {
+      forecasts.requestMissingForecasts(counts, advancer.getScanRouting());
+    }
+  }
 
-void updateStatisticsIfDue(Cut published) {
+  void updateStatisticsIfDue(Cut published) {
     if (isServing()
         && statisticsRevision != counts.getRevision()
         && context.nanoTime() >= nextStatisticsNanos) {
@@ -281,10 +299,10 @@ void updateStatisticsIfDue(Cut published) {
       long startNanos = context.nanoTime();
       CutChanges widening = computeAbsentChanges(published);
       double currentSupport = support;
-int firstNewIndex = getFirstNewIndex();
+      int firstNewIndex = getFirstNewIndex();
       context.continueWith(
-          counts.inspect(
-              (sums, snapshot) -> TierStatistics.compute(sums, snapshot, currentSupport, widening, firstNewIndex)),
+          counts.inspect((sums, snapshot) ->
+              TierStatistics.compute(sums, snapshot, currentSupport, widening, firstNewIndex)),
           computed -> {
             statistics = computed;
             if (freshSizeRatio == 0) {
@@ -306,14 +324,20 @@ int firstNewIndex = getFirstNewIndex();
     @Override
     public void onDecision(StepPlanner.Decision decision, TierStatistics current) {
       statistics = current;
-if (!(decision instanceof StepPlanner.Step)) {lastLevel = 0;
-repeatedLevelCount = 0;}
+      if (!(decision instanceof StepPlanner.Step)) {
+        lastLevel = 0;
+        repeatedLevelCount = 0;
+      }
       switch (decision) {
         case StepPlanner.Step step -> {
-if (requireNonNull(lastAttempt).purpose() != Purpose.NEW_ITEMS) {growthStartNanos = OptionalLong.of(growthStartNanos.orElse(context.nanoTime()));}
-if (step.level() > 0) {repeatedLevelCount += step.level() <= lastLevel ? 1 : 0;
-lastLevel = step.level();}
-}
+          if (requireNonNull(lastAttempt).purpose() != Purpose.NEW_ITEMS) {
+            growthStartNanos = OptionalLong.of(growthStartNanos.orElse(context.nanoTime()));
+          }
+          if (step.level() > 0) {
+            repeatedLevelCount += step.level() <= lastLevel ? 1 : 0;
+            lastLevel = step.level();
+          }
+        }
         case StepPlanner.Complete complete -> completeGrowth(complete, current);
         case StepPlanner.TooLarge tooLarge -> {
           limitFailure = tooLarge;
@@ -341,9 +365,11 @@ lastLevel = step.level();}
     if (lowered) {
       support = Floor.toSupport(complete.minCount(), complete.basketCount());
     }
-    if (freshSizeRatio == 0 || lowered || (marginPending && lastAttempt.purpose() == Purpose.MARGIN)) {
+    if (freshSizeRatio == 0
+        || lowered
+        || (marginPending && lastAttempt.purpose() == Purpose.MARGIN)) {
       marginPending = !isServing() || lowered;
-freshSize = marginPending ? current.planSize() : freshSize;
+      freshSize = marginPending ? current.planSize() : freshSize;
       freshSizeRatio = current.computeSizeRatio(support);
     }
     long durationNanos = context.nanoTime() - growthStartNanos.orElse(context.nanoTime());
@@ -373,7 +399,7 @@ freshSize = marginPending ? current.planSize() : freshSize;
         reason);
     state = state.moveTo(TierState.CLOSED);
     growth.close();
-forecasts.cancelRequests(_ -> true);
+    forecasts.cancelRequests(_ -> true);
     advancer.abandonAdvances(_ -> true);
     counts.close();
   }

@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -36,6 +35,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -227,30 +227,50 @@ public final class TierCounts {
   }
 
   /**
-   * Applies the reply, stored as {@code chunk}, that moves a site from its state to {@code target}. The reply leaves out the changes in {@code forecast}.
+   * Applies the reply, stored as {@code chunk}, that moves a site from its state to {@code target}.
+   * The reply leaves out the changes in {@code forecast}.
    */
   CompletableFuture<Void> applyAdvance(
-      Site site, SiteState target, VerifiedPosition position, Reply reply, SiteVector chunk, SiteVector forecast) {
+      Site site,
+      SiteState target,
+      VerifiedPosition position,
+      Reply reply,
+      SiteVector chunk,
+      SiteVector forecast) {
     Contribution old = getContribution(site);
     PlanVersion base = old.getSummedState().version();
     Plan tree = plan.getPlan();
     putContribution(
         site,
         new Contribution(
-            target, position, base.isEmpty() ? chunk : old.vector().append(chunk).append(forecast), null));
+            target,
+            position,
+            base.isEmpty() ? chunk : old.vector().append(chunk).append(forecast),
+            null));
     for (String key : forecast.keys()) {
-var _ = queue.submit(SumsQueue.Mode.ADD, sums -> vectors.loadReply(key).thenCompose(stored -> decodeReply(stored.getReply(), changes -> sums.add(changes, 1))));
-}
-return queue.submit(SumsQueue.Mode.ADD, sums -> decodeReply(reply, changes -> sums.addAdvance(tree, base, target, changes)));
-}
+      var _ =
+          queue.submit(
+              SumsQueue.Mode.ADD,
+              sums ->
+                  vectors
+                      .loadReply(key)
+                      .thenCompose(stored ->
+                          decodeReply(stored.getReply(), changes -> sums.add(changes, 1))));
+    }
+    return queue.submit(
+        SumsQueue.Mode.ADD,
+        sums -> decodeReply(reply, changes -> sums.addAdvance(tree, base, target, changes)));
+  }
 
-private CompletableFuture<Void> decodeReply(Reply reply, Consumer<CountChanges> action) {
-boolean isLong = reply.getSerializedSize() > MAX_FOREGROUND_REPLY_BYTES; return CompletableFuture.runAsync(
-                () -> {
-                  CountChanges changes = CountChanges.decode(reply);
-                  context.metrics().reportedCandidates().increment(changes.excesses().size());
-                  action.accept(changes);},
-                isLong ? context.runtime().backgroundWorkers() : context.runtime().workers());
+  private CompletableFuture<Void> decodeReply(Reply reply, Consumer<CountChanges> action) {
+    boolean isLong = reply.getSerializedSize() > MAX_FOREGROUND_REPLY_BYTES;
+    return CompletableFuture.runAsync(
+        () -> {
+          CountChanges changes = CountChanges.decode(reply);
+          context.metrics().reportedCandidates().increment(changes.excesses().size());
+          action.accept(changes);
+        },
+        isLong ? context.runtime().backgroundWorkers() : context.runtime().workers());
   }
 
   /** Adds what {@code decoder} returns on a worker. */

@@ -140,7 +140,13 @@ public final class TierManager {
         .toList();
   }
 
-  /** Returns the tier whose vector of {@code site} bounds the counts in {@code scope} best. */
+  /** Returns the baskets in {@code space}. For a date range, only a tier in service knows them. */
+public Optional<Long> findBasketCount(SearchSpace space) {
+if (!space.scope().limitsDates()) {return Optional.of(SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())));}
+return views.stream().filter(view -> view.state() == TierState.SERVING && view.space().includes(space)).min(Comparator.comparingLong(TierView::backlog)).map(TierView::basketCount);
+}
+
+/** Returns the tier whose vector of {@code site} bounds the counts in {@code scope} best. */
   public Optional<Tier> findVectorSource(Site site, PlanScope scope) {
     return tiers.values().stream()
         .filter(tier -> {
@@ -214,7 +220,7 @@ public final class TierManager {
     for (Tier tier : tiers.values()) {
       tier.updateStatisticsIfDue(publisher.getPublished());
       tier.requestForecastsIfLarge();
-borrowVectors(tier.getCounts());
+      borrowVectors(tier.getCounts());
     }
     if (restored) {
       compactor.selectVectors(tiers.values());
@@ -250,7 +256,10 @@ borrowVectors(tier.getCounts());
           getTier(grow.tierId()).grow(grow.threshold(), Tier.Purpose.QUERY, new Inputs());
       case TierAction.GrowInBackground grow -> {
         Tier tier = getTier(grow.tierId());
-        tier.grow(Floor.toThreshold(tier.getSupport()), grow.withMargin() ? Tier.Purpose.MARGIN : Tier.Purpose.NEW_ITEMS, new Inputs());
+        tier.grow(
+            Floor.toThreshold(tier.getSupport()),
+            grow.withMargin() ? Tier.Purpose.MARGIN : Tier.Purpose.NEW_ITEMS,
+            new Inputs());
       }
       case TierAction.Refuse refuse -> onRefusal.accept(refuse.demand(), refuse.error());
       case TierAction.Discard discard -> {

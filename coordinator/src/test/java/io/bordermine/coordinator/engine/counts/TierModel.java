@@ -265,7 +265,9 @@ final class TierModel {
             support,
             support,
             getUncountedChanges(),
-            sizes, Integer.MAX_VALUE, 1000,
+            sizes,
+            Integer.MAX_VALUE,
+            1000,
             itemRanks);
     if (new StepPlanner(sums, takeSnapshot(), goal, SETTINGS).planStep()
         instanceof StepPlanner.Step step) {

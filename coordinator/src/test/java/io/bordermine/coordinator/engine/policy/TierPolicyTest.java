@@ -1,45 +1,76 @@
 package io.bordermine.coordinator.engine.policy;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.bordermine.core.BordermineException;
-import java.time.Duration;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.coordinator.engine.counts.Floor;
-import java.util.List;
-import io.bordermine.core.plan.PlanScope;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
-import java.util.Set;
 import io.bordermine.coordinator.engine.counts.SizeCurve;
+import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.PlanScope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.bordermine.core.Threshold;
-import io.bordermine.coordinator.engine.counts.TierStatistics;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+
 /** The decisions for a chain with 17,000 itemsets at 0.05% and 700,000 at 0.005%. */
 class TierPolicyTest {
   private static final long BASKET_COUNT = 4_500_000_000L;
   private static final double EXPONENT = 1.615;
-  private static final EngineSettings SETTINGS = EngineSettings.create(true, 5_000_000, 0.75).withTuning(EngineTuning.createForHeap(12L << 30));
+  private static final EngineSettings SETTINGS =
+      EngineSettings.create(true, 5_000_000, 0.75)
+          .withTuning(EngineTuning.createForHeap(12L << 30));
 
   private final List<TierView> tiers = new ArrayList<>();
   private long siteCapacity = Long.MAX_VALUE;
 
   private void addTier(SearchSpace space, TierState state, double support) {
     long[] counts = new long[(int) (2 * 17_000 * Math.pow(0.0005 / support, EXPONENT))];
-    Arrays.setAll(counts, rank -> (long) (0.0005 * BASKET_COUNT * Math.pow(17_000.0 / (rank + 1), 1 / EXPONENT)));
-    SizeCurve curve = new SizeCurve(counts, Floor.toCount(Floor.below(support), BASKET_COUNT), BASKET_COUNT);
-    TierStatistics statistics = new TierStatistics(curve, Floor.below(support), false, counts.length, 0, 200L * counts.length);
-    Duration unusedTime = state == TierState.SERVING ? Duration.ofMinutes(60 - tiers.size()) : Duration.ZERO;
-    tiers.add(new TierView(tiers.size(), space, state, TierView.Activity.IDLE, support, false, counts.length, 1, BASKET_COUNT, 0, true, 0, unusedTime, 2, statistics, null));
+    Arrays.setAll(
+        counts,
+        rank -> (long) (0.0005 * BASKET_COUNT * Math.pow(17_000.0 / (rank + 1), 1 / EXPONENT)));
+    SizeCurve curve =
+        new SizeCurve(counts, Floor.toCount(Floor.below(support), BASKET_COUNT), BASKET_COUNT);
+    TierStatistics statistics =
+        new TierStatistics(
+            curve, Floor.below(support), false, counts.length, 0, 200L * counts.length);
+    Duration unusedTime =
+        state == TierState.SERVING ? Duration.ofMinutes(60 - tiers.size()) : Duration.ZERO;
+    tiers.add(
+        new TierView(
+            tiers.size(),
+            space,
+            state,
+            TierView.Activity.IDLE,
+            support,
+            false,
+            counts.length,
+            1,
+            BASKET_COUNT,
+            0,
+            true,
+            0,
+            unusedTime,
+            2,
+            statistics,
+            null));
   }
 
   private List<TierAction> decideActions(String... supports) {
-    List<Demand> demands = Stream.of(supports).map(support -> new Demand(SearchSpace.DEFAULT, Threshold.parseSupport(support))).toList();
-    return TierPolicy.decideActions(tiers, demands, new ClusterView(600, _ -> BASKET_COUNT, false, siteCapacity, 0), SETTINGS);
+    List<Demand> demands =
+        Stream.of(supports)
+            .map(support -> new Demand(SearchSpace.DEFAULT, Threshold.parseSupport(support)))
+            .toList();
+    return TierPolicy.decideActions(
+        tiers, demands, new ClusterView(600, _ -> BASKET_COUNT, false, siteCapacity, 0), SETTINGS);
   }
 
   private double getForkSupport(List<TierAction> actions) {
@@ -68,7 +99,9 @@ class TierPolicyTest {
   @Test
   void slightlyLowerThresholdGrowsTheTierAndFarLowerOneForksIt() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
-    assertEquals(new TierAction.GrowForQuery(0, Threshold.parseSupport("0.04%")), decideActions("0.045%", "0.04%").getFirst());
+    assertEquals(
+        new TierAction.GrowForQuery(0, Threshold.parseSupport("0.04%")),
+        decideActions("0.045%", "0.04%").getFirst());
     assertEquals(0.0002, getForkSupport(decideActions("0.02%")), 1e-9);
   }
 
@@ -77,7 +110,9 @@ class TierPolicyTest {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
     BordermineException error = ((TierAction.Refuse) decideActions("0.0005%").getFirst()).error();
     assertEquals(ErrorCode.RESULT_TOO_LARGE, error.getCode());
-    assertTrue(error.toString().matches(".*minSupport 0.001[5-9]\\d%\\) would probably fit"), error.toString());
+    assertTrue(
+        error.toString().matches(".*minSupport 0.001[5-9]\\d%\\) would probably fit"),
+        error.toString());
   }
 
   @Test
@@ -92,15 +127,21 @@ class TierPolicyTest {
   @Test
   void queryTakesOverABuildOfSimilarDepth() {
     addTier(SearchSpace.DEFAULT, TierState.BUILDING, 0.0005);
-    assertEquals(List.of(new TierAction.GrowForQuery(0, Floor.toThreshold(0.0005))), decideActions("0.1%"));
+    assertEquals(
+        List.of(new TierAction.GrowForQuery(0, Floor.toThreshold(0.0005))), decideActions("0.1%"));
   }
 
   @Test
   void scopedTiersEvictOnlyEachOther() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
     for (int site = 0; site <= 2 * SETTINGS.tuning().maxTierCount(); site++) {
-      addTier(new SearchSpace(Set.of("site-" + site), PlanScope.ALL, Integer.MAX_VALUE), TierState.SERVING, 0.0005);
+      addTier(
+          new SearchSpace(Set.of("site-" + site), PlanScope.ALL, Integer.MAX_VALUE),
+          TierState.SERVING,
+          0.0005);
     }
-    assertEquals(List.of(new TierAction.Discard(1, "the tiers exceed their budget", false)), decideActions());
+    assertEquals(
+        List.of(new TierAction.Discard(1, "the tiers exceed their budget", false)),
+        decideActions());
   }
 }

@@ -1,0 +1,110 @@
+package io.bordermine.systemtests.simulation;
+
+import io.bordermine.coordinator.Answer;
+import java.util.ArrayList;
+import io.bordermine.core.BordermineException;
+import java.time.Duration;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import io.bordermine.core.ItemsetTable;
+import java.util.List;
+import io.bordermine.coordinator.QueryEngine;
+import org.junit.jupiter.api.Test;
+import io.bordermine.core.Threshold;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+/** What lowering, launches, expiries and watches cost, in steps, refreshes and bytes. */
+class IncrementalWorkTest extends SimulatedClusterTest {
+  private static final String POLLS = "bordermine.polled.itemsets";
+  private static final String REFRESHES = "bordermine.site.refreshes";
+
+  private void startWithLargePlanSize(int size) {
+    EngineTuning tuning = new EngineTuning(1L << 30, size, 5, 1000, 1024, 32, 20_000, 12, Duration.ofMinutes(2), Duration.ofHours(2), Duration.ofSeconds(3), Duration.ofSeconds(10));
+    startCluster(SimulatedCluster.Shape.createFlat(2).withEngine(EngineSettings.create(false, 100_000, 0.75).withTuning(tuning)));
+  }
+
+  @Test
+  void loweringPollsOnlyTheItemsetsThatItAdds() {
+    startCluster(2);
+    insertAtEverySite("500x a b c d e f / 300x rye / 170x tea / 30x jam oil");
+    assertEquals(63, client.queryCounts("0.4").size());
+    long pollCount = cluster.sumCounter(POLLS);
+
+    assertEquals(64, client.queryCounts("0.3").size());
+    assertEquals(1, cluster.sumCounter("bordermine.tier.constructions"));
+    assertEquals(68, client.queryCounts("0.03").size());
+    assertEquals(pollCount + 5, cluster.sumCounter(POLLS));
+  }
+
+  @Test
+  void queryEndsAlthoughEveryBatchMakesNewItemsetsFrequent() {
+    startCluster(2);
+    insertAtEverySite("9x rye");
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(60));
+    for (int round = 0; round < 3; round++) {
+      var query = client.sendQuery(cluster.getLeader().getEngine(), new Threshold.MinCount(2), QueryEngine.AllowLag.NONE, SimulatedCluster.TIMEOUT);
+      for (int batch = 0; !query.hasEnded(); batch++) {
+        assertTrue(batch < 60, "the growth follows the writes without end");
+        client.insertBatch(0, "2x a# b# c#".replace("#", round + "-" + batch));
+      }
+      assertEquals(18, query.getCounts().get("rye"));
+    }
+  }
+
+  @Test
+  void launchIsTrackedBeforeItReachesTheMargin() {
+    startWithLargePlanSize(50);
+    insertAtEverySite("1000x a b c d e f");
+    client.queryCounts("0.2");
+    insertAtEverySite("170x tea a");
+    runSeconds(5);
+    long pollCount = cluster.sumCounter(POLLS);
+
+    insertAtEverySite("100x tea a");
+    assertEquals(540, client.queryCounts("0.2").get("a tea"));
+    assertEquals(pollCount, cluster.sumCounter(POLLS));
+  }
+
+  @Test
+  void watchAndFirstAnswerFollowSummariesWithoutARefresh() {
+    startCluster(2);
+    insertAtEverySite("5000x rye / 499x tea");
+    Threshold threshold = new Threshold.MinCount(1000);
+    List<Answer> answers = new ArrayList<>();
+    cluster.getLeader().getEngine().watchThreshold(threshold, QueryEngine.AllowLag.SLOW, QueryEngine.Scope.ALL, new QueryEngine.Listener() {
+      @Override
+      public void onAnswer(Answer answer) {
+        answers.add(answer);
+      }
+
+      @Override
+      public void onError(BordermineException error) {
+        throw error;
+      }
+
+      @Override
+      public boolean acceptsProvenSets() {
+        return true;
+      }
+    });
+    runSeconds(5);
+    insertAtEverySite("30x rye / tea");
+    runSeconds(5);
+    ItemsetTable table = answers.getLast().itemsets();
+    ItemsetTable.Bounds bounds = requireNonNull(table.bounds());
+    assertEquals(List.of("tea"), table.getItems(1));
+    assertEquals(List.of(1000L, 1000L), List.of(bounds.lower()[1], bounds.upper()[1]));
+    assertTrue(bounds.lower()[0] < 10_060 && 10_060 < bounds.upper()[0]);
+    assertEquals(0, cluster.sumCounter(REFRESHES));
+
+    insertAtEverySite("30x rye");
+    runSeconds(5);
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(60));
+    var query = client.sendQuery(cluster.getLeader().getEngine(), threshold, QueryEngine.AllowLag.NONE, SimulatedCluster.TIMEOUT);
+    cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
+    assertFalse(query.answers.getFirst().isExact());
+    assertEquals(query.getExactAnswer().cut(), query.answers.getFirst().cut());
+  }
+}
