@@ -1,28 +1,45 @@
 package io.bordermine.systemtests.simulation;
 
-import io.bordermine.coordinator.Answer;
-import java.util.ArrayList;
-import io.bordermine.core.BordermineException;
-import java.time.Duration;
-import io.bordermine.coordinator.engine.context.EngineSettings;
-import io.bordermine.coordinator.engine.context.EngineTuning;
-import io.bordermine.core.ItemsetTable;
-import java.util.List;
-import io.bordermine.coordinator.QueryEngine;
-import org.junit.jupiter.api.Test;
-import io.bordermine.core.Threshold;
 import static java.util.Objects.requireNonNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Threshold;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** What lowering, launches, expiries and watches cost, in steps, refreshes and bytes. */
 class IncrementalWorkTest extends SimulatedClusterTest {
   private static final String POLLS = "bordermine.polled.itemsets";
   private static final String REFRESHES = "bordermine.site.refreshes";
 
   private void startWithLargePlanSize(int size) {
-    EngineTuning tuning = new EngineTuning(1L << 30, size, 5, 1000, 1024, 32, 20_000, 12, Duration.ofMinutes(2), Duration.ofHours(2), Duration.ofSeconds(3), Duration.ofSeconds(10));
-    startCluster(SimulatedCluster.Shape.createFlat(2).withEngine(EngineSettings.create(false, 100_000, 0.75).withTuning(tuning)));
+    EngineTuning tuning =
+        new EngineTuning(
+            1L << 30,
+            size,
+            5,
+            1000,
+            1024,
+            32,
+            20_000,
+            12,
+            Duration.ofMinutes(2),
+            Duration.ofHours(2),
+            Duration.ofSeconds(3),
+            Duration.ofSeconds(10));
+    startCluster(
+        SimulatedCluster.Shape.createFlat(2)
+            .withEngine(EngineSettings.create(false, 100_000, 0.75).withTuning(tuning)));
   }
 
   @Test
@@ -44,7 +61,12 @@ class IncrementalWorkTest extends SimulatedClusterTest {
     insertAtEverySite("9x rye");
     cluster.simulation.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(60));
     for (int round = 0; round < 3; round++) {
-      var query = client.sendQuery(cluster.getLeader().getEngine(), new Threshold.MinCount(2), QueryEngine.AllowLag.NONE, SimulatedCluster.TIMEOUT);
+      var query =
+          client.sendQuery(
+              cluster.getLeader().getEngine(),
+              new Threshold.MinCount(2),
+              QueryEngine.AllowLag.NONE,
+              SimulatedCluster.TIMEOUT);
       for (int batch = 0; !query.hasEnded(); batch++) {
         assertTrue(batch < 60, "the growth follows the writes without end");
         client.insertBatch(0, "2x a# b# c#".replace("#", round + "-" + batch));
@@ -73,22 +95,29 @@ class IncrementalWorkTest extends SimulatedClusterTest {
     insertAtEverySite("5000x rye / 499x tea");
     Threshold threshold = new Threshold.MinCount(1000);
     List<Answer> answers = new ArrayList<>();
-    cluster.getLeader().getEngine().watchThreshold(threshold, QueryEngine.AllowLag.SLOW, QueryEngine.Scope.ALL, new QueryEngine.Listener() {
-      @Override
-      public void onAnswer(Answer answer) {
-        answers.add(answer);
-      }
+    cluster
+        .getLeader()
+        .getEngine()
+        .watchThreshold(
+            threshold,
+            QueryEngine.AllowLag.SLOW,
+            QueryEngine.Scope.ALL,
+            new QueryEngine.Listener() {
+              @Override
+              public void onAnswer(Answer answer) {
+                answers.add(answer);
+              }
 
-      @Override
-      public void onError(BordermineException error) {
-        throw error;
-      }
+              @Override
+              public void onError(BordermineException error) {
+                throw error;
+              }
 
-      @Override
-      public boolean acceptsProvenSets() {
-        return true;
-      }
-    });
+              @Override
+              public boolean acceptsProvenSets() {
+                return true;
+              }
+            });
     runSeconds(5);
     insertAtEverySite("30x rye / tea");
     runSeconds(5);
@@ -102,7 +131,12 @@ class IncrementalWorkTest extends SimulatedClusterTest {
     insertAtEverySite("30x rye");
     runSeconds(5);
     cluster.simulation.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(60));
-    var query = client.sendQuery(cluster.getLeader().getEngine(), threshold, QueryEngine.AllowLag.NONE, SimulatedCluster.TIMEOUT);
+    var query =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            threshold,
+            QueryEngine.AllowLag.NONE,
+            SimulatedCluster.TIMEOUT);
     cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
     assertFalse(query.answers.getFirst().isExact());
     assertEquals(query.getExactAnswer().cut(), query.answers.getFirst().cut());

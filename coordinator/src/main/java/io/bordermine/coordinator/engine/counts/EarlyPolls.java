@@ -1,7 +1,8 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.Arrays;
 import io.bordermine.core.plan.SparseVector;
+import java.util.Arrays;
+
 /**
  * The single items, and the joins of items that are new to a tier, that have barely passed the
  * quotas. A launch crosses the whole margin before an ordinary step ends, while a step for new

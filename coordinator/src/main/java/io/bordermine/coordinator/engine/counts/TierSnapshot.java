@@ -29,7 +29,7 @@ public final class TierSnapshot {
     lowerBounds = layout.absent().addLowerBounds(totals);
     upperBounds = layout.absent().addUpperBounds(totals);
     estimates =
-        hideRequiredItems(layout.absent().affectsTotals() ? estimateCounts(totals) : totals);
+        hideItemsOutsideSpace(layout.absent().affectsTotals() ? estimateCounts(totals) : totals);
     counts = new CountSnapshot(layout.plan(), estimates, lowerBounds, upperBounds);
     untrackedBound = CandidateSearch.createSound(sums, layout, upperBounds).computeBound();
     pollableBound =
@@ -87,15 +87,23 @@ public final class TierSnapshot {
     return scaled;
   }
 
-  /** All required items have the same count, for which the first one stands. */
-  private long[] hideRequiredItems(long[] values) {
+  /**
+   * The first required item stands for all of them. With them, an item may exceed the maximum
+   * length.
+   */
+  private long[] hideItemsOutsideSpace(long[] values) {
     List<String> required = layout.space().scope().requiredItems();
-    long[] visible = required.size() > 1 ? values.clone() : values;
-    required.stream()
-        .skip(1)
-        .mapToInt(layout.plan().getItemNames()::indexOf)
-        .filter(item -> item >= 0)
-        .forEach(item -> visible[layout.plan().findChild(Plan.ROOT, item)] = -1);
+    if (required.isEmpty()) {
+      return values;
+    }
+    long[] visible = values.clone();
+    List<String> names = layout.plan().getItemNames();
+    for (int item = 0; item < names.size(); item++) {
+      int rank = required.indexOf(names.get(item));
+      if (rank > 0 || required.size() + (rank == 0 ? 0 : 1) > layout.space().maxLength()) {
+        visible[layout.plan().findChild(Plan.ROOT, item)] = -1;
+      }
+    }
     return visible;
   }
 

@@ -89,7 +89,9 @@ final class EvictionPolicy {
    */
   private static boolean hasOutgrownLimit(TierView tier) {
     return tier.failure() != null
-        && (!tier.isServing() || tier.isWarmFor(new Demand(tier.space(), new Threshold.MinCount(tier.failure().minCount()))));
+        && (!tier.isServing()
+            || tier.isWarmFor(
+                new Demand(tier.space(), new Threshold.MinCount(tier.failure().minCount()))));
   }
 
   private boolean isUnused(TierView tier) {

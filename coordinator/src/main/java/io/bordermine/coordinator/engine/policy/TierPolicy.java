@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.policy;
 
-import java.math.BigDecimal;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.ResultLimit;
@@ -8,6 +7,7 @@ import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -39,8 +39,8 @@ public final class TierPolicy {
 
   private static final int MAX_CONCURRENT_BUILDS = 4;
 
-/** From this count in the window on, rounding hardly changes the support in a part of it. */
-private static final int MIN_UNROUNDED_COUNT = 5000;
+  /** From this count in the window on, rounding hardly changes the support in a part of it. */
+  private static final int MIN_UNROUNDED_COUNT = 5000;
 
   private final List<TierView> tiers;
   private final ClusterView cluster;
@@ -101,8 +101,7 @@ private static final int MIN_UNROUNDED_COUNT = 5000;
       return warm;
     }
     return eligible.stream()
-        .filter(tier ->
-            tier.space().equals(demand.space()) && tier.covers(demand, IN_PLACE_RATIO))
+        .filter(tier -> tier.space().equals(demand.space()) && tier.covers(demand, IN_PLACE_RATIO))
         .min(Comparator.comparingDouble(TierView::support))
         .stream()
         .toList();
@@ -232,8 +231,7 @@ private static final int MIN_UNROUNDED_COUNT = 5000;
     SearchSpace space = demand.space();
     List<TierView> warm =
         streamTiers(new SearchSpace(Set.of(), space.scope(), space.maxLength()))
-            .filter(tier ->
-                !space.sites().isEmpty() && tier.isServing() && tier.isWarmFor(demand))
+            .filter(tier -> !space.sites().isEmpty() && tier.isServing() && tier.isWarmFor(demand))
             .sorted(Comparator.comparingDouble(TierView::support))
             .toList();
     return warm.stream()
@@ -245,13 +243,15 @@ private static final int MIN_UNROUNDED_COUNT = 5000;
   private double selectSupport(Demand demand, Optional<TierView> parent, boolean inStages) {
     Threshold threshold = demand.threshold();
     long windowSize = cluster.windowSizes().applyAsLong(demand.space());
-    if (parent.isEmpty()
-        && demand.space().scope().limitsDates()
-        ) {
-// With the support 1, a first tier only learns how many baskets are in scope.
-return threshold instanceof Threshold.MinSupport(BigDecimal fraction) && threshold.getMinCount(windowSize) >= MIN_UNROUNDED_COUNT ? fraction.doubleValue() : 1;
+    if (parent.isEmpty() && demand.space().scope().limitsDates()) {
+      // With the support 1, a first tier only learns how many baskets are in scope.
+      return threshold instanceof Threshold.MinSupport(BigDecimal fraction)
+              && threshold.getMinCount(windowSize) >= MIN_UNROUNDED_COUNT
+          ? fraction.doubleValue()
+          : 1;
     }
-    long basketCount = demand.basketCount().orElse(parent.map(TierView::basketCount).orElse(windowSize));
+    long basketCount =
+        demand.basketCount().orElse(parent.map(TierView::basketCount).orElse(windowSize));
     double support = Floor.toSupport(threshold.getMinCount(basketCount), basketCount);
     double usualSupport =
         Floor.toSupport(settings.usualThreshold().getMinCount(basketCount), basketCount);

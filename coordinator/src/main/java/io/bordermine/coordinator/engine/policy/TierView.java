@@ -4,7 +4,6 @@ import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
-import io.bordermine.core.Threshold;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +55,17 @@ public record TierView(
     return state == TierState.SERVING;
   }
 
-  /** Returns whether the threshold of {@code demand} is at least {@code ratio} times the tier's support. */
-  boolean covers(Demand demand, double ratio) {long count = demand.basketCount().orElse(basketCount);
-return demand.threshold().getMinCount(count) >= Floor.toCount(ratio * support, count);
+  /**
+   * Returns whether the threshold of {@code demand} is at least {@code ratio} times the tier's
+   * support.
+   */
+  boolean covers(Demand demand, double ratio) {
+    long count = demand.basketCount().orElse(basketCount);
+    return demand.threshold().getMinCount(count) >= Floor.toCount(ratio * support, count);
   }
 
-  boolean isWarmFor(Demand demand) { return covers(demand, 1 / SUPPORT_TOLERANCE);
+  boolean isWarmFor(Demand demand) {
+    return covers(demand, 1 / SUPPORT_TOLERANCE);
   }
 
   /** Returns the statistics unless a bulk load has outdated them. */

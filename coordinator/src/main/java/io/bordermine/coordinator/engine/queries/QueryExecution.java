@@ -40,11 +40,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private static final Duration EVALUATION_INTERVAL = Duration.ofMillis(250);
 
   private final QueryEngine.Query query;
-  
+
   private final Consumer<Answer> onAnswer;
   private final Map<Long, Evaluation> evaluationsByTier = new HashMap<>();
   private Demand demand;
-private State state = State.WAITING;
+  private State state = State.WAITING;
   private boolean demanding;
   private boolean approximating;
   private long nextApproximationNanos;
@@ -121,8 +121,16 @@ private State state = State.WAITING;
     if (serving.isEmpty()) {
       demanding = isPastSlowSiteDelay() || haveReachableSitesAnswered();
     } else if (state == State.WAITING) {
-      pursueFinalAnswer(serving); }
-if (demanding) {demand = sources.tiers().findBasketCount(demand.space()).map(demand::fixBasketCount).orElse(demand);}
+      pursueFinalAnswer(serving);
+    }
+    if (demanding) {
+      demand =
+          sources
+              .tiers()
+              .findBasketCount(demand.space())
+              .map(demand::fixBasketCount)
+              .orElse(demand);
+    }
     if (state == State.WAITING
         && !approximating
         && !query.exactOnly()

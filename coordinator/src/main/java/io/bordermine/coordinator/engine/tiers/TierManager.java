@@ -141,12 +141,17 @@ public final class TierManager {
   }
 
   /** Returns the baskets in {@code space}. For a date range, only a tier in service knows them. */
-public Optional<Long> findBasketCount(SearchSpace space) {
-if (!space.scope().limitsDates()) {return Optional.of(SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())));}
-return views.stream().filter(view -> view.state() == TierState.SERVING && view.space().includes(space)).min(Comparator.comparingLong(TierView::backlog)).map(TierView::basketCount);
-}
+  public Optional<Long> findBasketCount(SearchSpace space) {
+    if (!space.scope().limitsDates()) {
+      return Optional.of(SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())));
+    }
+    return views.stream()
+        .filter(view -> view.state() == TierState.SERVING && view.space().includes(space))
+        .min(Comparator.comparingLong(TierView::backlog))
+        .map(TierView::basketCount);
+  }
 
-/** Returns the tier whose vector of {@code site} bounds the counts in {@code scope} best. */
+  /** Returns the tier whose vector of {@code site} bounds the counts in {@code scope} best. */
   public Optional<Tier> findVectorSource(Site site, PlanScope scope) {
     return tiers.values().stream()
         .filter(tier -> {
