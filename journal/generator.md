@@ -55,3 +55,31 @@ code was six times as fast.
 The first sale took 20 rare items, each with probability 1/2, and made 6,200 itemsets locally frequent. FDM added only
 46 polls at 16 sites: the items were not *globally* frequent, so their combinations were never candidates. A sale tests
 polling only if it hits the border. It now takes 100 globally frequent items with probability 1/4, and FDM adds 3,971.
+
+## The local model
+
+Another generator's data had an equally large result at 0.005%, but a predicted plan of 1.99M itemsets against 1.46M here. A plan
+holds the itemsets whose caps sum to the floor. An itemset that is concentrated at a few sites gets there with a fraction of
+the threshold's support, because every other site adds its whole quota. The regional model has few such itemsets.
+
+`SiteProfile` adds assortments, preferences and own bundles. I rejected an alias table for each site without building it: 600 of
+them take about 400 MB, and a batch at medium scale has three baskets. Every property is a hash of the site and the item instead.
+
+For calibration I imitated the prediction with the oracle: 24 sites with 490,000 baskets each, excesses over 16, and five
+standard errors. It gives 1.49M for the regional model, where the engine has 1.46M. Results are from 600 sites and 6M baskets.
+
+| Preferred bundle, unstocked (of 256) | Bundle draws | Seed | At 0.05% | At 0.005% | At 0.002% | Plan |
+|---|---|---|---|---|---|---|
+| Regional model | 10% | 1 | 16,781 | 723,470 | 3.13M | 1.49M |
+| 224, 10 | 10.5% | 1 | 17,119 | 726,583 | 3.22M | 2.64M |
+| 128, 20 | 11% | 1 | 17,725 | 752,882 | 3.48M | 2.21M |
+| 120, 20 | 10.6% | 1 | 17,496 | 742,875 | 3.50M | 2.15M |
+| **112, 13** | 10% | 1 | 16,820 | 710,203 | 3.25M | 1.99M |
+| The same, not tuned on | 10% | 101 | 16,302 | 704,398 | 3.25M | 1.90M |
+| The same, not tuned on | 10% | 102 | 17,418 | 724,966 | 3.34M | 1.99M |
+
+I expected unstocked members to shrink the result, and raised the share of bundle draws to compensate. The result grew instead,
+probably because a basket is filled to its length and so gets more staples. Both models now share one catalog.
+
+On 32 full-size sites with seed 4711, 66bfac3 predicted a plan of 2.36M itemsets. Its count-ahead built one of 1.30M for the
+same floor.

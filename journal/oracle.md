@@ -62,3 +62,13 @@ collector threads; single pauses were not measured.
 
 With a process for each of 7 nodes the demo took 59 s on two shared cores (117 CPU s). With 4 sites packed into two
 processes and no count-ahead it takes 36 s (69 CPU s). The two changes were not measured apart.
+
+## Scopes and converged answers
+
+A scope changes the oracle's input, not its miner. `ScopedBatches` empties the batches outside the scope, maps items to a level,
+and drops the baskets without the `include` items, which lets a rare item's partners be mined at a threshold where the whole
+window could not be. For `topK`, the bound on omitted itemsets is the lowest listed count, not the `minCount` that the engine reports.
+
+`REFINEMENT` holds only within one stream, and a client that fails over appends a second stream to the same query. The recorder
+therefore says whether the rule applies. My first test for a delisted itemset passed wrongly: with a high `unlistedUpperBound` the
+oracle had mined nothing, so it did not know that the itemset was frequent. Delisted itemsets are now counted in the second pass.
