@@ -6,7 +6,6 @@ import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Address;
-import io.bordermine.site.SiteNode;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.border.BorderService;
 import io.bordermine.site.border.SharedResources;

@@ -1,5 +1,2 @@
-/**
- * One copy of one site. {@link io.bordermine.site.SiteNode} assembles the replicated log, the
- * automatic window and the border service on one event loop.
- */
+/** The settings and the view of the log that the components of one copy of a site share. */
 package io.bordermine.site;

@@ -2,6 +2,7 @@ package io.bordermine.systemtests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -38,6 +39,11 @@ final class ArchitectureTest {
     for (int index = 1; index < MODULES.size(); index++) {
       assertIndependent(MODULES.subList(0, index), MODULES.subList(index, index + 1));
     }
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.bordermine.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.bordermine.cli.cluster;
 
-import io.bordermine.cli.Main;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
@@ -23,6 +22,7 @@ import java.util.regex.Pattern;
 
 /** Controls the processes that a cluster directory or a host's bundle runs on this machine. */
 public final class LocalCluster {
+  private static final String MAIN_CLASS = "io.bordermine.cli.Main";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final int LOG_TAIL_LINE_COUNT = 10;
@@ -37,7 +37,7 @@ public final class LocalCluster {
         ClusterConfiguration.readFile(this.directory.resolve(ClusterConfiguration.FILE_NAME));
   }
 
-  /** Returns the command that runs {@link Main} with this JVM's code and {@code jvmOptions}. */
+  /** Returns the command that runs bordermine with this JVM's code and {@code jvmOptions}. */
   public static List<String> createJavaCommand(String... jvmOptions) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -55,7 +55,7 @@ public final class LocalCluster {
         .matcher(System.getenv().getOrDefault("BORDERMINE_JAVA_OPTS", ""))
         .results()
         .forEach(word -> command.add(word.group()));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
     return command;
   }
 

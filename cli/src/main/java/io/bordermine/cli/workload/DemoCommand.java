@@ -1,6 +1,6 @@
 package io.bordermine.cli.workload;
 
-import io.bordermine.cli.Main;
+import io.bordermine.cli.cluster.ClusterCommand;
 import io.bordermine.cli.cluster.LocalCluster;
 import io.bordermine.cli.cluster.LoopbackPorts;
 import io.bordermine.client.BordermineClient;
@@ -10,8 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs {@link DemoScript} on a temporary local cluster. */
 @Command(
@@ -32,6 +35,8 @@ public final class DemoCommand implements Callable<Integer> {
       description = "Use the first free ports from P on. Default: 7400.")
   private int basePort = 7400;
 
+  @Spec private CommandSpec specification;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Validation.checkRange("--base-port", basePort, 1, 65536L - PORT_COUNT);
@@ -45,14 +50,16 @@ public final class DemoCommand implements Callable<Integer> {
         "== Start a coordinator and %d sites, each with a primary and a replica in different processes%n",
         DemoScript.SITE_COUNT);
     int status =
-        Main.runCommand(
-            "cluster",
-            "start",
-            "--data-dir=" + directory,
-            "--sites=" + DemoScript.SITE_COUNT,
-            "--site-processes=" + SITE_PROCESS_COUNT,
-            "--no-count-ahead",
-            "--base-port=" + LoopbackPorts.findFreeRange(basePort, PORT_COUNT));
+        new CommandLine(new ClusterCommand())
+            .setExecutionExceptionHandler(
+                specification.commandLine().getExecutionExceptionHandler())
+            .execute(
+                "start",
+                "--data-dir=" + directory,
+                "--sites=" + DemoScript.SITE_COUNT,
+                "--site-processes=" + SITE_PROCESS_COUNT,
+                "--no-count-ahead",
+                "--base-port=" + LoopbackPorts.findFreeRange(basePort, PORT_COUNT));
     if (status != 0) {
       return status;
     }

@@ -1,7 +1,9 @@
-package io.bordermine.site;
+package io.bordermine.node;
 
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.CommittedLog;
+import io.bordermine.site.SiteSettings;
 import io.bordermine.site.border.BorderService;
 import io.bordermine.site.ingestion.IngestionService;
 import io.micrometer.core.instrument.MeterRegistry;
