@@ -61,7 +61,7 @@ class ClusterSimulationTest {
           var scenario = new OutageScenario(seed);
           return recordCoverage(scenario.runOutages(), scenario.cluster);
         },
-        "cross.site.refusals history_reclaimed");
+        "border.checkpoints restored");
   }
 
   @Test

@@ -315,6 +315,42 @@ class MembershipSimulationTest {
   }
 
   @Test
+  void coordinatorWithEmptyDiskAddsARetiredSiteWithoutANewEpoch() {
+    replaceNode(firstPrimary);
+    waitForEpoch(2, MINUTE);
+    client.insertBatch(0, "tea");
+    site.nodes().forEach(node -> node.machine.pause());
+    restartWithEmptyDisk(cluster.getLeader().machine);
+    simulation.runFor(Duration.ofSeconds(1));
+    for (int round = 0; round < 3; round++) {
+      callService(service -> service.retireSite(site.id()));
+      callService(service -> service.addSite(site.toSiteNodes()));
+    }
+    site.nodes().forEach(node -> node.machine.resume());
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    assertEquals(List.of(firstReplica, spare), site.getCopies());
+  }
+
+  @Test
+  void coordinatorWithEmptyDiskAdoptsAnEpochThatOnlyTheSpareReceived() {
+    client.insertBatch(0, "tea");
+    site.getCopies()
+        .forEach(copy -> simulation.getNetwork().cutLink("coordinator-0", copy.machine.getHost()));
+    var _ =
+        cluster
+            .getLeader()
+            .getMembership()
+            .replaceNode(site.id(), firstPrimary.machine.getHost(), null);
+    simulation.waitUntil(() -> site.getAssignment().getFrozen(), MINUTE);
+    restartWithEmptyDisk(cluster.getLeader().machine);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertEquals(0, firstReplica.getIngestion().getLog().getAssignment().getEpoch());
+    simulation.getNetwork().clearFaults();
+    waitForEpoch(2, MINUTE);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
   void restoredSiteIsRefusedUntilItJoinsAsNewMember() {
     client.insertBatch(0, "tea");
     SimulatedDisk.Snapshot backup = firstPrimary.machine.getDisk().takeSnapshot();

@@ -128,6 +128,39 @@ class SiteOutageTest extends SimulatedClusterTest {
     assertEquals((double) cutTimeMillis, (double) client.getStatus().cutTimeMillis(), 1000);
   }
 
+  @Test
+  void siteThatReclaimedItsCountedBatchesDuringAnOutageCountsAgain() {
+    startCluster(2);
+    List<String> batchIds =
+        IntStream.range(0, 40)
+            .mapToObj(_ ->
+                client.insertBatch(
+                    0,
+                    cluster
+                        .simulation
+                        .getRandom()
+                        .longs(100)
+                        .mapToObj(item -> List.of("tea", "item" + item))
+                        .toList()))
+            .toList();
+    insertAtEverySite(BASKETS);
+    client.queryCounts("1%");
+    cluster
+        .sites
+        .getFirst()
+        .nodes()
+        .forEach(node ->
+            cluster.simulation.getNetwork().cutLink(node.machine.getHost(), "coordinator-0"));
+    batchIds.forEach(batchId -> client.expireBatch(0, batchId));
+    runSeconds(30);
+    stopSite(0);
+    startSite(0);
+    cluster.simulation.getNetwork().clearFaults();
+    assertEquals(140, client.queryCounts("10%").get("tea"));
+    assertTrue(
+        cluster.sumCounter("bordermine.cross.site.refusals", "reason", "history_reclaimed") > 0);
+  }
+
   @ParameterizedTest
   @EnumSource
   void tiersAndTheVectorOfAnAbsentSiteSurvive(RoleChange change) {

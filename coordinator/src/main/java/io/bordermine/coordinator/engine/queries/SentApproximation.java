@@ -14,7 +14,10 @@ record SentApproximation(Cut cut, Approximation content) {
     if (!cut.equals(nextCut)) {
       return next;
     }
-    return content.getSpace().equals(next.getSpace())
+    // Every tier lists single items, even if the required items leave no room for one.
+    boolean listsLongerItemsets =
+        querySpace.maxLength() <= querySpace.scope().requiredItems().size();
+    return content.getSpace().equals(next.getSpace()) && !listsLongerItemsets
         ? next.intersect(content)
         : next.restrictTo(querySpace).intersect(content.restrictTo(querySpace));
   }
