@@ -72,6 +72,17 @@ final class ClusterInitTest {
     assertEquals(expected, Files.readAllLines(options).contains("-XX:+AlwaysPreTouch"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"a1.invalid, true", "a2.invalid, false"})
+  void onlyAPackedSiteProcessGetsAFixedHeap(String host, boolean expected) throws Exception {
+    runInit(HOST_LIST + "site b a1.invalid b2.invalid", "--pack");
+    try (var files = Files.list(directory.resolve("hosts", host, "jvm"))) {
+      assertEquals(
+          expected,
+          Files.readAllLines(files.findFirst().orElseThrow()).contains("-XX:+AlwaysPreTouch"));
+    }
+  }
+
   @Test
   void addsSiteAndKeepsExistingProcessesAndTokens() throws Exception {
     ClusterConfiguration first = runInit(HOST_LIST, "--pack", "--window-days=90");

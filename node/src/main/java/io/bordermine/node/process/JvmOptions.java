@@ -42,8 +42,6 @@ public final class JvmOptions {
           "-XX:-G1UseAdaptiveIHOP",
           "-Xmn32m",
           "-XX:G1ReservePercent=0",
-          // Enables HeapGrowthMonitor.
-          "-XX:+ExplicitGCInvokesConcurrent",
           "-XX:MaxTenuringThreshold=2",
           "-XX:G1PeriodicGCInterval=10000",
           "-XX:TrimNativeHeapInterval=10000");
@@ -88,13 +86,12 @@ public final class JvmOptions {
   /** Leaves half of the host to results outside the heap and to the page cache of the vectors. */
   private static final int DEDICATED_COORDINATOR_PERCENT = 50;
 
-  /** Page faults inside a collection can outlast the election timeout; see result-delivery.md. */
+  /**
+   * Page faults inside a collection can outlast the election timeout, and delay a site's
+   * acknowledgements; see result-delivery.md and acknowledgement-latency.md.
+   */
   private static final List<String> FIXED_HEAP_OPTIONS =
-      List.of(
-          "-XX:InitialRAMPercentage=" + DEDICATED_COORDINATOR_PERCENT,
-          "-XX:MaxHeapFreeRatio=100",
-          "-XX:+AlwaysPreTouch",
-          "-XX:+UseTransparentHugePages");
+      List.of("-XX:MaxHeapFreeRatio=100", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages");
 
   private JvmOptions() {}
 
@@ -128,7 +125,7 @@ public final class JvmOptions {
       double percent = computeHeapPercent(process.role(), hostProcesses);
       // Several loopback addresses are one machine.
       boolean fixedHeap =
-          process.role() == Role.COORDINATOR
+          process.role() != Role.AGGREGATOR
               && hostProcesses.size() == 1
               && !Loopback.isLoopback(process.url().getHost());
       writeFile(directory, process, createOptions(cluster, process, percent, fixedHeap));
@@ -164,7 +161,8 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>(List.of(HEADER));
     options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
     options.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:+UseG1GC"));
-    if (cluster.listHostedSites(process.id()).size() == 1) {
+    boolean singleCopy = cluster.listHostedSites(process.id()).size() == 1;
+    if (singleCopy) {
       options.addAll(SMALL_FOOTPRINT_OPTIONS);
       options.addAll(SHORT_PAUSE_OPTIONS);
       options.add("-XX:CompileCommand=quiet");
@@ -172,6 +170,7 @@ public final class JvmOptions {
       C1_ONLY_PACKAGES.forEach(
           name -> options.add("-XX:CompileCommand=MaxNodeLimit," + name + ".*::*,1"));
     } else if (fixedHeap) {
+      options.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.3f", heapPercent));
       options.addAll(FIXED_HEAP_OPTIONS);
     } else {
       options.add("-Xms64m");
@@ -183,6 +182,9 @@ public final class JvmOptions {
       // The default would limit the off-heap baskets to the size of the heap.
       options.add("-XX:MaxDirectMemorySize=16t");
       options.addAll(SCAN_WARMUP_OPTIONS);
+      if (fixedHeap && !singleCopy) {
+        options.addAll(List.of("-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=2"));
+      }
     }
     return options;
   }

@@ -6,7 +6,6 @@ import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.runtime.security.Credentials;
-import io.bordermine.runtime.system.HeapGrowthMonitor;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
@@ -41,7 +40,6 @@ public final class NodeProcess {
         dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
     NativeLibraries.selectDirectory(dataDirectory.resolve("native"));
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::haltProcess);
-    HeapGrowthMonitor.startIfEnabled();
 
     PrometheusMeterRegistry metrics = createMetrics(dataDirectory);
     Credentials credentials =

@@ -82,9 +82,7 @@ final class BorderCounts {
   }
 
   void addTracked(CountList counts) {
-    for (int index = 0; index < counts.size(); index++) {
-      tracked.add((int) counts.getKey(index), (int) counts.getCount(index));
-    }
+    tracked.addAll(counts);
   }
 
   /** Stores those exact counts of implicit or new candidates that are above the watermark. */
@@ -125,16 +123,13 @@ final class BorderCounts {
   /**
    * Adds ({@code sign} 1) or removes ({@code sign} -1) the counts of baskets. Returns the change.
    */
-  Report updateCounts(PlanCounts counts, int sign) {
-    SparseVector differences = counts.tracked().toVector();
+  Report updateCounts(SparseVector differences, CountList itemDifferences, int sign) {
     for (int index = 0; index < differences.size(); index++) {
       differences.values()[index] *= sign;
       tracked.add((int) differences.keys()[index], (int) differences.values()[index]);
     }
     return new Report(
-        differences,
-        SparseVector.EMPTY,
-        untrackedItems.updateCounts(counts.untrackedItems(), sign, quota));
+        differences, SparseVector.EMPTY, untrackedItems.updateCounts(itemDifferences, sign, quota));
   }
 
   /** Does the same as {@link #updateCounts} for candidates. */

@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import io.bordermine.counting.CandidateSink;
 import io.bordermine.counting.CountList;
+import io.bordermine.counting.PlanCounts;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -19,6 +20,9 @@ import java.util.function.Consumer;
 final class CountUpdate {
   /** One update spends at most the margin between the bounds and the quota divided by this. */
   private static final int MARGIN_DIVISOR = 8;
+
+  /** A pass with a basket for this many tracked itemsets changes a large part of their counts. */
+  private static final int ITEMSETS_PER_BASKET = 500;
 
   private final PreparedPlan prepared;
   private final BorderCounts source;
@@ -59,7 +63,7 @@ final class CountUpdate {
 
     ScanSink sink =
         new ScanSink(
-            target,
+            target::getWatermark,
             _ -> {},
             candidates -> changeListener.accept(target.resolveCandidates(candidates)));
     prepared.counter().countRows(omittedRows::get, segments, sink, context);
@@ -71,9 +75,15 @@ final class CountUpdate {
       return;
     }
     int maxOmittedCount = computeMaxOmittedCount(Segment.countBaskets(segments));
+    Sink sink =
+        new Sink(
+            sign,
+            maxOmittedCount,
+            Segment.countBaskets(segments) * ITEMSETS_PER_BASKET > prepared.plan().size());
+    PlanCounts counts = prepared.counter().count(segments, sink, context);
     changeListener.accept(
         target.updateCounts(
-            prepared.counter().count(segments, new Sink(sign, maxOmittedCount), context), sign));
+            sink.tracked.finishVector(counts.tracked()), counts.untrackedItems(), sign));
     if (sign > 0) {
       target.getImplicitBounds().raiseAllBounds(maxOmittedCount);
     }
@@ -91,10 +101,13 @@ final class CountUpdate {
   }
 
   private final class Sink implements CandidateSink {
+    private final TrackedCollector tracked = new TrackedCollector();
+    private final boolean dense;
     private final int sign;
     private final int maxOmittedCount;
 
-    Sink(int sign, int maxOmittedCount) {
+    Sink(int sign, int maxOmittedCount, boolean dense) {
+      this.dense = dense;
       this.sign = sign;
       this.maxOmittedCount = maxOmittedCount;
     }
@@ -112,6 +125,14 @@ final class CountUpdate {
     @Override
     public boolean isRowOmitted(int parent) {
       return omittedRows.get(parent);
+    }
+
+    @Override
+    public boolean acceptTracked(CountList counts) {
+      if (dense) {
+        tracked.addChunk(counts);
+      }
+      return dense;
     }
 
     @Override

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.bordermine.core.Digests;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
-import io.bordermine.counting.CandidateCollector;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.RecentMap;
@@ -48,14 +47,15 @@ final class Forecasts {
     SparseVector vector = SparseVector.EMPTY;
     if (basketCount >= (long) MIN_SMALL_BATCHES * copy.getTuning().smallBatchBaskets()
         && basketCount <= Positions.decode(range.getTo()).getBasketCount() / MAX_SHARE_DIVISOR) {
-      CandidateCollector noCandidates = new CandidateCollector(Integer.MAX_VALUE);
+      TrackedCollector tracked = new TrackedCollector();
+      ScanSink sink = new ScanSink(() -> Integer.MAX_VALUE, tracked::addChunk, _ -> {});
       vector =
           window.readBatches(
               batches,
               plan.filter(),
               context,
               segments ->
-                  plan.counter().count(segments, noCandidates, context).tracked().toVector());
+                  tracked.finishVector(plan.counter().count(segments, sink, context).tracked()));
     }
     ByteString counts = VectorCodec.encode(vector);
     long id =

@@ -18,6 +18,7 @@ final class Job {
   private static final long MAX_SHORT_PASS_ITEMSETS = 200_000;
 
   final NodeRuntime runtime;
+  final String site;
   final int threadCount;
 
   /** Ascends with the time of creation. */
@@ -33,11 +34,13 @@ final class Job {
   Job(
       SharedResources shared,
       NodeRuntime runtime,
+      String site,
       int threadCount,
       long number,
       WorkClass workClass) {
     this.shared = shared;
     this.runtime = runtime;
+    this.site = site;
     this.threadCount = threadCount;
     this.number = number;
     this.ownClass = workClass;

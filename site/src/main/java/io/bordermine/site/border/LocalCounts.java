@@ -451,7 +451,7 @@ final class LocalCounts {
     chargedBytes = getByteSize();
     budget.prepareScan(target, prepared.joinCount(), basketCount, chargedBytes);
     return new ScanSink(
-        target,
+        target::getWatermark,
         target::addTracked,
         candidates -> {
           target.addCandidates(candidates);

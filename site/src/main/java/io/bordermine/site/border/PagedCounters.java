@@ -1,6 +1,7 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.CountList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -37,6 +38,32 @@ final class PagedCounters {
     int previous = page.get(index & (PAGE_SIZE - 1));
     page.set(index & (PAGE_SIZE - 1), previous + difference);
     return previous;
+  }
+
+  void addAll(CountList counts) {
+    for (int index = 0; index < counts.size(); index++) {
+      add((int) counts.getKey(index), (int) counts.getCount(index));
+    }
+  }
+
+  /** Counts the elements first, so that the vector is the only large allocation. */
+  SparseVector toVector() {
+    int[] size = {0};
+    visitCountsAbove(0, 0, (_, _) -> size[0]++);
+    SparseVector vector = new SparseVector(new long[size[0]], new long[size[0]]);
+    int[] next = {0};
+    visitCountsAbove(
+        0,
+        0,
+        (key, count) -> {
+          vector.keys()[next[0]] = key;
+          vector.values()[next[0]++] = count;
+        });
+    return vector;
+  }
+
+  boolean isEmpty() {
+    return pages.length == 0;
   }
 
   /** Returns these counters minus {@code base}. */

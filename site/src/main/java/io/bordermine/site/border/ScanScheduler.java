@@ -2,8 +2,11 @@ package io.bordermine.site.border;
 
 import io.bordermine.counting.ScanContext;
 import io.bordermine.runtime.NodeRuntime;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -20,21 +23,26 @@ import org.jspecify.annotations.Nullable;
  * <p>No thread ever waits for a queued task. When all threads are busy, a scan's yield hook runs a
  * task of a more urgent class, or a much smaller one of its own, and the scan then resumes. The
  * further threads of a scan are tasks too, so an urgent scan can borrow every thread.
+ *
+ * <p>With {@code limitsMemory}, idle threads follow the same rule within one copy and class, which
+ * bounds the number of scans that hold memory.
  */
 final class ScanScheduler {
   /** A task overtakes those of its class with at least this many times its itemsets. */
   private static final int MIN_SIZE_RATIO = 3;
 
   private final Function<NodeRuntime, Executor> poolSelector;
+  private final boolean limitsMemory;
   private final long timeSliceNanos;
   private final long smallPlanItemsets;
   private final NavigableSet<Entry> entriesByAge = createQueue(task -> task.job.number);
   private final NavigableSet<Entry> entriesBySize = createQueue(task -> task.itemsetCount);
 
-  /** The first of {@link #entriesBySize} while all threads are busy. */
+  /** The first admissible one of {@link #entriesBySize} while all threads are busy. */
   private volatile @Nullable Entry contender;
 
   private final AtomicLong preemptionCount = new AtomicLong();
+  private final Map<String, List<Task<?>>> runningTasksBySite = new HashMap<>();
   private long entryCount;
   private int busyThreadCount;
 
@@ -42,7 +50,9 @@ final class ScanScheduler {
   private record Entry(
       Task<?> task, WorkClass workClass, long number, Runnable action, Runnable cancellation) {}
 
-  ScanScheduler(Function<NodeRuntime, Executor> poolSelector, BorderTuning tuning) {
+  ScanScheduler(
+      Function<NodeRuntime, Executor> poolSelector, boolean limitsMemory, BorderTuning tuning) {
+    this.limitsMemory = limitsMemory;
     this.poolSelector = poolSelector;
     this.timeSliceNanos = tuning.timeSlice().toNanos();
     this.smallPlanItemsets = tuning.smallPlanItemsets();
@@ -89,17 +99,53 @@ final class ScanScheduler {
     return entries;
   }
 
-  private synchronized boolean removeEntry(Entry entry) {
-    boolean removed = entriesByAge.remove(entry) && entriesBySize.remove(entry);
+  private void removeEntry(Entry entry) {
+    entriesByAge.remove(entry);
+    entriesBySize.remove(entry);
     dispatchEntries(entry.task.job.runtime);
-    return removed;
+  }
+
+  /** Returns false if another thread has taken the entry. */
+  private synchronized boolean startEntry(Entry entry) {
+    if (!entriesByAge.contains(entry)) {
+      return false;
+    }
+    if (!entry.task.started) {
+      entry.task.started = true;
+      listRunningTasks(entry.task).add(entry.task);
+    }
+    removeEntry(entry);
+    return true;
+  }
+
+  private synchronized void endTask(Task<?> task) {
+    listRunningTasks(task).remove(task);
+    dispatchEntries(task.job.runtime);
+  }
+
+  private List<Task<?>> listRunningTasks(Task<?> task) {
+    return runningTasksBySite.computeIfAbsent(task.job.site, _ -> new ArrayList<>());
+  }
+
+  private @Nullable Entry findAdmissible(NavigableSet<Entry> queue) {
+    return queue.stream().filter(this::isAdmissible).findFirst().orElse(null);
+  }
+
+  private boolean isAdmissible(Entry entry) {
+    return !limitsMemory
+        || entry.task.started
+        || listRunningTasks(entry.task).stream()
+            .allMatch(running ->
+                running.job.getWorkClass() != entry.workClass
+                    || entry.task.isMuchSmallerThan(running));
   }
 
   /** Call it with the lock held after each change. */
   private void dispatchEntries(NodeRuntime runtime) {
     boolean saturated = busyThreadCount >= runtime.parallelism();
-    contender = saturated && !entriesBySize.isEmpty() ? entriesBySize.getFirst() : null;
-    if (!saturated && !entriesByAge.isEmpty()) {
+    Entry smallest = findAdmissible(entriesBySize);
+    contender = saturated ? smallest : null;
+    if (!saturated && smallest != null) {
       poolSelector.apply(runtime).execute(() -> runOldestEntry(runtime));
     }
   }
@@ -107,12 +153,13 @@ final class ScanScheduler {
   private void runOldestEntry(NodeRuntime runtime) {
     Entry entry;
     synchronized (this) {
-      if (entriesByAge.isEmpty() || busyThreadCount >= runtime.parallelism()) {
+      entry = findAdmissible(entriesByAge);
+      if (entry == null || busyThreadCount >= runtime.parallelism()) {
         return;
       }
-      entry = entriesByAge.getFirst();
+
       busyThreadCount++;
-      removeEntry(entry);
+      startEntry(entry);
     }
     try {
       entry.action.run();
@@ -132,6 +179,9 @@ final class ScanScheduler {
     /** Until this time the task yields to none of its class, which leaves it half of the time. */
     private volatile long turnEndNanos;
 
+    /** Guarded by the scheduler. */
+    boolean started;
+
     Task(Job job, long itemsetCount) {
       this.job = job;
       this.itemsetCount = itemsetCount;
@@ -150,12 +200,14 @@ final class ScanScheduler {
         result.complete(body.apply(context));
       } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
         result.completeExceptionally(e);
+      } finally {
+        endTask(this);
       }
     }
 
     private void yieldThread() {
       for (Entry next; (next = contender) != null && isOvertakenBy(next); ) {
-        if (removeEntry(next)) {
+        if (startEntry(next)) {
           preemptionCount.incrementAndGet();
           long startNanos = readClock();
           next.action.run();
@@ -177,9 +229,11 @@ final class ScanScheduler {
     private boolean isOvertakenBy(Entry other) {
       int order = other.workClass.compareTo(job.getWorkClass());
       return order < 0
-          || (order == 0
-              && other.task.itemsetCount * MIN_SIZE_RATIO <= itemsetCount
-              && readClock() - turnEndNanos >= 0);
+          || (order == 0 && other.task.isMuchSmallerThan(this) && readClock() - turnEndNanos >= 0);
+    }
+
+    boolean isMuchSmallerThan(Task<?> other) {
+      return itemsetCount * MIN_SIZE_RATIO <= other.itemsetCount;
     }
 
     private long readClock() {

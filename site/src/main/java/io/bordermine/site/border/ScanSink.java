@@ -4,18 +4,17 @@ import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CandidateSink;
 import io.bordermine.counting.CountList;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
-/**
- * Sorts each chunk of a window scan on its thread, and serializes the changes of {@code target}.
- */
+/** Sorts each chunk of a window scan on its thread, and serializes the callbacks. */
 record ScanSink(
-    BorderCounts target,
+    IntSupplier watermark,
     Consumer<CountList> trackedConsumer,
     Consumer<SparseVector> candidateConsumer)
     implements CandidateSink {
   @Override
   public synchronized int getWatermark() {
-    return target.getWatermark();
+    return watermark.getAsInt();
   }
 
   @Override

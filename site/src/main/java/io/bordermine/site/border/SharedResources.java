@@ -27,8 +27,8 @@ public final class SharedResources {
 
   public SharedResources(BorderTuning tuning) {
     this.tuning = tuning;
-    scans = new ScanScheduler(NodeRuntime::backgroundWorkers, tuning);
-    updates = new ScanScheduler(NodeRuntime::workers, tuning);
+    scans = new ScanScheduler(NodeRuntime::backgroundWorkers, true, tuning);
+    updates = new ScanScheduler(NodeRuntime::workers, false, tuning);
   }
 
   long getPreemptionCount() {
@@ -39,6 +39,6 @@ public final class SharedResources {
     double threadShare =
         THREAD_OVERCOMMIT * budgetShares.getBasketFraction(site) * runtime.parallelism();
     int threadCount = Math.clamp((long) Math.ceil(threadShare), 1, runtime.parallelism());
-    return new Job(this, runtime, threadCount, jobCount.incrementAndGet(), workClass);
+    return new Job(this, runtime, site, threadCount, jobCount.incrementAndGet(), workClass);
   }
 }

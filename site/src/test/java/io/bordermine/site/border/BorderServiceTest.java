@@ -11,6 +11,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.counting.ItemDictionary;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.ProbeTask;
@@ -287,6 +288,25 @@ class BorderServiceTest {
             .requestReply(coordinator.createAdvance(plan, first, raised, peak))
             .getExcesses()
             .isEmpty());
+  }
+
+  @Test
+  void countsKeepTheNamesOfItemsThatHaveLeftTheCachedWindow() {
+    log.insertBatch(
+        List.of(
+            IntStream.range(0, ItemDictionary.FIRST_WIDE_CODE)
+                .mapToObj(item -> "i" + item)
+                .collect(toSet())));
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, ITEMS);
+    SitePosition from = log.insertBatch(nCopies(5, Set.of("item-0")));
+    for (int round = 1; round < 5; round++) {
+      log.expireBatch(from.sequence());
+      coordinator.simulation.runFor(Duration.ofSeconds(2));
+      SitePosition to = log.insertBatch(nCopies(5, Set.of("item-" + round)));
+      coordinator.simulation.runFor(Duration.ofSeconds(2));
+      coordinator.assertRefresh(plan, from, to);
+      from = to;
+    }
   }
 
   @Test

@@ -1,0 +1,92 @@
+package io.bordermine.site.border;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.simulation.Simulation;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Scheduling on several real threads. */
+@Timeout(60)
+class ScanSchedulerTest {
+  private static final int THREAD_COUNT = 3;
+
+  private final ExecutorService pool =
+      Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofPlatform().daemon().factory());
+  private final SharedResources shared = new SharedResources();
+  private final NodeRuntime node = new Simulation(1).addNode("site").start();
+  private final NodeRuntime runtime =
+      new NodeRuntime(
+          node.loop(), node.network(), node.disk(), pool, pool, pool, THREAD_COUNT, node.random());
+
+  @AfterEach
+  void stopPool() {
+    pool.shutdownNow();
+  }
+
+  @Test
+  void urgentScanBorrowsEveryThreadOfABackgroundScan() throws Exception {
+    CountDownLatch backgroundThreads = new CountDownLatch(THREAD_COUNT);
+    CountDownLatch urgentThreads = new CountDownLatch(THREAD_COUNT);
+    var background = runOnAllThreads(WorkClass.BACKGROUND, backgroundThreads, urgentThreads);
+    backgroundThreads.await();
+    assertEquals(THREAD_COUNT, runOnAllThreads(WorkClass.COLD, urgentThreads, urgentThreads).get());
+    assertEquals(THREAD_COUNT, background.get());
+  }
+
+  @Test
+  void scanWaitsForOneOfItsCopyClassAndSizeDespiteIdleThreads() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    var first = createJob(WorkClass.COLD).submitScan(1_000_000, _ -> release.join());
+    var second = createJob(WorkClass.COLD).submitScan(1_000_000, _ -> first.isDone());
+    assertFalse(createJob(WorkClass.COLD).submitScan(0, _ -> first.isDone()).get());
+    release.complete(true);
+    assertTrue(second.get());
+  }
+
+  @Test
+  void jobInheritsTheClassOfItsWaitersUntilTheyAreCancelled() {
+    Job builder = createJob(WorkClass.BACKGROUND);
+    Job holder = createJob(WorkClass.BACKGROUND);
+    Job request = createJob(WorkClass.COLD);
+    var _ = builder.awaitJob(holder, new CompletableFuture<>());
+    var _ = request.awaitJob(builder, new CompletableFuture<>());
+    assertEquals(WorkClass.COLD, holder.getWorkClass());
+    request.promoteTo(WorkClass.WARM);
+    assertEquals(WorkClass.WARM, holder.getWorkClass());
+    request.cancel();
+    assertEquals(WorkClass.BACKGROUND, holder.getWorkClass());
+  }
+
+  private CompletableFuture<Integer> runOnAllThreads(
+      WorkClass workClass, CountDownLatch started, CountDownLatch end) {
+    return createJob(workClass)
+        .submitScan(
+            0,
+            context ->
+                context
+                    .runLoop(
+                        THREAD_COUNT,
+                        Thread::currentThread,
+                        (_, _) -> {
+                          started.countDown();
+                          while (end.getCount() > 0 && !pool.isShutdown()) {
+                            context.checkCancellation();
+                          }
+                        })
+                    .size());
+  }
+
+  private Job createJob(WorkClass workClass) {
+    shared.budgetShares.updateShare("site", 1);
+    return shared.createJob(runtime, "site", workClass);
+  }
+}
