@@ -36,6 +36,8 @@ paths:
         - {$ref: "#/components/parameters/offset"}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/names"}
+        - {$ref: "#/components/parameters/metadata"}
+        - {$ref: "#/components/parameters/order"}
         - {$ref: "#/components/parameters/kind"}
         - {$ref: "#/components/parameters/minLength"}
         - {$ref: "#/components/parameters/maxLength"}
@@ -44,6 +46,7 @@ paths:
         - {$ref: "#/components/parameters/includeCategory"}
         - {$ref: "#/components/parameters/excludeCategory"}
         - {$ref: "#/components/parameters/search"}
+        - {name: sort, in: query, schema: {$ref: "#/components/schemas/ItemsetSort"}}
       responses:
         "200":
           description: Itemsets by descending count or estimate
@@ -55,6 +58,16 @@ paths:
             text/plain: {}
             application/vnd.apache.parquet: {}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [coordinator]
+      summary: The same as GET, for parameters that are too long for a URL
+      parameters: [{$ref: "#/components/parameters/resultId"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, description: The URL parameters of GET}}}
+      responses:
+        "200": {$ref: "#/paths/~1v1~1results~1%7BresultId%7D/get/responses/200"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/results/{resultId}/rules:
     get:
       tags: [coordinator]
@@ -65,6 +78,8 @@ paths:
         - {$ref: "#/components/parameters/offset"}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/names"}
+        - {$ref: "#/components/parameters/metadata"}
+        - {$ref: "#/components/parameters/order"}
         - {$ref: "#/components/parameters/kind"}
         - {$ref: "#/components/parameters/minLength"}
         - {$ref: "#/components/parameters/maxLength"}
@@ -92,6 +107,16 @@ paths:
             text/csv: {}
             text/plain: {}
             application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [coordinator]
+      summary: The same as GET, for parameters that are too long for a URL
+      parameters: [{$ref: "#/components/parameters/resultId"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, description: The URL parameters of GET}}}
+      responses:
+        "200": {$ref: "#/paths/~1v1~1results~1%7BresultId%7D~1rules/get/responses/200"}
         default: {$ref: "#/components/responses/Error"}
   /v1/counts:
     post:
@@ -142,7 +167,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/comparisons:
     post:
-      tags: [planned]
+      tags: [coordinator]
       summary: Compare the frequent itemsets of two scopes
       requestBody:
         required: true
@@ -157,7 +182,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/site-groups:
     get:
-      tags: [planned]
+      tags: [coordinator]
       summary: List the site groups
       responses:
         "200":
@@ -167,7 +192,7 @@ paths:
   /v1/site-groups/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
-      tags: [planned]
+      tags: [coordinator]
       summary: Read a site group
       responses:
         "200":
@@ -175,7 +200,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/SiteGroup"}}}
         default: {$ref: "#/components/responses/Error"}
     put:
-      tags: [planned]
+      tags: [coordinator]
       summary: Create or replace a site group (administrator)
       requestBody:
         required: true
@@ -186,7 +211,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/SiteGroup"}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      tags: [planned]
+      tags: [coordinator]
       summary: Delete a site group (administrator)
       responses:
         "200":
@@ -195,7 +220,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/saved-results:
     get:
-      tags: [planned]
+      tags: [coordinator]
       summary: List the saved results
       responses:
         "200":
@@ -205,7 +230,7 @@ paths:
   /v1/saved-results/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
-      tags: [planned]
+      tags: [coordinator]
       summary: Describe a saved result
       responses:
         "200":
@@ -213,7 +238,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/SavedResult"}}}
         default: {$ref: "#/components/responses/Error"}
     put:
-      tags: [planned]
+      tags: [coordinator]
       summary: Save a result
       requestBody:
         required: true
@@ -224,7 +249,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/SavedResult"}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      tags: [planned]
+      tags: [coordinator]
       summary: Delete a saved result
       responses:
         "200":
@@ -233,7 +258,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/catalog/levels:
     get:
-      tags: [planned]
+      tags: [coordinator]
       summary: List the levels of the catalog
       responses:
         "200":
@@ -242,7 +267,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/catalog/search:
     get:
-      tags: [planned]
+      tags: [coordinator]
       summary: Find items or the values of a level by name
       parameters:
         - {name: text, in: query, schema: {type: string}}
@@ -452,10 +477,12 @@ components:
     site: {name: site, in: path, required: true, schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string, maxLength: 100}}
     resultId: {name: resultId, in: path, required: true, schema: {type: string}}
-    format: {name: format, in: query, schema: {enum: [ndjson, csv, parquet, table], default: ndjson}}
+    format: {name: format, in: query, schema: {enum: [ndjson, csv, excel, parquet, table], default: ndjson}}
     offset: {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     names: {name: names, in: query, schema: {type: boolean, default: false}}
+    metadata: {name: metadata, in: query, schema: {type: boolean, default: false}}
+    order: {name: order, in: query, schema: {enum: [desc, asc], default: desc}}
     kind: {name: kind, in: query, schema: {enum: [all, closed, maximal], default: all}}
     minLength: {name: minLength, in: query, schema: {type: integer, minimum: 1}}
     maxLength: {name: maxLength, in: query, schema: {type: integer, minimum: 1}}
@@ -481,6 +508,7 @@ components:
         includeCategory: {type: array, items: {type: string}}
         excludeCategory: {type: array, items: {type: string}}
         search: {type: string}
+        scope: {$ref: "#/components/schemas/Scope"}
     Query:
       description: Needs minSupport or minCount, but not both, or topK.
       allOf: [{$ref: "#/components/schemas/Selection"}]
@@ -504,6 +532,8 @@ components:
       properties:
         cut: {$ref: "#/components/schemas/CountsBySite"}
         cutAgeMs: {type: [integer, "null"]}
+        scope: {$ref: "#/components/schemas/Scope"}
+        catalogVersion: {type: integer, format: int64, description: Only with a level}
         membership:
           type: object
           properties:
@@ -515,6 +545,7 @@ components:
       allOf: [{$ref: "#/components/schemas/CutFields"}]
       required: [minCount, laggingSites, unreachableSites]
       properties:
+        basketCountBounds: {$ref: "#/components/schemas/Interval", description: Only if a date range makes basketCount uncertain}
         converged: {type: boolean, description: Only in an approximate answer}
         unlistedUpperBound: {type: integer, format: int64, description: Only in an approximate answer}
         minCount: {type: integer, format: int64}
@@ -584,6 +615,8 @@ components:
         itemsets: {type: array, minItems: 1, maxItems: 1000, items: {type: array, items: {type: string}}}
         timeoutMs: {type: integer, minimum: 1, default: 300000}
         allowLag: {enum: [none, slow, unreachable], default: none}
+        scope: {$ref: "#/components/schemas/Scope"}
+        names: {type: boolean, default: false}
     Counts:
       allOf: [{$ref: "#/components/schemas/CutFields"}]
       required: [siteBasketCounts, itemsets]
@@ -597,6 +630,7 @@ components:
             type: object
             properties:
               items: {type: array, items: {type: string}}
+              names: {type: array, items: {type: string}}
               count: {type: integer, format: int64, description: Absent if the total is an interval}
               lowerBound: {type: integer, format: int64}
               upperBound: {type: integer, format: int64}

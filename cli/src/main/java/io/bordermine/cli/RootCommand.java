@@ -1,5 +1,9 @@
 package io.bordermine.cli;
 
+import io.bordermine.cli.client.SavedCommand;
+import io.bordermine.cli.client.CompareCommand;
+import io.bordermine.cli.client.SiteGroupCommand;
+
 import io.bordermine.cli.backup.BackupCommand;
 import io.bordermine.cli.backup.RestoreCommand;
 import io.bordermine.cli.client.CatalogCommand;
@@ -38,10 +42,10 @@ final class RootCommand {
           ExpireCommand.class,
           QueryCommand.class,
           RulesCommand.class,
-          CountCommand.class,
+          CompareCommand.class, CountCommand.class,
           WatchCommand.class,
           StatusCommand.class,
-          CatalogCommand.class,
+          CatalogCommand.class, SiteGroupCommand.class, SavedCommand.class,
           MineCommand.class,
           ClusterCommand.class,
           NodeCommand.class,

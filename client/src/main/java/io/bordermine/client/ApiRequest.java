@@ -30,6 +30,10 @@ public record ApiRequest(String method, String target, @Nullable RequestBody bod
     return new ApiRequest("GET", path + query, null);
   }
 
+  public static ApiRequest createPost(String path, Map<String, ?> fields) {
+    return new ApiRequest("POST", path, RequestBody.ofJson(fields));
+  }
+
   /** Percent-encodes a path segment or a parameter value. */
   public static String encodeComponent(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");

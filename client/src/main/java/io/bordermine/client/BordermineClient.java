@@ -14,10 +14,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -139,6 +141,26 @@ public final class BordermineClient implements AutoCloseable {
    * @param onAnswer receives every answer as it arrives, the exact one too
    */
   public QueryAnswer runQuery(Map<String, ?> query, Consumer<QueryAnswer> onAnswer) {
+    boolean stopWhenConverged = Boolean.TRUE.equals(query.get("stopWhenConverged"));
+    return streamAnswers(
+        "/v1/queries",
+        query,
+        line -> {
+          QueryAnswer answer = QueryAnswer.parseJson(line);
+          onAnswer.accept(answer);
+          return Optional.of(answer)
+              .filter(_ -> answer.isExact() || (answer.converged() && stopWhenConverged));
+        });
+  }
+
+  /** Returns the answer of {@code POST /v1/comparisons}, with the failover of {@link #runQuery}. */
+  public JsonNode runComparison(Map<String, ?> request) {
+    return streamAnswers("/v1/comparisons", request, Optional::of);
+  }
+
+  /** Returns the first value that {@code findLastAnswer} finds in a line. */
+  private <T> T streamAnswers(
+      String path, Map<String, ?> query, Function<JsonNode, Optional<T>> findLastAnswer) {
     Duration timeout =
         query.get("timeoutMs") instanceof Number millis
             ? Duration.ofMillis(millis.longValue())
@@ -152,7 +174,7 @@ public final class BordermineClient implements AutoCloseable {
             Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
             fields.put("timeoutMs", Math.max(1, remaining.toMillis()));
           }
-          return new ApiRequest("POST", "/v1/queries", RequestBody.ofJson(fields));
+          return ApiRequest.createPost(path, fields);
         },
         Boolean.TRUE.equals(query.get("heartbeats"))
             ? HEARTBEAT_TIMEOUT
@@ -163,12 +185,10 @@ public final class BordermineClient implements AutoCloseable {
             if (line.path("status").asString().equals("heartbeat")) {
               continue;
             }
-            QueryAnswer answer = Json.MAPPER.treeToValue(line, QueryAnswer.class);
-            onAnswer.accept(answer);
-            if (answer.isExact()
-                || (answer.converged() && Boolean.TRUE.equals(query.get("stopWhenConverged")))) {
+            Optional<T> answer = findLastAnswer.apply(line);
+            if (answer.isPresent()) {
               reader.discardRemainder();
-              return answer;
+              return answer.get();
             }
           }
           throw new EOFException("the stream ended before the exact answer");
@@ -181,9 +201,14 @@ public final class BordermineClient implements AutoCloseable {
    */
   public <T> T runQueryAndDownload(
       Map<String, ?> query, Consumer<QueryAnswer> onAnswer, Function<QueryAnswer, T> download) {
+    return repeatIfExpired(() -> download.apply(runQuery(query, onAnswer)));
+  }
+
+  /** Repeats {@code steps}, which create a result and use it, after {@code RESULT_EXPIRED}. */
+  public static <T> T repeatIfExpired(Supplier<T> steps) {
     for (int attempt = 1; ; attempt++) {
       try {
-        return download.apply(runQuery(query, onAnswer));
+        return steps.get();
       } catch (BordermineException e) {
         if (e.getCode() != ErrorCode.RESULT_EXPIRED || attempt == MAX_DOWNLOAD_ATTEMPTS) {
           throw e;
@@ -201,7 +226,20 @@ public final class BordermineClient implements AutoCloseable {
   public <T> T downloadResult(
       String resultId, Map<String, ?> parameters, ResponseReader<T> reader) {
     return callCoordinator(
-        ApiRequest.createGet("/v1/results/" + encodeComponent(resultId), parameters), reader);
+        ApiRequest.createPost("/v1/results/" + encodeComponent(resultId), parameters), reader);
+  }
+
+  /** Saves a result, and returns its description. The {@code resultId} there does not expire. */
+  public JsonNode saveResult(String name, String resultId, boolean replace) {
+    return getSavedResults().putEntry(name, Map.of("resultId", resultId, "replace", replace));
+  }
+
+  public NamedCollection getSavedResults() {
+    return new NamedCollection(this, "/v1/saved-results", "savedResults");
+  }
+
+  public NamedCollection getSiteGroups() {
+    return new NamedCollection(this, "/v1/site-groups", "siteGroups");
   }
 
   /** Sends a request to the leading coordinator and returns its JSON reply. */

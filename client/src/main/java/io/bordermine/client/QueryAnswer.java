@@ -2,6 +2,7 @@ package io.bordermine.client;
 
 import java.util.List;
 import java.util.Map;
+import tools.jackson.databind.JsonNode;
 
 /** One approximate or exact line of a query stream. Numbers that the line lacks are 0. */
 public record QueryAnswer(
@@ -17,6 +18,10 @@ public record QueryAnswer(
     List<Itemset> itemsets,
     boolean converged,
     long catalogVersion) {
+  public static QueryAnswer parseJson(JsonNode line) {
+    return Json.MAPPER.treeToValue(line, QueryAnswer.class);
+  }
+
   public boolean isExact() {
     return status.equals("exact");
   }

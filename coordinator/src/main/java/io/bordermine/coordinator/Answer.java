@@ -1,5 +1,6 @@
 package io.bordermine.coordinator;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Membership;
@@ -12,6 +13,8 @@ import java.util.List;
  * @param cutTimeMillis when every site's position was last known to be current; 0 if unknown
  * @param unlistedUpperBound no itemset outside {@code listing} has a higher count
  * @param basketCount the baskets in scope; with a date range and absent sites, only the known part
+ * @param datedCountBounds bounds on the baskets in scope, for an approximate answer with a date
+ *     range
  * @param converged whether only the return of an unreachable site can improve this approximation
  * @param restriction that of the plan in {@code listing}, which may be weaker than the query's.
  *     With {@code include}, each listed itemset stands for its union with those items.
@@ -27,7 +30,42 @@ public record Answer(
     ItemsetListing listing,
     long basketCount,
     boolean converged,
-    QueryEngine.Restriction restriction) {
+    QueryEngine.Restriction restriction,
+    CountInterval datedCountBounds) {
+
+  /** Creates an answer that knows nothing about the dates of the baskets. */
+  public Answer(
+      Cut cut,
+      long cutTimeMillis,
+      Membership membership,
+      long minCount,
+      long unlistedUpperBound,
+      List<String> laggingSites,
+      List<String> unreachableSites,
+      ItemsetListing listing,
+      long basketCount,
+      boolean converged,
+      QueryEngine.Restriction restriction) {
+    this(
+        cut,
+        cutTimeMillis,
+        membership,
+        minCount,
+        unlistedUpperBound,
+        laggingSites,
+        unreachableSites,
+        listing,
+        basketCount,
+        converged,
+        restriction,
+        new CountInterval(0, Math.max(basketCount, cut.getBasketCount())));
+  }
+
+  public CountInterval getBasketCountBounds(QueryEngine.Scope scope) {
+    return scope.baskets().limitsDates() && !isExact()
+        ? datedCountBounds
+        : CountInterval.ofCount(basketCount);
+  }
 
   public boolean isExact() {
     return listing.exact();

@@ -10,6 +10,9 @@ public final class Validation {
   /** Ids appear in file names, URLs, certificates and tokens. */
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,99}");
 
+  private static final Pattern NAME =
+      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} ._-]{0,99}");
+
   private Validation() {}
 
   public static BordermineException createError(String message) {
@@ -41,6 +44,15 @@ public final class Validation {
           "%s is '%.100s', expected 1 to 100 letters, digits, '-' and '_'".formatted(name, value));
     }
     return value;
+  }
+
+  /** Returns {@code name} if it is valid for a site group or a saved result. */
+  public static String checkName(String name) {
+    checkArgument(
+        NAME.matcher(name).matches(),
+        "name is '%.100s', expected a letter or digit, then up to 99 letters, digits, spaces, '-', '_' and '.'"
+            .formatted(name));
+    return name;
   }
 
   public static void checkUnique(String name, Stream<String> values) {

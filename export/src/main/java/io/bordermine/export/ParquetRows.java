@@ -33,11 +33,13 @@ final class ParquetRows extends WriteSupport<Integer> {
     this.columns = columns;
   }
 
-  static void writeRows(ResultColumns result, OutputStream output) throws IOException {
+  static void writeRows(ResultColumns result, Map<String, String> metadata, OutputStream output)
+      throws IOException {
     try (ParquetWriter<Integer> writer =
         new WriterBuilder(result, output)
             .withCompressionCodec(CompressionCodecName.SNAPPY)
             .withRowGroupSize(ROW_GROUP_BYTES)
+            .withExtraMetaData(metadata)
             .build()) {
       for (int row = 0; row < result.getRowCount(); row++) {
         writer.write(row);

@@ -2,11 +2,13 @@ package io.bordermine.export;
 
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemsetComparison;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The output columns of a result. Passing a catalog adds display names beside each item list. */
@@ -50,17 +52,36 @@ public final class ResultColumns {
     result.addCounts("antecedentCount", rules.antecedents().getIntervals(), rules.isExact());
     result.addCounts("consequentCount", rules.consequents().getIntervals(), rules.isExact());
     for (RuleMeasure measure : RuleMeasure.values()) {
-      String name = measure.name().toLowerCase(Locale.ROOT);
-      result.addColumn(
-          new Column.Ratios(
-              rules.isExact() ? name : name + "LowerBound",
-              row -> rules.computeLowerBound(measure, row)));
-      if (!rules.isExact()) {
-        result.addColumn(
-            new Column.Ratios(name + "UpperBound", row -> rules.computeUpperBound(measure, row)));
-      }
+      result.addRatios(
+          measure.name().toLowerCase(Locale.ROOT),
+          row -> rules.computeLowerBound(measure, row),
+          row -> rules.computeUpperBound(measure, row),
+          rules.isExact());
     }
     return result;
+  }
+
+  public static ResultColumns ofComparison(
+      ItemsetComparison comparison, @Nullable ItemCatalog catalog) {
+    ResultColumns result = ofItems(comparison.table(), catalog);
+    boolean exact = !comparison.hasIntervals();
+    ItemsetComparison.Bound lower = comparison.getLowerBound();
+    ItemsetComparison.Bound upper = comparison.getUpperBound();
+    result.addCounts("baseCount", comparison.baseTable().getIntervals(), exact);
+    result.addCounts("count", comparison.table().getIntervals(), exact);
+    result.addRatios("baseSupport", lower::computeBaseSupport, upper::computeBaseSupport, exact);
+    result.addRatios("support", lower::computeSupport, upper::computeSupport, exact);
+    result.addRatios("change", lower::computeChange, upper::computeChange, exact);
+    result.addRatios("ratio", lower::computeRatio, upper::computeRatio, exact);
+    return result;
+  }
+
+  private void addRatios(
+      String name, IntToDoubleFunction lower, IntToDoubleFunction upper, boolean exact) {
+    addColumn(new Column.Ratios(exact ? name : name + "LowerBound", lower));
+    if (!exact) {
+      addColumn(new Column.Ratios(name + "UpperBound", upper));
+    }
   }
 
   private void addCounts(String name, ItemsetTable.Bounds bounds, boolean exact) {

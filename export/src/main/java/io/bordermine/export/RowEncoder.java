@@ -132,7 +132,7 @@ public final class RowEncoder {
   }
 
   /** In some locales a spreadsheet splits at semicolons, even inside these quotes. */
-  private static String escapeForCsv(String json) {
+  static String escapeForCsv(String json) {
     return json.replace("\"", "\"\"").replace(";", "\\u003b");
   }
 

@@ -108,11 +108,14 @@ final class TextTable {
     };
   }
 
+  static String escapeUnprintable(String text) {
+    return UNPRINTABLE
+        .matcher(text)
+        .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
+  }
+
   private static String escapeItem(String label) {
-    String printable =
-        UNPRINTABLE
-            .matcher(label)
-            .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
+    String printable = escapeUnprintable(label);
     return printable.contains(",") ? '"' + printable + '"' : printable;
   }
 

@@ -10,6 +10,7 @@ import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.RuleTable;
@@ -90,7 +91,7 @@ class OutputFormatTest {
             createSingletons("tea", 2, 2),
             createSingletons("jam", 3, 4),
             createSingletons("tea", 2, 2).getIntervals(),
-            4);
+            CountInterval.ofCount(4));
 
     String text =
         writeRows(OutputFormat.NDJSON, ResultColumns.ofRules(rules, null)).toString(UTF_8);

@@ -1,7 +1,6 @@
 package io.bordermine.benchmarks.delivery;
 
 import io.bordermine.coordinator.Answer;
-import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Cut;
@@ -34,7 +33,7 @@ import java.util.stream.IntStream;
  * Answers from mined counts that are scaled to a whole chain and change at a given rate. Each query
  * gets the last snapshot widened at once, and an exact answer after {@link #REFRESH_MILLIS}.
  */
-final class ReplayingEngine implements QueryEngine, CatalogStore {
+final class ReplayingEngine implements QueryEngine {
   private static final long BASKET_COUNT = 4_500_000_000L;
   private static final int SITE_COUNT = 600;
   private static final int BATCH_BASKET_COUNT = 580;
@@ -149,16 +148,6 @@ final class ReplayingEngine implements QueryEngine, CatalogStore {
 
   @Override
   public CompletableFuture<EngineStatus> getStatus() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public byte[] getCatalog() {
-    return new byte[0];
-  }
-
-  @Override
-  public CompletableFuture<Void> saveCatalog(byte[] catalog) {
     throw new UnsupportedOperationException();
   }
 }

@@ -35,17 +35,19 @@ public final class CountCommand implements Runnable {
           "Sites not to wait for, whose counts may be intervals: none (default), slow or unreachable.")
   private String allowLag = "none";
 
-  @Mixin private TimeoutOption timeout;
+  @Mixin private ScopeOptions scope;
+@Mixin private TimeoutOption timeout;
   @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     Map<String, Object> fields = new HashMap<>(timeout.toFields());
     fields.put("itemsets", List.of(items));
-    fields.put("allowLag", allowLag);
+    fields.put("scope", scope.toFields());
+fields.put("allowLag", allowLag);
     JsonNode reply =
         connection.callCoordinator(
-            new ApiRequest("POST", "/v1/counts", RequestBody.ofJson(fields)));
+            ApiRequest.createPost("/v1/counts", fields));
     OutputOptions.printText(json ? reply + "\n" : formatTable(reply));
   }
 

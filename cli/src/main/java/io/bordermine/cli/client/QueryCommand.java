@@ -1,5 +1,7 @@
 package io.bordermine.cli.client;
 
+import java.util.stream.Stream;
+
 import io.bordermine.core.Validation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +27,11 @@ public final class QueryCommand implements Runnable {
 
   @Override
   public void run() {
-    Map<String, Object> query = selection.toFilterFields();
+    Map<String, Object> query = selection.toSearchFields(false);
     if (topK != null) {
       query.put("topK", topK);
     }
-    if (selection.getThreshold().isPresent()) {
-      query.putAll(selection.getThreshold().toFields());
-    } else if (topK == null) {
-      throw Validation.createError("pass --min-support, --min-count or --top-k");
-    }
-    export.exportResult(query, "", Map.of("names", selection.hasNames()));
+    Validation.checkArgument(export.readsSavedResult() || Stream.of("minSupport", "minCount", "topK").anyMatch(query::containsKey), "pass --min-support, --min-count or --top-k");
+export.exportResult(ResultExport.RowType.ITEMSETS, query, selection, Map.of());
   }
 }

@@ -20,8 +20,6 @@ public final class RulesCommand implements Runnable {
   public void run() {
     // The server would reject an invalid rule option only after the query.
     var _ = rules.toQuery(0);
-    Map<String, Object> parameters = selection.toFilterFields();
-    parameters.putAll(rules.toFields());
-    export.exportResult(selection.getThreshold().toFields(), "/rules", parameters);
+    export.exportResult(ResultExport.RowType.RULES, selection.toSearchFields(!export.readsSavedResult()), selection, rules.toFields());
   }
 }

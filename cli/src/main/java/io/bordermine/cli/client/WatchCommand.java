@@ -44,7 +44,7 @@ public final class WatchCommand implements Runnable {
   @Override
   public void run() {
     Map<String, Object> fields = selection.toFilterFields();
-    fields.putAll(selection.getThreshold().toFields());
+    fields.putAll(selection.toSearchFields(true));
     fields.put("allowLag", allowLag);
     if (resumeToken != null) {
       fields.put("resumeToken", resumeToken);
@@ -75,13 +75,10 @@ public final class WatchCommand implements Runnable {
   private static String formatChange(JsonNode line) {
     StringBuilder text = new StringBuilder();
     text.append(
-        "# %s: minimum count %s, %s baskets, %s%s%n"
+        "# %s: %s%n"
             .formatted(
                 line.path("status").asString() + (line.has("converged") ? ", approximate" : ""),
-                line.path("minCount"),
-                line.path("basketCount"),
-                AnswerSummary.formatCut(line.path("cut").properties()),
-                AnswerSummary.formatMissingSites(line)));
+                AnswerSummary.formatBaskets(line)));
     for (JsonNode itemset : line.path("added")) {
       text.append("+ ")
           .append(getLabels(itemset))

@@ -3,6 +3,7 @@ package io.bordermine.cli.options;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleQuery;
+import io.bordermine.core.analysis.SortOrder;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -21,6 +22,12 @@ public final class RuleOptions {
 
   @Option(names = "--min-lift", paramLabel = "X", description = "Minimum lift.")
   private @Nullable String minLift;
+
+  @Option(
+      names = "--max-lift",
+      paramLabel = "X",
+      description = "Maximum lift; below 1 for substitutes.")
+  private @Nullable String maxLift;
 
   @Option(names = "--min-leverage", paramLabel = "X", description = "Minimum leverage.")
   private @Nullable String minLeverage;
@@ -58,11 +65,15 @@ public final class RuleOptions {
       description = "support, confidence, lift (default), leverage or conviction.")
   private RuleMeasure sort = RuleMeasure.LIFT;
 
+  @Option(names = "--order", paramLabel = "ORDER", description = "desc (default) or asc.")
+  private SortOrder order = SortOrder.DESC;
+
   /** Returns the options as fields of an API request. */
   public Map<String, Object> toFields() {
     Map<String, Object> parameters = new HashMap<>();
     parameters.put("minConfidence", minConfidence);
     parameters.put("minLift", minLift);
+    parameters.put("maxLift", maxLift);
     parameters.put("minLeverage", minLeverage);
     parameters.put("minConviction", minConviction);
     parameters.put("antecedent", antecedent);
@@ -70,6 +81,7 @@ public final class RuleOptions {
     parameters.put("maxAntecedentLength", maxAntecedentLength);
     parameters.put("maxConsequentLength", maxConsequentLength);
     parameters.put("sort", sort.name().toLowerCase(Locale.ROOT));
+    parameters.put("order", order.name().toLowerCase(Locale.ROOT));
     parameters.values().removeIf(Objects::isNull);
     return parameters;
   }
@@ -87,26 +99,30 @@ public final class RuleOptions {
     addMinimum(minimums, RuleMeasure.CONVICTION, minConviction);
     return new RuleQuery(
         minimums,
+        maxLift == null ? null : parseLimit("--max-lift", maxLift),
         antecedent,
         consequent,
         Objects.requireNonNullElse(maxAntecedentLength, Integer.MAX_VALUE),
         Objects.requireNonNullElse(maxConsequentLength, Integer.MAX_VALUE),
         sort,
+        order,
         0,
         limit);
   }
 
   private static void addMinimum(
       Map<RuleMeasure, BigDecimal> minimums, RuleMeasure measure, @Nullable String text) {
-    if (text == null) {
-      return;
+    if (text != null) {
+      minimums.put(measure, parseLimit("--min-" + measure.name().toLowerCase(Locale.ROOT), text));
     }
+  }
+
+  private static BigDecimal parseLimit(String option, String text) {
     try {
-      minimums.put(measure, RuleQuery.parseMinimum(text));
+      return RuleQuery.parseMinimum(text);
     } catch (NumberFormatException e) {
       throw Validation.createError(
-          "--min-%s must be a number or a percentage, but is '%s'"
-              .formatted(measure.name().toLowerCase(Locale.ROOT), text));
+          "%s must be a number or a percentage, but is '%s'".formatted(option, text));
     }
   }
 }

@@ -4,9 +4,11 @@ import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,12 @@ final class AnswerQueue implements QueryEngine.Listener {
    * after its last answer, and throws if the client has disconnected.
    */
   Answer awaitAnswer(JsonLineStream stream) {
-    while (true) {
+    return Objects.requireNonNull(awaitAnswer(stream, () -> false));
+  }
+
+  /** Returns null as soon as {@code isObsolete} holds. */
+  @Nullable Answer awaitAnswer(JsonLineStream stream, BooleanSupplier isObsolete) {
+    while (!isObsolete.getAsBoolean()) {
       BordermineException error = failure;
       Answer answer = pendingAnswer.getAndSet(null);
       if (answer != null) {
@@ -53,5 +60,6 @@ final class AnswerQueue implements QueryEngine.Listener {
         throw new BordermineException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
       }
     }
+    return null;
   }
 }

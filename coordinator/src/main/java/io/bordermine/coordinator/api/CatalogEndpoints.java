@@ -1,53 +1,116 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.CatalogStore;
+import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.core.Validation;
+import io.bordermine.core.WeakCache;
+import io.bordermine.core.analysis.CatalogSearch;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Serves {@code /v1/catalog}. The catalog is stored as gzipped JSON. */
+/** Serves {@code /v1/catalog} and the searches in it. */
 final class CatalogEndpoints {
-  private static final int FORMAT_VERSION = 1;
-  private static final int MAX_BODY_BYTES = 16 << 20;
+  /** Version 1 has no {@code levels}. */
+  private static final int FORMAT_VERSION = 2;
+
+  private static final int MAX_BODY_BYTES = 32 << 20;
+  private static final int MAX_LEVEL_COUNT = 32;
+  private static final long DEFAULT_MATCH_COUNT = 20;
+  private static final int MAX_MATCH_COUNT = 1000;
 
   private record StoredCatalog(int version, List<ItemCatalog.Item> items) {}
 
-  private final CatalogStore store;
-  private byte[] decodedBytes = {};
-  private ItemCatalog decoded = ItemCatalog.EMPTY;
+  /** A catalog and the version of its document, which is 0 if there is none. */
+  record VersionedCatalog(long version, ItemCatalog items) {}
 
-  CatalogEndpoints(CatalogStore store) {
+  private final DocumentStore store;
+  private final WeakCache<ItemCatalog, CatalogSearch> searches =
+      new WeakCache<>(CatalogSearch::new);
+  private VersionedCatalog decoded = new VersionedCatalog(0, ItemCatalog.EMPTY);
+
+  CatalogEndpoints(DocumentStore store) {
     this.store = store;
   }
 
-  synchronized ItemCatalog getCatalog() {
-    byte[] bytes = store.getCatalog();
-    if (!Arrays.equals(bytes, decodedBytes)) {
-      decoded = bytes.length == 0 ? ItemCatalog.EMPTY : decodeCatalog(bytes);
-      decodedBytes = bytes;
-    }
+  synchronized VersionedCatalog getCatalog() {
+    store
+        .findDocument(DocumentStore.CATALOG_NAME)
+        .filter(document -> document.version() != decoded.version())
+        .ifPresent(document -> {
+          StoredCatalog stored =
+              Documents.decodeContent(
+                  document, StoredCatalog.class, StoredCatalog::version, FORMAT_VERSION);
+          decoded = new VersionedCatalog(document.version(), new ItemCatalog(stored.items()));
+        });
     return decoded;
   }
 
   void handleGet(Context context) {
     Requests.rejectQueryParameters(context);
-    context.json(Map.of("items", getCatalog().getItems()));
+    context.json(Map.of("items", describeItems(getCatalog().items().getItems().stream())));
+  }
+
+  void handleLevels(Context context) {
+    Requests.rejectQueryParameters(context);
+    VersionedCatalog catalog = getCatalog();
+    record LevelJson(String name, int valueCount) {}
+    record Reply(long catalogVersion, int itemCount, List<LevelJson> levels) {}
+    context.json(
+        new Reply(
+            catalog.version(),
+            catalog.items().getItemCount(),
+            catalog.items().getLevelNames().stream()
+                .map(name ->
+                    new LevelJson(name, catalog.items().getLevel(name).values().getItemCount()))
+                .toList()));
+  }
+
+  void handleSearch(Context context) {
+    RequestParameters parameters = RequestParameters.readUrl(context);
+    VersionedCatalog catalog = getCatalog();
+    String text = parameters.findText("text").orElse("");
+    Set<String> codes = Set.copyOf(parameters.getStrings("code"));
+    ItemCatalog searched =
+        parameters
+            .findText("level")
+            .map(level -> catalog.items().getLevel(level).values())
+            .orElse(catalog.items());
+    long limit = parameters.findLong("limit", 0, MAX_MATCH_COUNT).orElse(DEFAULT_MATCH_COUNT);
+    parameters.rejectUnknownNames();
+    List<ItemCatalog.Item> matches =
+        searches.getValue(searched).findItems(text).stream()
+            .filter(item -> codes.isEmpty() || codes.contains(item.code()))
+            .toList();
+    record Reply(long catalogVersion, int matchCount, Iterator<Map<String, Object>> items) {}
+    context.json(
+        new Reply(catalog.version(), matches.size(), describeItems(matches.stream().limit(limit))));
+  }
+
+  private static Iterator<Map<String, Object>> describeItems(Stream<ItemCatalog.Item> items) {
+    return items
+        .map(item -> {
+          Map<String, Object> fields = new LinkedHashMap<>(Map.of("code", item.code()));
+          fields.put("name", Optional.ofNullable(item.name()));
+          fields.put("category", Optional.ofNullable(item.category()));
+          if (!item.levels().isEmpty()) {
+            fields.put("levels", new TreeMap<>(item.levels()));
+          }
+          return fields;
+        })
+        .iterator();
   }
 
   void handlePut(Context context) throws IOException, InterruptedException, ExecutionException {
@@ -57,9 +120,19 @@ final class CatalogEndpoints {
       items.add(readItem("items[" + items.size() + "]", item));
     }
     parameters.rejectUnknownNames();
-    List<ItemCatalog.Item> distinctItems = new ItemCatalog(items).getItems();
-    ClientConnection.of(context).awaitResult(store.saveCatalog(encodeCatalog(distinctItems)));
-    context.json(Map.of("itemCount", distinctItems.size()));
+    ItemCatalog catalog = new ItemCatalog(items);
+    Validation.checkRange(
+        "the number of levels", catalog.getLevelNames().size(), 0, MAX_LEVEL_COUNT);
+    byte[] content = Documents.encodeContent(new StoredCatalog(FORMAT_VERSION, catalog.getItems()));
+    long version =
+        ClientConnection.of(context)
+            .awaitResult(store.saveDocument(DocumentStore.CATALOG_NAME, content))
+            .version();
+    synchronized (this) {
+      decoded = new VersionedCatalog(version, catalog);
+    }
+    record Reply(int itemCount, long catalogVersion) {}
+    context.json(new Reply(catalog.getItemCount(), version));
   }
 
   private static ItemCatalog.Item readItem(String description, JsonNode json) {
@@ -68,7 +141,11 @@ final class CatalogEndpoints {
         new ItemCatalog.Item(
             fields.findText("code").orElse(""),
             fields.findText("name").orElse(null),
-            fields.findText("category").orElse(null));
+            fields.findText("category").orElse(null),
+            fields
+                .findField("levels")
+                .map(levels -> readLevels(description + ".levels", levels))
+                .orElse(Map.of()));
     fields.rejectUnknownNames();
     // A numeric code may have lost leading zeros.
     if (item.code().isEmpty() || !json.path("code").isString()) {
@@ -77,23 +154,20 @@ final class CatalogEndpoints {
     return item;
   }
 
-  private static byte[] encodeCatalog(List<ItemCatalog.Item> items) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (OutputStream output = new GZIPOutputStream(bytes)) {
-      JsonMapper.shared().writeValue(output, new StoredCatalog(FORMAT_VERSION, items));
-    }
-    return bytes.toByteArray();
-  }
-
-  private static ItemCatalog decodeCatalog(byte[] bytes) {
-    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-      StoredCatalog stored = JsonMapper.shared().readValue(input, StoredCatalog.class);
-      if (stored.version() != FORMAT_VERSION) {
-        throw new IOException("unsupported catalog format version " + stored.version());
+  private static Map<String, String> readLevels(String description, JsonNode json) {
+    RequestParameters fields = new RequestParameters(description, json);
+    Map<String, String> levels = new HashMap<>();
+    for (String level : json.propertyNames()) {
+      if (level.isBlank() || level.equals(ItemCatalog.CATEGORY_LEVEL)) {
+        throw Validation.createError(
+            "%s has the name '%s'; a level needs a name, and category is a field of the item"
+                .formatted(description, level));
       }
-      return new ItemCatalog(stored.items());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      fields
+          .findText(level)
+          .filter(value -> !value.isEmpty())
+          .ifPresent(value -> levels.put(level, value));
     }
+    return levels;
   }
 }

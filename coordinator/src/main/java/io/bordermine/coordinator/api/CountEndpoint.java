@@ -1,8 +1,10 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,10 +15,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Serves {@code POST /v1/counts}. */
-record CountEndpoint(QueryEngine engine, DisclosurePolicy disclosurePolicy) {
+record CountEndpoint(ApiServices services) {
   private static final int MAX_ITEMSET_COUNT = 1000;
   private static final int MAX_ITEMSET_LENGTH = 1000;
 
@@ -25,14 +28,18 @@ record CountEndpoint(QueryEngine engine, DisclosurePolicy disclosurePolicy) {
     List<List<String>> itemsets = readItemsets(parameters.getRequiredArray("itemsets"));
     Duration timeout = QueryParameters.readTimeout(parameters);
     var allowLag = parameters.getEnum("allowLag", QueryEngine.AllowLag.NONE);
+    ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
+    ItemCatalog nameCatalog = parameters.getBoolean("names") ? scope.catalog() : null;
     parameters.rejectUnknownNames();
     long startMillis = System.currentTimeMillis();
     QueryEngine.ItemsetCounts counts =
         ClientConnection.of(context)
             .awaitResult(
-                engine.countItemsets(
-                    new QueryEngine.CountRequest(
-                        itemsets, allowLag, timeout, QueryEngine.Scope.ALL, null)));
+                services
+                    .engine()
+                    .countItemsets(
+                        new QueryEngine.CountRequest(
+                            itemsets, allowLag, timeout, scope.engineScope(), null)));
 
     Map<String, Long> siteBasketCounts = new TreeMap<>();
     counts
@@ -41,7 +48,7 @@ record CountEndpoint(QueryEngine engine, DisclosurePolicy disclosurePolicy) {
     List<String> sites = List.copyOf(siteBasketCounts.keySet());
     var mask =
         new SiteCountMask(
-            disclosurePolicy.getDisclosure(context),
+            services.disclosure().getDisclosure(context),
             siteBasketCounts.values().stream().mapToLong(Long::longValue).toArray());
     Map<String, Object> reply =
         ReplyFields.describeCut(
@@ -49,7 +56,9 @@ record CountEndpoint(QueryEngine engine, DisclosurePolicy disclosurePolicy) {
             counts.laggingSites().isEmpty() && counts.unreachableSites().isEmpty()
                 ? startMillis
                 : 0,
-            counts.membership());
+            scope.selectMembers(counts.membership()));
+    reply.put("basketCount", siteBasketCounts.values().stream().mapToLong(Long::longValue).sum());
+    reply.putAll(scope.describeScope());
     reply.put("laggingSites", counts.laggingSites());
     reply.put("unreachableSites", counts.unreachableSites());
     reply.put("siteBasketCounts", siteBasketCounts);
@@ -59,6 +68,7 @@ record CountEndpoint(QueryEngine engine, DisclosurePolicy disclosurePolicy) {
             .mapToObj(index ->
                 describeCounts(
                     itemsets.get(index),
+                    nameCatalog,
                     sites,
                     mask.maskCounts(getSiteCounts(counts, sites, index))))
             .toList());
@@ -86,8 +96,14 @@ record CountEndpoint(QueryEngine engine, DisclosurePolicy disclosurePolicy) {
   }
 
   private static Map<String, Object> describeCounts(
-      List<String> items, List<String> sites, SiteCountMask.Counts counts) {
+      List<String> items,
+      @Nullable ItemCatalog nameCatalog,
+      List<String> sites,
+      SiteCountMask.Counts counts) {
     Map<String, Object> fields = new LinkedHashMap<>(Map.of("items", items));
+    if (nameCatalog != null) {
+      fields.put("names", items.stream().map(nameCatalog::getName).toList());
+    }
     if (counts.total().getWidth() == 0) {
       fields.put("count", counts.total().lowerBound());
     } else {

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.Threshold;
@@ -10,14 +11,19 @@ import io.javalin.http.Context;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 
 /** Restricts analyst tokens to counts of at least {@code minDisclosedCount}. */
 final class DisclosurePolicy {
   private static final Threshold HIGHEST_THRESHOLD = new Threshold.MinSupport(BigDecimal.ONE);
+  private static final int SLOT_COUNT = 4093;
 
   private final QueryEngine engine;
   private final Disclosure restricted;
-  private volatile long lastBasketCount;
+
+  /** By the hash of a scope. A collision only defers a denial to the answer. */
+  private final AtomicLongArray lastBasketCounts = new AtomicLongArray(SLOT_COUNT);
 
   DisclosurePolicy(QueryEngine engine, int minDisclosedCount) {
     this.engine = engine;
@@ -36,25 +42,38 @@ final class DisclosurePolicy {
    * Refuses a forbidden threshold before the sites work on it. Each answer needs its own check too,
    * because the basket count changes.
    */
-  void checkRequest(Context context, Threshold threshold, Duration timeout, JsonLineStream stream)
+  void checkRequest(
+      Context context,
+      Threshold threshold,
+      QueryEngine.Scope scope,
+      Duration timeout,
+      JsonLineStream stream)
       throws InterruptedException, ExecutionException {
     Disclosure disclosure = getDisclosure(context);
     if (threshold instanceof Threshold.MinCount(long minCount)) {
       disclosure.checkMinCount(minCount);
     }
-    ClientConnection connection = ClientConnection.of(context);
-    if (threshold.getMinCount(lastBasketCount) < disclosure.minDisclosedCount()) {
-      lastBasketCount =
-          StatusEndpoint.countLatestBaskets(connection.awaitResult(engine.getStatus()));
+    int slot = Math.floorMod(scope.hashCode(), SLOT_COUNT);
+    BooleanSupplier isForbidden =
+        () -> threshold.getMinCount(lastBasketCounts.get(slot)) < disclosure.minDisclosedCount();
+    if (isForbidden.getAsBoolean() && !scope.baskets().limitsDates()) {
+      EngineStatus status = ClientConnection.of(context).awaitResult(engine.getStatus());
+      lastBasketCounts.set(
+          slot,
+          status.sites().stream()
+              .filter(site -> scope.sites().isEmpty() || scope.sites().contains(site.site()))
+              .mapToLong(site -> StatusEndpoint.countLatestBaskets(site, status.published()))
+              .sum());
     }
     // The status can lack the writes of the last seconds, so a denial needs a fresh cut.
-    if (threshold.getMinCount(lastBasketCount) < disclosure.minDisclosedCount()) {
-      long basketCount = fetchBasketCount(stream, timeout);
+    if (isForbidden.getAsBoolean()) {
+      long basketCount = fetchBasketCount(scope, stream, timeout);
+      lastBasketCounts.set(slot, basketCount);
       disclosure.checkThreshold(threshold.getMinCount(basketCount), basketCount);
     }
   }
 
-  private long fetchBasketCount(JsonLineStream stream, Duration timeout) {
+  private long fetchBasketCount(QueryEngine.Scope scope, JsonLineStream stream, Duration timeout) {
     AnswerQueue answers = new AnswerQueue();
     Cancellable query =
         engine.submitQuery(
@@ -64,7 +83,7 @@ final class DisclosurePolicy {
                 timeout,
                 true,
                 true,
-                QueryEngine.Scope.ALL,
+                scope,
                 QueryEngine.Restriction.NONE),
             answers);
     try {

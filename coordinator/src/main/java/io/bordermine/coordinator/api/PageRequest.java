@@ -1,11 +1,13 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.results.Result;
-import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetSort;
+import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
+import java.util.List;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -16,31 +18,73 @@ record PageRequest(
     int limit,
     boolean includeNames,
     ItemsetFilter filter,
+    ItemsetSort sort,
     ItemCatalog catalog) {
+  static final PageRequest NO_ROWS =
+      new PageRequest(
+          OutputFormat.NDJSON,
+          0,
+          0,
+          false,
+          ItemsetFilter.NONE,
+          ItemsetSort.RESULT_DEFAULT,
+          ItemCatalog.EMPTY);
+  private static final int DEFAULT_INLINE_LIMIT = 1000;
 
-  static PageRequest readParameters(RequestParameters parameters, ItemCatalog catalog) {
+  /** Reads which itemsets are inside an answer. */
+  static PageRequest readInlinePage(
+      RequestParameters parameters, ItemsetSort sort, ItemCatalog catalog) {
+    return new PageRequest(
+        OutputFormat.NDJSON,
+        0,
+        parameters.getInt("limit", 0, DEFAULT_INLINE_LIMIT),
+        parameters.getBoolean("names"),
+        ItemsetFilter.NONE,
+        sort,
+        catalog);
+  }
+
+  static ItemsetSort readSort(RequestParameters parameters, boolean comparison) {
+    return new ItemsetSort(
+        parameters.getEnum(
+            "sort", comparison ? ItemsetSort.Key.ABSOLUTE_CHANGE : ItemsetSort.Key.COUNT),
+        parameters.getEnum("order", SortOrder.DESC));
+  }
+
+  static PageRequest readParameters(
+      RequestParameters parameters, ItemsetSort sort, ItemCatalog catalog) {
     return new PageRequest(
         parameters.getEnum("format", OutputFormat.NDJSON),
         parameters.getInt("offset", 0, 0),
         parameters.getInt("limit", 0, Integer.MAX_VALUE),
         parameters.getBoolean("names"),
         QueryParameters.readFilter(parameters, catalog),
+        sort,
         catalog);
   }
 
   /** Returns whether every row of {@code result} matches, before paging. */
   boolean selectsAll(Result result) {
-    return result.view().keepsAll() && filter.equals(ItemsetFilter.NONE);
+    return result.view().keepsAll()
+        && filter.equals(ItemsetFilter.NONE)
+        && sort.equals(ItemsetSort.RESULT_DEFAULT);
   }
 
   @Nullable ItemCatalog getNameCatalog() {
     return includeNames ? catalog : null;
   }
 
+  ItemCatalog getSortCatalog() {
+    return includeNames ? catalog : ItemCatalog.EMPTY;
+  }
+
   /** Converts each block only when it is read. */
-  Iterable<ResultColumns> toColumns(Iterable<ItemsetTable> blocks, long basketCount) {
+  Iterable<ResultColumns> toColumns(ResultWorkspace.Page page, long basketCount) {
+    if (page.comparison() != null) {
+      return List.of(ResultColumns.ofComparison(page.comparison(), getNameCatalog()));
+    }
     return () ->
-        StreamSupport.stream(blocks.spliterator(), false)
+        StreamSupport.stream(page.blocks().spliterator(), false)
             .map(block -> ResultColumns.ofItemsets(block, basketCount, getNameCatalog()))
             .iterator();
   }

@@ -1,6 +1,6 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.CatalogStore;
+import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.server.Access;
@@ -19,7 +19,7 @@ public final class QueryApi implements AutoCloseable {
   private static final long RECLAIM_INTERVAL_MILLIS = 250;
 
   private final QueryEngine engine;
-  private final CatalogEndpoints catalog;
+  private final DocumentStore documents;
   private final LeaderRouter router;
   private final Limits limits;
   private final MeterRegistry metrics;
@@ -61,14 +61,14 @@ public final class QueryApi implements AutoCloseable {
   /** {@code spillDirectory} receives retained results that do not fit in memory. */
   public QueryApi(
       QueryEngine engine,
-      CatalogStore catalogStore,
+      DocumentStore documents,
       LeaderRouter router,
       Path spillDirectory,
       Limits limits,
       MeterRegistry metrics)
       throws IOException {
     this.engine = engine;
-    this.catalog = new CatalogEndpoints(catalogStore);
+    this.documents = documents;
     this.router = router;
     this.limits = limits;
     this.metrics = metrics;
@@ -88,13 +88,17 @@ public final class QueryApi implements AutoCloseable {
 
   public void registerRoutes(Routes routes) {
     var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount());
-    var services = new ApiServices(engine, results, workspace, disclosure, catalog::getCatalog);
+    var scopes =
+        new ScopeResolver(
+            new CatalogEndpoints(documents), new SiteGroupEndpoints(documents, engine));
+    var services = new ApiServices(engine, results, workspace, disclosure, scopes);
     var query = new QueryEndpoint(services, router.localId(), metrics);
     var watch = new WatchEndpoint(services);
-    var counts = new CountEndpoint(engine, disclosure);
+    var counts = new CountEndpoint(services);
+    var comparisons = new ComparisonEndpoint(services, router.localId());
     var status = new StatusEndpoint(engine, router);
     var console = new ConsoleEndpoints(router);
-    var stored = new ResultEndpoints(services, router);
+
     routes.post(
         "/v1/queries",
         Access.ANALYST,
@@ -107,17 +111,53 @@ public final class QueryApi implements AutoCloseable {
         "/v1/counts",
         Access.ANALYST,
         router.requireLeader(limitConcurrency("count requests", counts::handleCounts)));
-    routes.get(
-        "/v1/results/{resultId}",
+    routes.post(
+        "/v1/comparisons",
         Access.ANALYST,
-        stored.requireOwner(limitConcurrency("downloads", stored::handleItemsets)));
-    routes.get(
-        "/v1/results/{resultId}/rules",
-        Access.ANALYST,
-        stored.requireOwner(limitConcurrency("rule requests", stored::handleRules)));
+        router.requireLeader(limitConcurrency("comparisons", comparisons::handleComparison)));
     routes.get("/", Access.PUBLIC, console::handlePage);
     routes.get("/console/{file}", Access.PUBLIC, console::handleFile);
     routes.get("/v1/status", Access.ANALYST, router.requireLeader(status::handleStatus));
+    registerResultRoutes(routes, services);
+    registerCatalogRoutes(routes, scopes.catalogs());
+    registerSiteGroupRoutes(routes, scopes.groups());
+  }
+
+  private void registerResultRoutes(Routes routes, ApiServices services) {
+    var savedResults = new SavedResults(documents, results);
+    var stored = new ResultEndpoints(services, savedResults, router);
+    Handler itemsets = stored.requireOwner(limitConcurrency("downloads", stored::handleItemsets));
+    Handler rules = stored.requireOwner(limitConcurrency("rule requests", stored::handleRules));
+    routes.get("/v1/results/{resultId}", Access.ANALYST, itemsets);
+    routes.post("/v1/results/{resultId}", Access.ANALYST, itemsets);
+    routes.get("/v1/results/{resultId}/rules", Access.ANALYST, rules);
+    routes.post("/v1/results/{resultId}/rules", Access.ANALYST, rules);
+    var saved = new SavedResultEndpoints(services, savedResults);
+    String path = "/v1/saved-results/{name}";
+    routes.get(
+        "/v1/saved-results",
+        Access.ANALYST,
+        router.requireLeader(limitConcurrency("listings", saved::handleList)));
+    routes.get(path, Access.ANALYST, router.requireLeader(saved::handleGet));
+    routes.put(
+        path, Access.ANALYST, router.requireLeader(limitConcurrency("saves", saved::handlePut)));
+    routes.delete(path, Access.ANALYST, router.requireLeader(saved::handleDelete));
+  }
+
+  private void registerSiteGroupRoutes(Routes routes, SiteGroupEndpoints groups) {
+    String path = "/v1/site-groups/{name}";
+    routes.get("/v1/site-groups", Access.ANALYST, router.requireLeader(groups::handleList));
+    routes.get(path, Access.ANALYST, router.requireLeader(groups::handleGet));
+    routes.put(path, Access.ADMINISTRATOR, router.requireLeader(groups::handlePut));
+    routes.delete(path, Access.ADMINISTRATOR, router.requireLeader(groups::handleDelete));
+  }
+
+  private void registerCatalogRoutes(Routes routes, CatalogEndpoints catalog) {
+    routes.get("/v1/catalog/levels", Access.ANALYST, router.requireLeader(catalog::handleLevels));
+    routes.get(
+        "/v1/catalog/search",
+        Access.ANALYST,
+        router.requireLeader(limitConcurrency("catalog searches", catalog::handleSearch)));
     routes.get("/v1/catalog", Access.ANALYST, router.requireLeader(catalog::handleGet));
     routes.put(
         "/v1/catalog",

@@ -4,9 +4,7 @@ import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
-import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.TopKSearch;
@@ -27,7 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Serves {@code POST /v1/queries}. */
 final class QueryEndpoint {
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
   /** Few itemsets are this frequent in retail data, and dense data rarely exceeds the limit. */
   private static final double INITIAL_TOP_K_SUPPORT = 0.1;
@@ -53,14 +51,23 @@ final class QueryEndpoint {
   }
 
   void handleQuery(Context context) throws IOException, InterruptedException, ExecutionException {
+    RequestParameters parameters = RequestParameters.readBody(context);
     var request =
-        QueryRequest.readParameters(RequestParameters.readBody(context), services.catalog().get());
+        QueryRequest.readParameters(
+            parameters, services.scopes().readScope(context, parameters, "scope"));
     Execution execution = new Execution(context, request);
     try {
       services.results().checkCapacity(request.view());
       if (request.threshold().isPresent()) {
         Threshold threshold = request.threshold().get();
-        services.disclosure().checkRequest(context, threshold, request.timeout(), execution.stream);
+        services
+            .disclosure()
+            .checkRequest(
+                context,
+                threshold,
+                request.scope().engineScope(),
+                request.timeout(),
+                execution.stream);
         execution.writeAnswer(execution.awaitLastAnswer(threshold));
       } else {
         execution.searchTopK();
@@ -108,7 +115,7 @@ final class QueryEndpoint {
               answer = awaitLastAnswer(new Threshold.MinCount(lowestMinCount));
             }
             lastAnswer.set(answer);
-            try (var lease = leaseResult(answer);
+            try (var lease = services.leaseNewResult(answer.resultId());
                 var session = services.workspace().openSession(connection)) {
               return new TopKSearch.Attempt(
                   answer.minCount(),
@@ -129,7 +136,7 @@ final class QueryEndpoint {
               List.of(include),
               QueryEngine.AllowLag.UNREACHABLE,
               request.timeout(),
-              QueryEngine.Scope.ALL,
+              request.scope().engineScope(),
               null);
       Collection<QueryEngine.SiteCounts> sites =
           connection
@@ -169,31 +176,22 @@ final class QueryEndpoint {
 
     private StoredAnswer storeAnswer(QueryEngine.Query query, Answer answer) {
       String resultId = ResultEndpoints.createResultId(coordinatorId);
+      Map<String, Object> fields = ReplyFields.describeAnswer(answer, request.scope());
+      String description =
+          ResultDescription.encodeFields(answer.isExact(), request.selection(), fields);
       try (var session = services.workspace().openSession(connection)) {
         services
             .results()
-            .addAnswer(resultId, answer, query.scope(), request.view(), session.getExecutor())
+            .addAnswer(
+                resultId, description, answer, query.scope(), request.view(), session.getExecutor())
             .close();
       }
       return new StoredAnswer(
-          resultId,
-          ReplyFields.describeAnswer(answer),
-          answer.minCount(),
-          answer.basketCount(),
-          query.endsWith(answer));
-    }
-
-    private ResultStore.Lease leaseResult(StoredAnswer answer) {
-      ResultStore.Lease lease = services.results().findResult(answer.resultId());
-      if (lease == null) {
-        throw new BordermineException(
-            ErrorCode.UNAVAILABLE, "the result expired while the coordinator was paused");
-      }
-      return lease;
+          resultId, fields, answer.minCount(), answer.basketCount(), query.endsWith(answer));
     }
 
     void writeAnswer(StoredAnswer answer) {
-      try (var lease = leaseResult(answer);
+      try (var lease = services.leaseNewResult(answer.resultId());
           var session = services.workspace().openSession(connection)) {
         Result result = lease.getResult().applyDisclosure(disclosure);
         boolean exact = result.rows().exact();
@@ -201,16 +199,9 @@ final class QueryEndpoint {
         Map<String, Object> line = ReplyFields.createLine(exact ? "exact" : "approximate");
         line.put("resultId", answer.resultId());
         line.putAll(answer.fields());
-        line.put("itemsetCount", page.matchCount());
-        if (!exact) {
-          line.put(
-              "unlistedUpperBound",
-              Math.max(result.unlistedUpperBound(), page.omittedUpperBound()));
-        }
+        line.putAll(ResultDescription.describeSize(result, page));
         stream.writeLine(
-            line,
-            Map.of(
-                "itemsets", request.inlinePage().toColumns(page.blocks(), result.basketCount())));
+            line, Map.of("itemsets", request.inlinePage().toColumns(page, result.basketCount())));
         if (!answered) {
           firstAnswerTimer.record(getElapsedTime());
         }

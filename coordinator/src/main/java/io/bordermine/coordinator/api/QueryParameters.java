@@ -7,6 +7,7 @@ import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleQuery;
+import io.bordermine.core.analysis.SortOrder;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import tools.jackson.databind.JsonNode;
 
 /** Reads the groups of parameters that several endpoints take. */
 final class QueryParameters {
@@ -31,6 +33,23 @@ final class QueryParameters {
       throw Validation.createError("pass either minSupport or minCount, not both");
     }
     return minSupport.or(() -> minCount);
+  }
+
+  /** Returns the fields that determine the rows of a result within its scope. */
+  static JsonNode copySelection(RequestParameters parameters) {
+    return parameters.copyFields(
+        List.of(
+            "minSupport",
+            "minCount",
+            "topK",
+            "kind",
+            "minLength",
+            "maxLength",
+            "include",
+            "exclude",
+            "includeCategory",
+            "excludeCategory",
+            "search"));
   }
 
   static Duration readTimeout(RequestParameters parameters) {
@@ -67,11 +86,13 @@ final class QueryParameters {
     readMinimum.accept("minConviction", RuleMeasure.CONVICTION);
     return new RuleQuery(
         minimums,
+        parameters.findDecimal("maxLift").orElse(null),
         parameters.getStrings("antecedent"),
         parameters.getStrings("consequent"),
         parameters.getInt("maxAntecedentLength", 1, Integer.MAX_VALUE),
         parameters.getInt("maxConsequentLength", 1, Integer.MAX_VALUE),
         parameters.getEnum("sort", RuleMeasure.LIFT),
+        parameters.getEnum("order", SortOrder.DESC),
         offset,
         limit);
   }

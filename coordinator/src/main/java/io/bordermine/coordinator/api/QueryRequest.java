@@ -4,21 +4,24 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
-import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
-import io.bordermine.export.OutputFormat;
+import io.bordermine.core.analysis.ItemsetSort;
 import java.time.Duration;
 import java.util.Optional;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The body of {@code POST /v1/queries}.
  *
  * @param threshold absent in a search for the view's {@code topK}
+ * @param selection the threshold and the filters, as the client wrote them
  * @param inlinePage the itemsets inside each answer
  */
 record QueryRequest(
     Optional<Threshold> threshold,
+    ResolvedScope scope,
+    JsonNode selection,
     ResultView view,
     PageRequest inlinePage,
     Duration timeout,
@@ -26,23 +29,17 @@ record QueryRequest(
     boolean exactOnly,
     boolean stopWhenConverged,
     boolean heartbeats) {
-  private static final int DEFAULT_LIMIT = 1000;
 
-  static QueryRequest readParameters(RequestParameters parameters, ItemCatalog catalog) {
+  static QueryRequest readParameters(RequestParameters parameters, ResolvedScope scope) {
     var request =
         new QueryRequest(
             QueryParameters.readThreshold(parameters),
-            new ResultView(
-                QueryParameters.readFilter(parameters, catalog),
-                catalog,
+            scope,
+            QueryParameters.copySelection(parameters),
+            scope.createView(
+                QueryParameters.readFilter(parameters, scope.catalog()),
                 parameters.getInt("topK", 1, ResultView.NO_TOP_K)),
-            new PageRequest(
-                OutputFormat.NDJSON,
-                0,
-                parameters.getInt("limit", 0, DEFAULT_LIMIT),
-                parameters.getBoolean("names"),
-                ItemsetFilter.NONE,
-                catalog),
+            PageRequest.readInlinePage(parameters, ItemsetSort.RESULT_DEFAULT, scope.catalog()),
             QueryParameters.readTimeout(parameters),
             parameters.getEnum("allowLag", QueryEngine.AllowLag.SLOW),
             parameters.getBoolean("exactOnly"),
@@ -67,13 +64,12 @@ record QueryRequest(
         remainingTime,
         exactOnly,
         stopWhenConverged,
-        QueryEngine.Scope.ALL,
-        getRestriction());
+        scope.engineScope(),
+        toRestriction(view.filter()));
   }
 
   /** Whether an itemset is closed or maximal depends on its supersets with one more item. */
-  private QueryEngine.Restriction getRestriction() {
-    ItemsetFilter filter = view.filter();
+  static QueryEngine.Restriction toRestriction(ItemsetFilter filter) {
     long maxLength = filter.maxLength() + (filter.kind() == ItemsetKind.ALL ? 0L : 1L);
     return new QueryEngine.Restriction(
         filter.include(), (int) Math.min(Integer.MAX_VALUE, maxLength));

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import java.util.LinkedHashMap;
@@ -17,13 +18,18 @@ final class ReplyFields {
     return new LinkedHashMap<>(Map.of("status", status));
   }
 
-  static Map<String, Object> describeAnswer(Answer answer) {
+  static Map<String, Object> describeAnswer(Answer answer, ResolvedScope scope) {
     Map<String, Object> fields =
-        describeCut(answer.cut(), answer.cutTimeMillis(), answer.membership());
+        describeCut(answer.cut(), answer.cutTimeMillis(), scope.selectMembers(answer.membership()));
+    fields.putAll(scope.describeScope());
     fields.put("basketCount", answer.basketCount());
     fields.put("minCount", answer.minCount());
     fields.put("laggingSites", answer.laggingSites());
     fields.put("unreachableSites", answer.unreachableSites());
+    CountInterval baskets = answer.getBasketCountBounds(scope.engineScope());
+    if (baskets.getWidth() > 0) {
+      fields.put("basketCountBounds", baskets);
+    }
     if (!answer.isExact()) {
       fields.put("converged", answer.converged());
     }

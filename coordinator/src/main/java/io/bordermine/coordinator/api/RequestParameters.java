@@ -10,12 +10,15 @@ import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -31,6 +34,7 @@ final class RequestParameters {
   private static final int MAX_SCALAR_LENGTH = 4096;
 
   private static final int MAX_QUOTED_LENGTH = 100;
+  private static final Pattern WORD_START = Pattern.compile("_(.)");
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -135,6 +139,25 @@ final class RequestParameters {
         });
   }
 
+  Optional<LocalDate> findDate(String name) {
+    return findText(name)
+        .map(text -> {
+          try {
+            // Years with a sign exceed the range of the sites' dates.
+            return LocalDate.parse(text.matches("\\d.*") ? text : "");
+          } catch (DateTimeParseException e) {
+            throw createTypeError(name, "a date in the form YYYY-MM-DD", fields.get(name));
+          }
+        });
+  }
+
+  /** Returns those of the fields {@code names} that are present. */
+  ObjectNode copyFields(List<String> names) {
+    ObjectNode copy = JSON.createObjectNode();
+    names.stream().filter(fields::hasNonNull).forEach(name -> copy.set(name, fields.get(name)));
+    return copy;
+  }
+
   boolean getBoolean(String name) {
     String text = findText(name).orElse("false");
     if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
@@ -144,15 +167,21 @@ final class RequestParameters {
   }
 
   <E extends Enum<E>> E getEnum(String name, E defaultValue) {
-    String text = findText(name).orElse(defaultValue.name());
+    String text = findText(name).orElse(formatConstant(defaultValue));
     E[] constants = defaultValue.getDeclaringClass().getEnumConstants();
     for (E constant : constants) {
-      if (constant.name().equalsIgnoreCase(text)) {
+      if (formatConstant(constant).equalsIgnoreCase(text)) {
         return constant;
       }
     }
-    String choices = Arrays.toString(constants).toLowerCase(Locale.ROOT);
+    List<String> choices = Arrays.stream(constants).map(RequestParameters::formatConstant).toList();
     throw createTypeError(name, "one of " + choices, fields.get(name));
+  }
+
+  private static String formatConstant(Enum<?> constant) {
+    return WORD_START
+        .matcher(constant.name().toLowerCase(Locale.ROOT))
+        .replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
   }
 
   /** Returns an array of strings, or a single string as a list; empty if absent. */

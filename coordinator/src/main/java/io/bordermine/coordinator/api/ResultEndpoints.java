@@ -1,25 +1,30 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultStore;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemsetSort;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the itemsets and the rules of a stored result. */
-record ResultEndpoints(ApiServices services, LeaderRouter router) {
+record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter router) {
   /** Matches the coding unless its quality is 0. */
   private static final Pattern ACCEPTS_ZSTD =
       Pattern.compile("(?i)\\bzstd\\b(?! *; *q=0[.0]* *(,|$))");
@@ -35,7 +40,11 @@ record ResultEndpoints(ApiServices services, LeaderRouter router) {
       String resultId = context.pathParam("resultId");
       String ownerId = resultId.substring(0, Math.max(0, resultId.lastIndexOf('_')));
       try {
-        if (!router.redirectToCoordinator(context, ownerId)) {
+        boolean redirected =
+            SavedResults.isSavedId(resultId)
+                ? router.redirectToLeader(context)
+                : router.redirectToCoordinator(context, ownerId);
+        if (!redirected) {
           handler.handle(context);
         }
       } catch (IOException e) {
@@ -44,14 +53,19 @@ record ResultEndpoints(ApiServices services, LeaderRouter router) {
     };
   }
 
-  void handleItemsets(Context context) throws IOException {
-    RequestParameters parameters = RequestParameters.readUrl(context);
-    PageRequest request = PageRequest.readParameters(parameters, services.catalog().get());
-    parameters.rejectUnknownNames();
-    try (ResultStore.Lease lease = findResult(context);
-        var session = services.workspace().openSession(ClientConnection.of(context))) {
-      Result result =
-          lease.getResult().applyDisclosure(services.disclosure().getDisclosure(context));
+  void handleItemsets(Context context)
+      throws IOException, InterruptedException, ExecutionException {
+    RequestParameters parameters = readParameters(context);
+    try (var download = new Download(context, parameters)) {
+      PageRequest request =
+          PageRequest.readParameters(
+              parameters,
+              PageRequest.readSort(parameters, download.isComparison()),
+              download.getCatalog());
+      parameters.rejectUnknownNames();
+      ResultWorkspace.Session session = download.session;
+      Result result = download.getResult();
+      String metadata = download.findMetadata();
       ResultWorkspace.Page page = session.readPage(result, request);
       context.header("X-Total-Count", Integer.toString(page.matchCount()));
       context.res().addHeader(Header.VARY, Header.ACCEPT_ENCODING);
@@ -59,13 +73,13 @@ record ResultEndpoints(ApiServices services, LeaderRouter router) {
       if (page.blocks() instanceof ResultRows rows
           && request.format() == OutputFormat.NDJSON
           && !request.includeNames()
+          && metadata == null
           && ACCEPTS_ZSTD.matcher(String.valueOf(context.header(Header.ACCEPT_ENCODING))).find()) {
         context.header(Header.CONTENT_ENCODING, "zstd");
         session.writeZstdNdjson(rows, output);
       } else {
-        Iterator<ResultColumns> blocks =
-            request.toColumns(page.blocks(), result.basketCount()).iterator();
-        request.format().write(blocks.next(), output);
+        Iterator<ResultColumns> blocks = request.toColumns(page, result.basketCount()).iterator();
+        request.format().write(blocks.next(), metadata, output);
         while (blocks.hasNext()) {
           request.format().appendRows(blocks.next(), output);
         }
@@ -73,40 +87,84 @@ record ResultEndpoints(ApiServices services, LeaderRouter router) {
     }
   }
 
-  void handleRules(Context context) throws IOException {
-    RequestParameters parameters = RequestParameters.readUrl(context);
-    PageRequest request = PageRequest.readParameters(parameters, services.catalog().get());
-    RuleQuery query = QueryParameters.readRuleQuery(parameters, request.offset(), request.limit());
-    parameters.rejectUnknownNames();
-    try (ResultStore.Lease lease = findResult(context);
-        var session = services.workspace().openSession(ClientConnection.of(context))) {
-      Result result =
-          lease.getResult().applyDisclosure(services.disclosure().getDisclosure(context));
+  void handleRules(Context context) throws IOException, InterruptedException, ExecutionException {
+    RequestParameters parameters = readParameters(context);
+    try (var download = new Download(context, parameters)) {
+      PageRequest request =
+          PageRequest.readParameters(parameters, ItemsetSort.RESULT_DEFAULT, download.getCatalog());
+      RuleQuery query =
+          QueryParameters.readRuleQuery(parameters, request.offset(), request.limit());
+      parameters.rejectUnknownNames();
+      Validation.checkArgument(
+          !download.isComparison(), "a comparison has no rules; query one of its scopes");
+      String metadata = download.findMetadata();
       var counter =
-          new SubsetCounter(
-              services.engine(),
-              ClientConnection.of(context),
-              services.disclosure().getDisclosure(context));
+          new SubsetCounter(services.engine(), ClientConnection.of(context), download.disclosure);
       ResultColumns columns =
           ResultColumns.ofRules(
-              session.generateRules(result, request, query, counter), request.getNameCatalog());
-      request.format().write(columns, openResponse(context, request.format()));
+              download.session.generateRules(download.getResult(), request, query, counter),
+              request.getNameCatalog());
+      request.format().write(columns, metadata, openResponse(context, request.format()));
     }
   }
 
-  private ResultStore.Lease findResult(Context context) {
-    String resultId = context.pathParam("resultId");
-    ResultStore.Lease lease =
-        resultId.startsWith(router.localId() + "_")
-            ? services.results().findResult(resultId)
-            : null;
-    if (lease == null) {
-      throw new BordermineException(
-          ErrorCode.RESULT_EXPIRED,
-          "result '%s' has expired or its coordinator has stopped; repeat the query"
-              .formatted(resultId));
+  private static RequestParameters readParameters(Context context) throws IOException {
+    return context.method().equals(HandlerType.POST)
+        ? RequestParameters.readBody(context)
+        : RequestParameters.readUrl(context);
+  }
+
+  /** The result of one request. An expired one fails only after the parameters are checked. */
+  private final class Download implements AutoCloseable {
+    final Disclosure disclosure;
+    final ResultWorkspace.Session session;
+    private final boolean includeMetadata;
+    private final String resultId;
+    private final ResultStore.@Nullable Lease lease;
+
+    Download(Context context, RequestParameters parameters)
+        throws IOException, InterruptedException, ExecutionException {
+      disclosure = services.disclosure().getDisclosure(context);
+      includeMetadata = parameters.getBoolean("metadata");
+      resultId = context.pathParam("resultId");
+      lease = saved.findResult(resultId, ClientConnection.of(context));
+      session = services.workspace().openSession(ClientConnection.of(context));
     }
-    return lease;
+
+    boolean isComparison() {
+      return lease != null && lease.getResult().base() != null;
+    }
+
+    ItemCatalog getCatalog() {
+      return lease != null && lease.getResult().view().mapped()
+          ? lease.getResult().view().catalog()
+          : services.scopes().catalogs().getCatalog().items();
+    }
+
+    Result getResult() {
+      return getLease().getResult().applyDisclosure(disclosure);
+    }
+
+    @Nullable String findMetadata() {
+      return includeMetadata
+          ? ResultDescription.describeResult(getLease(), getResult(), session).toString()
+          : null;
+    }
+
+    private ResultStore.Lease getLease() {
+      if (lease == null) {
+        throw SavedResults.createExpiredError(resultId);
+      }
+      return lease;
+    }
+
+    @Override
+    public void close() {
+      session.close();
+      if (lease != null) {
+        lease.close();
+      }
+    }
   }
 
   private static OutputStream openResponse(Context context, OutputFormat format)

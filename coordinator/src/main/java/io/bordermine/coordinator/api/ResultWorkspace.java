@@ -6,7 +6,10 @@ import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.coordinator.results.ZstdNdjsonWriter;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
+import io.bordermine.core.analysis.ItemsetComparison;
+import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.RuleGenerator;
 import io.bordermine.core.analysis.RuleQuery;
@@ -19,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The cores and the heap memory with which requests store, filter and encode results. */
 final class ResultWorkspace {
@@ -85,8 +89,13 @@ final class ResultWorkspace {
    *
    * @param omittedUpperBound no listed match beyond {@code topK} has a higher count
    * @param blocks at least one table
+   * @param comparison null unless the result is a comparison, whose rows are then here instead
    */
-  record Page(int matchCount, long omittedUpperBound, Iterable<ItemsetTable> blocks) {}
+  record Page(
+      int matchCount,
+      long omittedUpperBound,
+      Iterable<ItemsetTable> blocks,
+      @Nullable ItemsetComparison comparison) {}
 
   /** The work for one reply. What it returns is accounted for until it is closed. */
   final class Session implements AutoCloseable {
@@ -110,15 +119,18 @@ final class ResultWorkspace {
 
     /** Without filters, an appendable format is read block by block and needs no reservation. */
     Page readPage(Result result, PageRequest request) {
+      if (result.base() != null) {
+        return readComparisonPage(result, result.base(), request);
+      }
       if (!request.selectsAll(result)) {
         return readFilteredPage(result, request);
       }
       ResultRows rows = result.rows().getPage(request.offset(), request.limit());
       if (request.format().isAppendable() && rows.getRowCount() > 0) {
-        return new Page(result.rows().getRowCount(), 0, rows);
+        return new Page(result.rows().getRowCount(), 0, rows, null);
       }
       reserveReply(rows.getRowCount(), rows.exact());
-      return new Page(result.rows().getRowCount(), 0, List.of(rows.readTable()));
+      return new Page(result.rows().getRowCount(), 0, List.of(rows.readTable()), null);
     }
 
     private Page readFilteredPage(Result result, PageRequest request) {
@@ -133,10 +145,65 @@ final class ResultWorkspace {
                 return new Page(
                     selected.getRowCount(),
                     matches.getUpperBoundOutside(top),
-                    List.of(selected.getPage(request.offset(), request.limit()).toTable()));
+                    List.of(
+                        request
+                            .sort()
+                            .sortItemsets(selected, request.getSortCatalog())
+                            .getPage(request.offset(), request.limit())
+                            .toTable()),
+                    null);
               });
       reserveReply(Math.min(page.matchCount(), request.limit()), result.rows().exact());
       return page;
+    }
+
+    private Page readComparisonPage(Result result, Result base, PageRequest request) {
+      Validation.checkArgument(
+          request.filter().kind() == ItemsetKind.ALL,
+          "kind needs the itemsets of each scope; pass it when creating the comparison");
+      Page page =
+          analyzeResult(
+              result,
+              0,
+              rows -> {
+                var comparison =
+                    ItemsetComparison.ofTables(
+                        rows.toTable(),
+                        result.basketCount(),
+                        readItemsets(base).getTable(),
+                        base.basketCount());
+                ItemsetSelection selected = rows.filter(request.filter(), request.catalog());
+                ItemsetSelection sorted =
+                    request.limit() == 0
+                        ? selected
+                        : request
+                            .sort()
+                            .sortComparison(selected, comparison, request.getSortCatalog());
+                return new Page(
+                    selected.getRowCount(),
+                    0,
+                    List.of(),
+                    comparison.selectRows(sorted.getPage(request.offset(), request.limit())));
+              });
+      reserveReply(2 * Math.min(page.matchCount(), request.limit()), false);
+      return page;
+    }
+
+    /** Returns the itemsets of {@code request} in a source that has all their subsets. */
+    ItemsetSelection selectWithSubsets(Result result, PageRequest request, SubsetCounter counter) {
+      ItemsetSelection selected =
+          analyzeResult(
+              result,
+              0,
+              matches ->
+                  result.view().keepTop(matches).filter(request.filter(), request.catalog()));
+      Result.SubsetSource source = result.subsetSource();
+      return source == null
+          ? selected
+          : selected.countSubsets(subsets -> {
+            ruleBytes.resize(estimateBytes(subsets.size(), result.rows().exact(), BYTES_PER_RULE));
+            return counter.countItemsets(subsets, source, result.basketCount());
+          });
     }
 
     RuleTable generateRules(
@@ -153,20 +220,7 @@ final class ResultWorkspace {
                     connection.checkConnected();
                     reserveRules.accept(ruleCount);
                   });
-      ItemsetSelection selected =
-          analyzeResult(
-              result,
-              0,
-              matches ->
-                  result.view().keepTop(matches).filter(request.filter(), request.catalog()));
-      Result.SubsetSource source = result.subsetSource();
-      ItemsetSelection itemsets =
-          source == null
-              ? selected
-              : selected.countSubsets(subsets -> {
-                reserveRules.accept(subsets.size());
-                return counter.countItemsets(subsets, source);
-              });
+      ItemsetSelection itemsets = selectWithSubsets(result, request, counter);
       RuleTable rules =
           analysisScheduler.runInTurn(
               connection.getClientId(),
@@ -189,13 +243,13 @@ final class ResultWorkspace {
               BYTES_PER_ANALYZED_ROW));
       return analysisScheduler.runInTurn(
           connection.getClientId(),
-          () -> {
-            FrequentItemsets itemsets =
-                tables
-                    .getValue(result.withView(ResultView.ALL), result::readItemsets, Runnable::run)
-                    .join();
-            return analysis.apply(result.view().selectMatches(itemsets));
-          });
+          () -> analysis.apply(result.view().selectMatches(readItemsets(result))));
+    }
+
+    private FrequentItemsets readItemsets(Result result) {
+      return tables
+          .getValue(result.withView(ResultView.ALL), result::readItemsets, Runnable::run)
+          .join();
     }
 
     /** Accounts only for the {@code rowCount} rows that remain to be sent. */

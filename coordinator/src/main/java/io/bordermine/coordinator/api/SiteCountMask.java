@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.core.CountInterval;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

@@ -54,7 +54,7 @@ record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
         .sum();
   }
 
-  private static long countLatestBaskets(EngineStatus.SiteStatus site, Cut published) {
+  static long countLatestBaskets(EngineStatus.SiteStatus site, Cut published) {
     return SitePosition.max(site.latest(), published.getPosition(site.site())).getBasketCount();
   }
 

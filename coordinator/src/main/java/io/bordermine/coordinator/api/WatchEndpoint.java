@@ -5,7 +5,9 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetDifference;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.runtime.Cancellable;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,15 +29,24 @@ record WatchEndpoint(ApiServices services) {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
 
   void handleWatch(Context context) throws IOException, InterruptedException, ExecutionException {
-    var request =
-        WatchRequest.readParameters(RequestParameters.readBody(context), services.catalog().get());
-    services.results().checkCapacity(request.view());
+    RequestParameters parameters = RequestParameters.readBody(context);
+    ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
+    var request = WatchRequest.readParameters(parameters, scope.catalog());
+    services.results().checkCapacity(scope.createView(request.filter(), ResultView.NO_TOP_K));
     JsonLineStream stream = new JsonLineStream(context, HEARTBEAT_INTERVAL);
     try (var subscription = new Subscription(context, request, stream)) {
-      services
-          .disclosure()
-          .checkRequest(context, request.threshold(), QueryParameters.DEFAULT_TIMEOUT, stream);
-      subscription.streamChanges();
+      while (true) {
+        services
+            .disclosure()
+            .checkRequest(
+                context,
+                request.threshold(),
+                scope.engineScope(),
+                QueryParameters.DEFAULT_TIMEOUT,
+                stream);
+        subscription.streamChanges(scope);
+        scope = services.scopes().resolveScope(ClientConnection.of(context), scope.request());
+      }
     } catch (RuntimeException e) {
       stream.writeError(ErrorResponses.toPublicError(e));
     }
@@ -73,17 +85,19 @@ record WatchEndpoint(ApiServices services) {
       return token + "/" + disclosure.minDisclosedCount();
     }
 
-    void streamChanges() {
+    /** Returns when the catalog or the site group of {@code scope} changes. */
+    void streamChanges(ResolvedScope scope) {
       AnswerQueue answers = new AnswerQueue();
       Cancellable watch =
           services
               .engine()
               .watchThreshold(
-                  request.threshold(), request.allowLag(), QueryEngine.Scope.ALL, answers);
+                  request.threshold(), request.allowLag(), scope.engineScope(), answers);
+      BooleanSupplier isOutdated = () -> services.scopes().isOutdated(scope);
       try {
-        while (true) {
+        while (!isOutdated.getAsBoolean()) {
           try (var session = services.workspace().openSession(connection)) {
-            prepareOutput(answers.awaitAnswer(stream), session).run();
+            prepareOutput(answers.awaitAnswer(stream, isOutdated), scope, session).run();
           }
         }
       } finally {
@@ -92,12 +106,16 @@ record WatchEndpoint(ApiServices services) {
     }
 
     /** Returns the writes for {@code answer}. They may block, so they do not refer to it. */
-    private Runnable prepareOutput(Answer answer, ResultWorkspace.Session session) {
+    private Runnable prepareOutput(
+        @Nullable Answer answer, ResolvedScope scope, ResultWorkspace.Session session) {
+      if (answer == null) {
+        return () -> {};
+      }
       List<String> unreachableSites = answer.unreachableSites();
       if (!answer.isExact() && request.allowLag() != QueryEngine.AllowLag.UNREACHABLE) {
         return () -> stream.reportAwaitedSites(unreachableSites);
       }
-      Comparison comparison = compareAnswer(answer, session);
+      Comparison comparison = compareAnswer(answer, scope, session);
       ItemsetDifference difference = comparison.difference();
       if (difference == null
           && unreachableSites.equals(lastUnreachableSites)
@@ -118,7 +136,7 @@ record WatchEndpoint(ApiServices services) {
       lastExact = answer.isExact();
 
       line.put("resumeToken", resumeToken);
-      line.putAll(ReplyFields.describeAnswer(answer));
+      line.putAll(ReplyFields.describeAnswer(answer, scope));
       if (!lastExact) {
         line.put("unlistedUpperBound", disclosure.maskUpperBound(answer.unlistedUpperBound()));
       }
@@ -127,6 +145,7 @@ record WatchEndpoint(ApiServices services) {
               ? 0
               : difference.added().getRowCount() + difference.removed().getRowCount(),
           lastExact);
+      ItemCatalog nameCatalog = request.includeNames() ? scope.catalog() : null;
       Map<String, Iterable<ResultColumns>> tables =
           difference == null
               ? Map.of("added", List.of(), "removed", List.of())
@@ -134,22 +153,28 @@ record WatchEndpoint(ApiServices services) {
                   "added",
                   List.of(
                       ResultColumns.ofItemsets(
-                          difference.added(), answer.basketCount(), request.nameCatalog())),
+                          difference.added(), answer.basketCount(), nameCatalog)),
                   "removed",
-                  List.of(ResultColumns.ofItems(difference.removed(), request.nameCatalog())));
+                  List.of(ResultColumns.ofItems(difference.removed(), nameCatalog)));
       return () -> {
         stream.reportAwaitedSites(List.of());
         stream.writeLine(line, tables);
       };
     }
 
-    private Comparison compareAnswer(Answer answer, ResultWorkspace.Session session) {
+    private Comparison compareAnswer(
+        Answer answer, ResolvedScope scope, ResultWorkspace.Session session) {
       ResultRows previous = clientSet == null ? null : clientSet.getResult().rows();
       try (var lease =
           services
               .results()
               .addAnswer(
-                  null, answer, QueryEngine.Scope.ALL, request.view(), session.getExecutor())) {
+                  null,
+                  "{}",
+                  answer,
+                  scope.engineScope(),
+                  scope.createView(request.filter(), ResultView.NO_TOP_K),
+                  session.getExecutor())) {
         return session.analyzeResult(
             lease.getResult().applyDisclosure(disclosure),
             previous == null ? 0 : previous.getRowCount(),

@@ -1,11 +1,10 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
-import org.jspecify.annotations.Nullable;
+import io.bordermine.core.analysis.ItemsetFilter;
 
 /**
  * The body of {@code POST /v1/watch}.
@@ -14,16 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 record WatchRequest(
     Threshold threshold,
-    ResultView view,
+    ItemsetFilter filter,
     QueryEngine.AllowLag allowLag,
-    @Nullable ItemCatalog nameCatalog,
+    boolean includeNames,
     String resumeToken) {
 
   static WatchRequest readParameters(RequestParameters parameters, ItemCatalog catalog) {
     var threshold = QueryParameters.readThreshold(parameters);
-    var view =
-        new ResultView(
-            QueryParameters.readFilter(parameters, catalog), catalog, ResultView.NO_TOP_K);
+    var filter = QueryParameters.readFilter(parameters, catalog);
     var allowLag = parameters.getEnum("allowLag", QueryEngine.AllowLag.SLOW);
     boolean includeNames = parameters.getBoolean("names");
     String resumeToken = parameters.findText("resumeToken").orElse("");
@@ -32,7 +29,6 @@ record WatchRequest(
     Validation.checkArgument(
         resumeToken.matches("([0-9a-f]{32})?"),
         "resumeToken must be copied from a watch line, but is '" + resumeToken + "'");
-    return new WatchRequest(
-        threshold.orElseThrow(), view, allowLag, includeNames ? catalog : null, resumeToken);
+    return new WatchRequest(threshold.orElseThrow(), filter, allowLag, includeNames, resumeToken);
   }
 }

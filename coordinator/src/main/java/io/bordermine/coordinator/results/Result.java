@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.results;
 
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Validation;
@@ -18,21 +19,46 @@ import org.jspecify.annotations.Nullable;
  * @param rows all listed itemsets, of which the request asked for {@code view}
  * @param searchedLength longer itemsets are not in {@code rows}
  * @param subsetSource null unless {@code rows} has only the itemsets with certain items
+ * @param base null unless this is a comparison; then the same itemsets in the base scope
  */
 public record Result(
     ResultRows rows,
     long basketCount,
+    CountInterval basketCountBounds,
     long minCount,
     long unlistedUpperBound,
     int searchedLength,
     @Nullable SubsetSource subsetSource,
-    ResultView view) {
+    ResultView view,
+    @Nullable Result base) {
 
-  /** Where to count the subsets of the rows. Two lists take an eighth of the memory of a cut. */
-  public record SubsetSource(
-      List<String> sites, List<SitePosition> positions, QueryEngine.Scope scope) {
-    static SubsetSource of(Cut cut, QueryEngine.Scope scope) {
-      return new SubsetSource(
+  /** Returns a result that needs neither further subsets nor supersets. */
+  public static Result ofRows(
+      ResultRows rows, long basketCount, long minCount, ResultView view, @Nullable Result base) {
+    return new Result(
+        rows,
+        basketCount,
+        CountInterval.ofCount(basketCount),
+        minCount,
+        0,
+        Integer.MAX_VALUE,
+        null,
+        view,
+        base);
+  }
+
+  /** Where to count the subsets of the rows. */
+  public sealed interface SubsetSource {}
+
+  /** The subsets of a saved result, whose cut the sites may no longer have. */
+  public record StoredSubsets(ResultRows rows) implements SubsetSource {}
+
+  /** The sites at a cut. Two lists take an eighth of the memory of a {@link Cut}. */
+  public record SiteSubsets(
+      List<String> sites, List<SitePosition> positions, QueryEngine.Scope scope)
+      implements SubsetSource {
+    static SiteSubsets of(Cut cut, QueryEngine.Scope scope) {
+      return new SiteSubsets(
           List.copyOf(cut.positions().keySet()), List.copyOf(cut.positions().values()), scope);
     }
 
@@ -62,24 +88,40 @@ public record Result(
     return new Result(
         rows.maskBounds(disclosure),
         basketCount,
+        basketCountBounds,
         minCount,
         disclosure.maskUpperBound(unlistedUpperBound),
         searchedLength,
         subsetSource,
-        view);
+        view,
+        base == null ? null : base.applyDisclosure(disclosure));
   }
 
   public Result withView(ResultView newView) {
     return new Result(
-        rows, basketCount, minCount, unlistedUpperBound, searchedLength, subsetSource, newView);
+        rows,
+        basketCount,
+        basketCountBounds,
+        minCount,
+        unlistedUpperBound,
+        searchedLength,
+        subsetSource,
+        newView,
+        base);
   }
 
   /** Reads all listed itemsets onto the heap. */
   public FrequentItemsets readItemsets() {
+    // A superset disproves maximality only if it is frequent at the highest basket count too.
+    long maxBaskets = basketCountBounds.upperBound();
+    long highestMinCount =
+        maxBaskets <= basketCount
+            ? minCount
+            : (long) Math.ceil((double) minCount * maxBaskets / Math.max(1, basketCount));
     return new FrequentItemsets(
         rows.readTable(),
-        basketCount,
-        minCount,
+        basketCountBounds,
+        highestMinCount,
         unlistedUpperBound,
         rows.exact() && subsetSource == null);
   }

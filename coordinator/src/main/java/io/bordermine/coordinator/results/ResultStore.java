@@ -13,6 +13,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +49,14 @@ public final class ResultStore implements AutoCloseable {
 
   private static final class Entry {
     final Result result;
+    final String description;
     final List<BlockStorage> storages;
     final Duration retention;
     int leaseCount;
     long lastUseNanos;
 
-    Entry(Result result, List<BlockStorage> storages, Duration retention) {
+    Entry(Result result, String description, List<BlockStorage> storages, Duration retention) {
+      this.description = description;
       this.result = result;
       this.storages = storages;
       this.retention = retention;
@@ -98,6 +102,11 @@ public final class ResultStore implements AutoCloseable {
       return entry.result;
     }
 
+    /** Returns the JSON object that says which question and cut the result answers. */
+    public String getDescription() {
+      return entry.description;
+    }
+
     @Override
     public void close() {
       synchronized (ResultStore.this) {
@@ -114,6 +123,7 @@ public final class ResultStore implements AutoCloseable {
    */
   public Lease addAnswer(
       @Nullable String id,
+      String description,
       Answer answer,
       QueryEngine.Scope scope,
       ResultView view,
@@ -143,16 +153,20 @@ public final class ResultStore implements AutoCloseable {
           new Result(
               rows,
               answer.basketCount(),
+              answer.getBasketCountBounds(scope),
               answer.minCount(),
               answer.unlistedUpperBound(),
               answer.restriction().maxLength(),
               answer.restriction().include().isEmpty()
                   ? null
-                  : Result.SubsetSource.of(answer.cut(), scope),
-              view);
+                  : Result.SiteSubsets.of(answer.cut(), scope),
+              view,
+              null);
       return id == null
-          ? addEntry(UUID.randomUUID().toString(), new Entry(result, storages, TEMPORARY_RETENTION))
-          : addEntry(id, new Entry(result, storages, retention));
+          ? addEntry(
+              UUID.randomUUID().toString(),
+              new Entry(result, description, storages, TEMPORARY_RETENTION))
+          : addEntry(id, new Entry(result, description, storages, retention));
     } finally {
       addReferences(storages, -1);
     }
@@ -162,26 +176,48 @@ public final class ResultStore implements AutoCloseable {
    * Stores the itemsets of {@code table}, unless {@code id} exists, which must have the same ones.
    */
   public Lease addItemsets(String id, ItemsetTable table, Executor executor) {
+    return addResult(
+        id,
+        "{}",
+        executor,
+        writer ->
+            Result.ofRows(
+                writer.storeTables(table.itemNames(), List.of(table), true),
+                0,
+                0,
+                ResultView.ALL,
+                null));
+  }
+
+  /** Stores the rows of a new result. */
+  public interface RowWriter {
+    /** Unless {@code exact}, the rows are read with their bounds. */
+    ResultRows storeTables(String[] itemNames, Iterable<ItemsetTable> tables, boolean exact);
+  }
+
+  /** Stores the result that {@code builder} creates, unless {@code id} exists. */
+  public Lease addResult(
+      String id, String description, Executor executor, Function<RowWriter, Result> builder) {
     Lease existing = findResult(id);
     if (existing != null) {
       return existing;
     }
     List<BlockStorage> storages = List.of(createStorage());
     try {
-      List<RowBlock> blocks =
-          RowBlock.storeRows(
-              table.getRowCount(),
-              (from, to) -> Tables.sliceRows(table, from, to),
-              storages.getFirst(),
-              executor);
-      var rows =
-          new ResultRows(table.itemNames(), blocks, true, Widening.NONE, Disclosure.UNRESTRICTED);
-      return addEntry(
-          id,
-          new Entry(
-              new Result(rows, 0, 0, 0, Integer.MAX_VALUE, null, ResultView.ALL),
-              storages,
-              retention));
+      Result result =
+          builder.apply((itemNames, tables, exact) -> {
+            List<RowBlock> blocks = new ArrayList<>();
+            for (ItemsetTable table : tables) {
+              blocks.addAll(
+                  RowBlock.storeRows(
+                      table.getRowCount(),
+                      (from, to) -> Tables.sliceRows(table, from, to),
+                      storages.getFirst(),
+                      executor));
+            }
+            return new ResultRows(itemNames, blocks, exact, Widening.NONE, Disclosure.UNRESTRICTED);
+          });
+      return addEntry(id, new Entry(result, description, storages, retention));
     } finally {
       addReferences(storages, -1);
     }
@@ -265,7 +301,7 @@ public final class ResultStore implements AutoCloseable {
       return new Lease(existing);
     }
     addReferences(entry.storages, 1);
-    residentBytes.addAndGet(RESULT_OVERHEAD_BYTES);
+    residentBytes.addAndGet(RESULT_OVERHEAD_BYTES + entry.description.length());
     viewBytes += entry.result.view().estimateByteCount();
     return new Lease(entry);
   }
@@ -278,7 +314,7 @@ public final class ResultStore implements AutoCloseable {
       if (entry.leaseCount == 0 && nowNanos - entry.lastUseNanos > entry.retention.toNanos()) {
         entries.remove();
         addReferences(entry.storages, -1);
-        residentBytes.addAndGet(-RESULT_OVERHEAD_BYTES);
+        residentBytes.addAndGet(-RESULT_OVERHEAD_BYTES - entry.description.length());
         viewBytes -= entry.result.view().estimateByteCount();
       }
     }

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
-import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.state.InMemoryDocumentStore;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
@@ -55,7 +55,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The query API on a real socket, in front of an engine that the test controls. */
-final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
+final class ApiFixture implements QueryEngine, AutoCloseable {
   private static final LeaderRouter SOLE_LEADER =
       new LeaderRouter("leader", Map.of(), () -> Optional.of("leader"));
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -79,7 +79,6 @@ final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
   /** The role of the following requests to a secured server. */
   volatile Token.Role role = Token.Role.ANALYST;
 
-  private volatile byte[] catalog = {};
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final QueryApi api;
   private final HttpServer server;
@@ -100,7 +99,7 @@ final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
       LeaderRouter router,
       @Nullable Credentials credentials)
       throws IOException {
-    api = new QueryApi(this, this, router, directory, limits, metrics);
+    api = new QueryApi(this, new InMemoryDocumentStore(), router, directory, limits, metrics);
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     server =
         new HttpServer(
@@ -279,17 +278,6 @@ final class ApiFixture implements QueryEngine, CatalogStore, AutoCloseable {
             List.of(),
             List.of(),
             List.of(site)));
-  }
-
-  @Override
-  public byte[] getCatalog() {
-    return catalog;
-  }
-
-  @Override
-  public CompletableFuture<Void> saveCatalog(byte[] bytes) {
-    catalog = bytes;
-    return CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.core.CountInterval;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;

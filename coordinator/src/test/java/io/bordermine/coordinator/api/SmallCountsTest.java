@@ -18,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -96,6 +97,85 @@ class SmallCountsTest {
     assertEquals(403, api.sendGet(low).statusCode());
     assertEquals(403, api.sendGet(low + "/rules").statusCode());
     assertEquals(2, parseLines(api.sendGet(high)).size());
+  }
+
+  @Test
+  void deniesALowThresholdInADateRangeBeforeMining() throws Exception {
+    api.reportedBasketCount = 1000;
+    JsonNode reply = runQuery("{'minSupport': 0.1, 'scope': {'toDate': '2026-03-02'}}");
+    assertTrue(reply.at("/error/message").asString().contains("of 30 baskets"), reply.toString());
+    assertEquals(30, api.queries.getLast().threshold().getMinCount(BASKET_COUNT));
+  }
+
+  @Test
+  void masksTheOtherScopeOfAComparisonAlsoWhenSaved() throws Exception {
+    var base = new CountSnapshot(createPlan(1), new long[] {30, 9});
+    api.onSubmit =
+        listener ->
+            listener.onAnswer(
+                api.queries.size() == 1
+                    ? createExactAnswer(BASKET_COUNT)
+                    : createAnswer(ItemsetListing.ofExact(base, 5), BASKET_COUNT, false));
+    var counts =
+        Map.of(
+            "site-000", new QueryEngine.SiteCounts(new long[] {2}, new long[] {2}, BASKET_COUNT));
+    api.onCount =
+        _ ->
+            new QueryEngine.ItemsetCounts(
+                Cut.EMPTY, Membership.createInitial(counts.keySet()), counts, List.of(), List.of());
+    api.role = Token.Role.ADMINISTRATOR;
+    api.reportedBasketCount = BASKET_COUNT;
+    JsonNode comparison =
+        api.openStream("/v1/comparisons", "{'minCount': 5, 'scope': {'sites': ['site-000']}}")
+            .next();
+    assertEquals(2, comparison.at("/itemsets/1/baseCount").asInt());
+    JsonNode first =
+        api.openStream("/v1/results/" + comparison.get("resultId").asString(), "{'sort': 'ratio'}")
+            .next();
+    assertEquals(2.5, first.get("ratio").asDouble());
+    List<String> paths =
+        List.of(
+            "/v1/results/" + comparison.get("resultId").asString(),
+            saveResult("weeks", comparison));
+
+    api.role = Token.Role.ANALYST;
+    for (String path : paths) {
+      JsonNode row = parseLines(api.sendGet(path + "?sort=ratio")).getLast();
+      assertEquals(
+          List.of("0", "4", "1.25", "Infinity"),
+          Stream.of(
+                  "baseCountLowerBound",
+                  "baseCountUpperBound",
+                  "ratioLowerBound",
+                  "ratioUpperBound")
+              .map(name -> row.get(name).asString())
+              .toList());
+    }
+  }
+
+  @Test
+  void hidesASavedResultWithALowThreshold() throws Exception {
+    api.role = Token.Role.ADMINISTRATOR;
+    String path = saveResult("low", runQuery("{'minCount': 1}"));
+    saveResult("high", runQuery("{'minCount': 5}"));
+    api.role = Token.Role.ANALYST;
+    assertEquals(
+        List.of("high"),
+        parseLines(api.sendGet("/v1/saved-results")).getFirst().findValuesAsString("name"));
+    assertEquals(403, api.sendGet(path + "?metadata=true&limit=0").statusCode());
+    assertEquals(403, api.sendGet("/v1/saved-results/low").statusCode());
+    assertEquals(403, api.sendRequest("DELETE", "/v1/saved-results/low", "").statusCode());
+    assertEquals(
+        403,
+        api.sendRequest("PUT", "/v1/site-groups/north", "{'sites': ['site-000']}").statusCode());
+  }
+
+  /** Returns the path of the saved rows. */
+  private String saveResult(String name, JsonNode answer) throws Exception {
+    var reply =
+        api.sendRequest(
+            "PUT", "/v1/saved-results/" + name, "{'resultId': " + answer.get("resultId") + "}");
+    return "/v1/results/" + parseLines(reply).getFirst().get("resultId").asString();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -14,7 +15,7 @@ public final class FrequentItemsets {
   private static final int MIN_BLOCK_ROWS = 2048;
 
   private final ItemsetTable table;
-  private final long basketCount;
+  private final CountInterval basketCount;
   private final long minCount;
   private final long unlistedUpperBound;
   private final boolean hasAllSubsets;
@@ -24,7 +25,7 @@ public final class FrequentItemsets {
 
   /** An exact {@code table} must have every non-empty subset of each of its rows. */
   public FrequentItemsets(ItemsetTable table, long basketCount, long minCount) {
-    this(table, basketCount, minCount, basketCount, table.bounds() == null);
+    this(table, CountInterval.ofCount(basketCount), minCount, basketCount, table.bounds() == null);
   }
 
   /**
@@ -32,7 +33,7 @@ public final class FrequentItemsets {
    */
   public FrequentItemsets(
       ItemsetTable table,
-      long basketCount,
+      CountInterval basketCount,
       long minCount,
       long unlistedUpperBound,
       boolean hasAllSubsets) {
@@ -47,7 +48,12 @@ public final class FrequentItemsets {
     return table;
   }
 
+  /** Returns the highest possible basket count, which is the only one in an exact table. */
   public long getBasketCount() {
+    return basketCount.upperBound();
+  }
+
+  CountInterval getBasketCountBounds() {
     return basketCount;
   }
 
@@ -83,10 +89,13 @@ public final class FrequentItemsets {
     if (closure == null) {
       ItemsetTable closed =
           SubsetClosure.addMissingSubsets(
-              table, getSubsetRows(), Math.min(basketCount, unlistedUpperBound));
+              table,
+              getSubsetRows(),
+              Math.min(getBasketCount(), unlistedUpperBound),
+              table.getRowCount() / 4);
       closure = new FrequentItemsets(closed, basketCount, minCount, unlistedUpperBound, true);
       closure.subsetRows = closed.getRowCount() == table.getRowCount() ? subsetRows : null;
-      SubsetClosure.tightenBounds(closed, closure.getSubsetRows(), basketCount);
+      SubsetClosure.tightenBounds(closed, closure.getSubsetRows(), getBasketCount());
     }
     return closure;
   }

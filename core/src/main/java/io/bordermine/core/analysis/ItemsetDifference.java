@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 
@@ -17,23 +16,12 @@ import java.util.HexFormat;
  */
 public record ItemsetDifference(ItemsetTable added, ItemsetTable removed) {
   public static ItemsetDifference compareTables(ItemsetTable before, ItemsetTable after) {
-    // Both tables number their items in the same order, so a translated row stays sorted.
-    int[] translatedIds =
-        Arrays.stream(after.itemNames())
-            .mapToInt(
-                name -> Arrays.binarySearch(before.itemNames(), name, ItemsetTable.ITEM_ORDER))
-            .toArray();
-    RowIndex index = new RowIndex(before);
+    int[] rowsBefore = RowIndex.findRows(after, before);
     BitSet commonBefore = new BitSet();
     BitSet commonAfter = new BitSet();
-    int[] itemset = new int[translatedIds.length];
+
     for (int row = 0; row < after.getRowCount(); row++) {
-      int start = after.offsets()[row];
-      int length = after.offsets()[row + 1] - start;
-      for (int position = 0; position < length; position++) {
-        itemset[position] = translatedIds[after.items()[start + position]];
-      }
-      int rowBefore = index.findRow(itemset, length);
+      int rowBefore = rowsBefore[row];
       if (rowBefore != RowIndex.ABSENT) {
         commonBefore.set(rowBefore);
         commonAfter.set(row);

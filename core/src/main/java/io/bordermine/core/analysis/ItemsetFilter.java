@@ -54,6 +54,10 @@ public record ItemsetFilter(
         && search.isEmpty();
   }
 
+  public boolean needsCatalog() {
+    return !includeCategories.isEmpty() || !excludeCategories.isEmpty() || !search.isEmpty();
+  }
+
   public static ItemsetFilter ofKind(ItemsetKind kind) {
     return new ItemsetFilter(
         kind, 1, Integer.MAX_VALUE, List.of(), List.of(), List.of(), List.of(), "");

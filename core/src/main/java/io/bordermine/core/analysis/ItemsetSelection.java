@@ -6,14 +6,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable list of rows of {@link FrequentItemsets}. */
 public final class ItemsetSelection {
+  /** Three required items, each of which a subset may lack. */
+  private static final int SUBSETS_PER_ROW = 7;
+
   private final FrequentItemsets source;
   private final ItemsetTable table;
 
@@ -93,7 +94,7 @@ public final class ItemsetSelection {
     return new ItemsetSelection(source, copyRows(start, Math.min(limit, getRowCount() - start)));
   }
 
-  private int[] copyRows(int start, int length) {
+  int[] copyRows(int start, int length) {
     int[] copy = new int[length];
     Arrays.setAll(copy, index -> getRow(start + index));
     return copy;
@@ -123,15 +124,17 @@ public final class ItemsetSelection {
    *
    * @param counter bounds the counts of the subsets that are not selected
    */
-  public ItemsetSelection countSubsets(Function<List<List<String>>, ItemsetTable.Bounds> counter) {
+  public ItemsetSelection countSubsets(CountSource counter) {
     int rowCount = getRowCount();
     long basketCount = source.getBasketCount();
     var selected =
-        new FrequentItemsets(toTable(), basketCount, source.getMinCount(), basketCount, false);
+        new FrequentItemsets(
+            toTable(), source.getBasketCountBounds(), source.getMinCount(), basketCount, false);
     ItemsetTable closed =
-        SubsetClosure.addMissingSubsets(selected.getTable(), selected.getSubsetRows(), basketCount);
+        SubsetClosure.addMissingSubsets(
+            selected.getTable(), selected.getSubsetRows(), basketCount, SUBSETS_PER_ROW * rowCount);
     ItemsetTable.Bounds added =
-        counter.apply(
+        counter.countItemsets(
             IntStream.range(rowCount, closed.getRowCount()).mapToObj(closed::getItems).toList());
     System.arraycopy(added.lower(), 0, closed.counts(), rowCount, added.lower().length);
     System.arraycopy(
@@ -143,7 +146,12 @@ public final class ItemsetSelection {
           new ItemsetTable(
               closed.itemNames(), closed.offsets(), closed.items(), closed.counts(), null);
     }
-    return new FrequentItemsets(closed, basketCount, source.getMinCount())
+    return new FrequentItemsets(
+            closed,
+            source.getBasketCountBounds(),
+            source.getMinCount(),
+            basketCount,
+            closed.bounds() == null)
         .selectAll()
         .getPage(0, rowCount);
   }

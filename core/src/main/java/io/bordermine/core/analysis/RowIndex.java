@@ -2,6 +2,7 @@ package io.bordermine.core.analysis;
 
 import io.bordermine.core.ItemsetTable;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 
 /** An open-addressing hash table from an itemset to its row, with no object per row. */
 final class RowIndex {
@@ -41,6 +42,35 @@ final class RowIndex {
       slot = (slot + 1) & (slots.length - 1);
     }
     slots[slot] = (hash & 0xFFFFFFFF00000000L) | (row + 1L);
+  }
+
+  /** Returns, for each row of {@code itemsets}, its row in {@code table} or {@link #ABSENT}. */
+  static int[] findRows(ItemsetTable itemsets, ItemsetTable table) {
+    int[] ids = translateItems(itemsets, table.itemNames());
+    int[] starts = itemsets.offsets();
+    RowIndex index = new RowIndex(table);
+    int[] rows = new int[itemsets.getRowCount()];
+    int[] itemset = new int[itemsets.itemNames().length];
+    for (int row = 0; row < rows.length; row++) {
+      int length = starts[row + 1] - starts[row];
+      System.arraycopy(ids, starts[row], itemset, 0, length);
+      rows[row] = index.findRow(itemset, length);
+    }
+    return rows;
+  }
+
+  /**
+   * Returns the table's {@code items} as indexes into {@code itemNames}, negative where absent. All
+   * tables number their items in the same order, so each row stays sorted.
+   */
+  static int[] translateItems(ItemsetTable table, String[] itemNames) {
+    int[] ids =
+        Arrays.stream(table.itemNames())
+            .mapToInt(name -> Arrays.binarySearch(itemNames, name, ItemsetTable.ITEM_ORDER))
+            .toArray();
+    return Arrays.stream(table.items(), 0, table.offsets()[table.getRowCount()])
+        .map(item -> ids[item])
+        .toArray();
   }
 
   /** Returns the row of the first {@code length} ids of {@code itemset}, or {@link #ABSENT}. */

@@ -71,7 +71,7 @@ final class RuleCollector {
         selectRows(source, Rule::antecedentRow).toTable(),
         selectRows(source, Rule::consequentRow).toTable(),
         selectRows(source, Rule::itemsetRow).toTable().getIntervals(),
-        source.getBasketCount());
+        source.getBasketCountBounds());
   }
 
   private ItemsetSelection selectRows(FrequentItemsets source, ToIntFunction<Rule> getRow) {

@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -29,9 +30,10 @@ public final class RuleGenerator {
   private final ItemsetTable table;
   private final long[] lower;
   private final long[] upper;
-  private final long basketCount;
+  private final CountInterval basketCount;
   private final int[] subsetRows;
   private final Minimum[] minimums;
+  private final double roundedMaxLift;
   private final BitSet antecedentItems;
   private final BitSet consequentItems;
   private final RuleCollector collector;
@@ -47,13 +49,15 @@ public final class RuleGenerator {
     table = source.getTable();
     lower = table.getIntervals().lower();
     upper = table.getIntervals().upper();
-    basketCount = source.getBasketCount();
+    basketCount = source.getBasketCountBounds();
     subsetRows = source.getSubsetRows();
     minimums =
         query.minimums().entrySet().stream()
             .map(entry ->
                 new Minimum(entry.getKey(), entry.getValue(), entry.getValue().doubleValue()))
             .toArray(Minimum[]::new);
+    roundedMaxLift =
+        query.maxLift() == null ? Double.POSITIVE_INFINITY : query.maxLift().doubleValue();
     antecedentItems = findItemIds(query.antecedent());
     consequentItems = findItemIds(query.consequent());
     collector = new RuleCollector(query.offset(), query.limit());
@@ -129,22 +133,19 @@ public final class RuleGenerator {
     if (++stepCount % STEPS_PER_PROGRESS_CALL == 0) {
       onProgress.accept(collector.getRuleCount());
     }
-    double value =
-        query
-            .sort()
-            .computeLowerBound(
-                lower[row],
-                upper[antecedentRow],
-                lower[consequentRow],
-                upper[consequentRow],
-                basketCount);
-    double key = Double.isNaN(value) ? Double.NEGATIVE_INFINITY : value;
+    // A partial split has no upper bound on the negated measure of an ascending order.
+    double key =
+        query.order() == SortOrder.ASC && sharedLength > 0
+            ? Double.MAX_VALUE
+            : computeSortKey(row, antecedentRow, consequentRow);
     if (collector.isRejected(key)
         || !meetsMinimums(upper[row], lower[antecedentRow], lower[consequentRow])) {
       return;
     }
     if (sharedLength == 0) {
-      collector.addRule(key, row, antecedentRow, consequentRow);
+      if (meetsMaxLift(lower[row], upper[antecedentRow], upper[consequentRow])) {
+        collector.addRule(key, row, antecedentRow, consequentRow);
+      }
       return;
     }
     if (antecedentMask == consequentMask) {
@@ -166,6 +167,37 @@ public final class RuleGenerator {
     }
   }
 
+  private double computeSortKey(int row, int antecedentRow, int consequentRow) {
+    RuleMeasure sort = query.sort();
+    double value =
+        query.order() == SortOrder.DESC
+            ? sort.computeLowerBound(
+                lower[row],
+                upper[antecedentRow],
+                lower[consequentRow],
+                upper[consequentRow],
+                basketCount)
+            : -sort.computeUpperBound(
+                upper[row], lower[antecedentRow], lower[consequentRow], basketCount);
+    return Double.isNaN(value) ? Double.NEGATIVE_INFINITY : value;
+  }
+
+  private boolean meetsMaxLift(long count, long antecedent, long consequent) {
+    BigDecimal maxLift = query.maxLift();
+    if (maxLift == null) {
+      return true;
+    }
+    double lift =
+        RuleMeasure.LIFT.computeLowerBound(count, antecedent, consequent, consequent, basketCount);
+    boolean needsExactComparison =
+        lift > 0 && Math.abs(lift - roundedMaxLift) <= RELATIVE_TOLERANCE * lift;
+    return needsExactComparison
+        ? RuleMeasure.LIFT.compareExactly(
+                maxLift, count, antecedent, consequent, Math.max(1, basketCount.lowerBound()))
+            <= 0
+        : lift <= roundedMaxLift;
+  }
+
   /** Assigning first the items whose removal raises a count most tightens the bound soonest. */
   private void sortPositions(int row) {
     for (int position = 0; position < getLength(row); position++) {
@@ -184,17 +216,19 @@ public final class RuleGenerator {
       double value = measure.computeUpperBound(count, antecedent, consequent, basketCount);
       boolean needsExactComparison =
           Double.isFinite(value)
+              && basketCount.getWidth() == 0
               && antecedent > 0
               && consequent > 0
               && Math.abs(value - minimum.rounded()) <= RELATIVE_TOLERANCE * Math.abs(value);
       boolean met =
           needsExactComparison
-              ? measure.isAtLeast(
-                  minimum.exact(),
-                  measure.selectBestCount(count, antecedent, consequent),
-                  antecedent,
-                  consequent,
-                  basketCount)
+              ? measure.compareExactly(
+                      minimum.exact(),
+                      measure.selectBestCount(count, antecedent, consequent),
+                      antecedent,
+                      consequent,
+                      basketCount.upperBound())
+                  >= 0
               : value + RELATIVE_TOLERANCE * Math.abs(value) >= minimum.rounded();
       if (!met) {
         return false;

@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.CountInterval;
 import java.math.BigDecimal;
 
 /**
@@ -36,7 +37,25 @@ public enum RuleMeasure {
   }
 
   /** Returns the highest value that the bounds permit, which is the value if they are exact. */
-  double computeUpperBound(long maxCount, long minAntecedent, long minConsequent, long baskets) {
+  double computeUpperBound(
+      long maxCount, long minAntecedent, long minConsequent, CountInterval baskets) {
+    long highest = baskets.upperBound();
+    if (baskets.getWidth() == 0 || (this != SUPPORT && this != LEVERAGE)) {
+      return computeUpperBound(maxCount, minAntecedent, minConsequent, highest);
+    }
+    // Leverage rises with the basket count up to this peak, and falls after it.
+    double peak =
+        this == SUPPORT
+            ? maxCount
+            : 2.0 * minAntecedent * minConsequent / Math.max(Double.MIN_VALUE, (double) maxCount);
+    long below = Math.clamp((long) peak, Math.max(1, baskets.lowerBound()), highest);
+    return Math.max(
+        computeUpperBound(maxCount, minAntecedent, minConsequent, below),
+        computeUpperBound(maxCount, minAntecedent, minConsequent, Math.min(highest, below + 1)));
+  }
+
+  private double computeUpperBound(
+      long maxCount, long minAntecedent, long minConsequent, long baskets) {
     // A measure is defined only if the sides that it divides by occur.
     long antecedent = Math.max(1, minAntecedent);
     long consequent = this == LIFT ? Math.max(1, minConsequent) : minConsequent;
@@ -58,18 +77,32 @@ public enum RuleMeasure {
 
   /** Returns the lowest value that the bounds permit, which is the value if they are exact. */
   double computeLowerBound(
-      long minCount, long maxAntecedent, long minConsequent, long maxConsequent, long baskets) {
-    if (this == CONVICTION && minConsequent == baskets) {
+      long minCount,
+      long maxAntecedent,
+      long minConsequent,
+      long maxConsequent,
+      CountInterval baskets) {
+    long highest = baskets.upperBound();
+    if (this == CONVICTION && minConsequent == highest) {
       return Double.NaN;
     }
+    double value = computeLowerBound(minCount, maxAntecedent, maxConsequent, highest);
+    if (baskets.getWidth() == 0) {
+      return value;
+    }
+    long lowest = Math.max(baskets.lowerBound(), this == CONVICTION ? maxConsequent : 1);
+    return Math.min(value, computeLowerBound(minCount, maxAntecedent, maxConsequent, lowest));
+  }
+
+  private double computeLowerBound(
+      long minCount, long maxAntecedent, long maxConsequent, long baskets) {
     long antecedent = this == CONVICTION ? Math.max(1, maxAntecedent) : maxAntecedent;
     double value = computeValue(minCount, antecedent, maxConsequent, baskets);
     return Double.isNaN(value) ? 0 : value;
   }
 
-  /** Compares a finite measure with {@code minimum} in exact arithmetic. */
-  boolean isAtLeast(
-      BigDecimal minimum, long count, long antecedent, long consequent, long baskets) {
+  /** Compares a finite measure with {@code limit} in exact arithmetic. */
+  int compareExactly(BigDecimal limit, long count, long antecedent, long consequent, long baskets) {
     BigDecimal numerator =
         switch (this) {
           case SUPPORT, CONFIDENCE, LIFT -> multiplyCounts(count, baskets);
@@ -84,7 +117,7 @@ public enum RuleMeasure {
           case LIFT -> multiplyCounts(antecedent, consequent);
           case CONVICTION -> multiplyCounts(baskets, antecedent - count);
         };
-    return numerator.compareTo(minimum.multiply(denominator)) >= 0;
+    return numerator.compareTo(limit.multiply(denominator));
   }
 
   private static BigDecimal multiplyCounts(long first, long second) {

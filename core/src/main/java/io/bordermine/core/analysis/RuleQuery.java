@@ -4,23 +4,26 @@ import io.bordermine.core.Validation;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A filtered, sorted page of association rules.
  *
  * @param minimums inclusive lower limits, which an interval meets with its upper bound
+ * @param maxLift an inclusive upper limit, which an interval meets with its lower bound
  * @param antecedent items that the antecedent must contain
  * @param consequent items that the consequent must contain
- * @param sort rules are ordered by this measure, then by count, both descending; intervals by their
- *     lower bound
+ * @param sort rules are ordered by this measure, then by descending count
  */
 public record RuleQuery(
     Map<RuleMeasure, BigDecimal> minimums,
+    @Nullable BigDecimal maxLift,
     List<String> antecedent,
     List<String> consequent,
     int maxAntecedentLength,
     int maxConsequentLength,
     RuleMeasure sort,
+    SortOrder order,
     int offset,
     int limit) {
   public RuleQuery {

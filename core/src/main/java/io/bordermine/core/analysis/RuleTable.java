@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 
 /**
@@ -11,7 +12,7 @@ public record RuleTable(
     ItemsetTable antecedents,
     ItemsetTable consequents,
     ItemsetTable.Bounds counts,
-    long basketCount) {
+    CountInterval basketCount) {
 
   public int getRowCount() {
     return antecedents.getRowCount();

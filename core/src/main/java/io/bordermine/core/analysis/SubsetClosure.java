@@ -19,7 +19,7 @@ final class SubsetClosure {
 
   /** Returns a table with its own bounds, which appends every missing subset of a row. */
   static ItemsetTable addMissingSubsets(
-      ItemsetTable table, int[] subsetRows, long unlistedUpperBound) {
+      ItemsetTable table, int[] subsetRows, long unlistedUpperBound, int addedRowLimit) {
     int rowCount = table.getRowCount();
     Set<IntArrayList> missing = new LinkedHashSet<>();
     RowIndex index = null;
@@ -32,7 +32,7 @@ final class SubsetClosure {
           collectSubsets(
               new IntArrayList(table.items(), start, length),
               index,
-              Math.max(MIN_ADDED_ROW_LIMIT, rowCount / 4),
+              Math.max(MIN_ADDED_ROW_LIMIT, addedRowLimit),
               missing);
           break;
         }

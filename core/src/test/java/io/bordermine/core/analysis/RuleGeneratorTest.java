@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import java.math.BigDecimal;
@@ -54,12 +55,16 @@ class RuleGeneratorTest {
 
   @Property(tries = 500, seed = "1")
   void rulesEqualBruteForce(
-      @ForAll Random random, @ForAll RuleMeasure filtered, @ForAll RuleMeasure sort) {
+      @ForAll Random random,
+      @ForAll RuleMeasure filtered,
+      @ForAll RuleMeasure sort,
+      @ForAll SortOrder order) {
     RandomBaskets baskets = RandomBaskets.generate(random);
     ItemsetKind kind = random.nextInt(4) == 0 ? ItemsetKind.MAXIMAL : ItemsetKind.ALL;
     ItemsetSelection itemsets =
         baskets.mineItemsets(1).selectAll().filter(ItemsetFilter.ofKind(kind), ItemCatalog.EMPTY);
     int minimumTenths = random.nextBoolean() ? 0 : random.nextInt(11);
+    int maxLiftTenths = random.nextBoolean() ? 0 : 8 + random.nextInt(8);
     int inAntecedent = random.nextInt(4) == 0 ? 1 << random.nextInt(7) : 0;
     int inConsequent = random.nextInt(4) == 0 ? 1 << random.nextInt(7) : 0;
     int maxAntecedentLength = 1 + random.nextInt(8);
@@ -69,7 +74,9 @@ class RuleGeneratorTest {
       for (int left = (itemset - 1) & itemset; left > 0; left = (left - 1) & itemset) {
         Rule rule = new Rule(left, itemset ^ left);
         long[] fraction = rule.computeFraction(filtered, baskets);
+        long[] lift = rule.computeFraction(RuleMeasure.LIFT, baskets);
         if ((fraction[0] | fraction[1]) != 0
+            && (maxLiftTenths == 0 || 10 * lift[0] <= maxLiftTenths * lift[1])
             && 10 * fraction[0] >= minimumTenths * fraction[1]
             && (left & inAntecedent) == inAntecedent
             && (rule.consequent() & inConsequent) == inConsequent
@@ -85,11 +92,13 @@ class RuleGeneratorTest {
                 itemsets,
                 new RuleQuery(
                     Map.of(filtered, BigDecimal.valueOf(minimumTenths, 1)),
+                    maxLiftTenths == 0 ? null : BigDecimal.valueOf(maxLiftTenths, 1),
                     toItems(inAntecedent),
                     toItems(inConsequent),
                     maxAntecedentLength,
                     maxConsequentLength,
                     sort,
+                    order,
                     offset,
                     limit),
                 _ -> {});
@@ -105,7 +114,12 @@ class RuleGeneratorTest {
         assertEquals((double) fraction[0] / fraction[1], table.computeLowerBound(measure, row));
       }
       double key = table.computeLowerBound(sort, row);
-      assertTrue(row == 0 || Double.isNaN(key) || table.computeLowerBound(sort, row - 1) >= key);
+      double previous = table.computeLowerBound(sort, Math.max(0, row - 1));
+      assertTrue(
+          Double.isNaN(key)
+              || (order == SortOrder.DESC
+                  ? previous >= key
+                  : previous <= key || key == Double.POSITIVE_INFINITY));
     }
     assertEquals(rules.stream().skip(5).limit(20).toList(), toRules(generatePage.apply(5, 20)));
   }
@@ -118,7 +132,8 @@ class RuleGeneratorTest {
     var minimums = Map.of(measure, new BigDecimal(minimum));
     return RuleGenerator.generateRules(
         new FrequentItemsets(table, 4_500_000_000L, 1).selectAll(),
-        new RuleQuery(minimums, List.of(), List.of(), 1, 1, measure, 0, UNLIMITED),
+        new RuleQuery(
+            minimums, null, List.of(), List.of(), 1, 1, measure, SortOrder.DESC, 0, UNLIMITED),
         _ -> {});
   }
 
@@ -148,6 +163,7 @@ class RuleGeneratorTest {
             .max()
             .orElse(0);
     ItemsetTable listed = ItemsetSelection.gatherRows(all, rows);
+    int basketWidthLimit = random.nextBoolean() ? 1 : 40;
     int widthLimit = 1 + random.nextInt(5);
     var bounds =
         new ItemsetTable.Bounds(
@@ -160,7 +176,9 @@ class RuleGeneratorTest {
     return new FrequentItemsets(
         new ItemsetTable(
             listed.itemNames(), listed.offsets(), listed.items(), listed.counts(), bounds),
-        baskets.baskets().length,
+        new CountInterval(
+            Math.max(0, baskets.baskets().length - random.nextInt(basketWidthLimit)),
+            (long) baskets.baskets().length + random.nextInt(basketWidthLimit)),
         minCount,
         unlistedUpperBound,
         false);
@@ -181,7 +199,17 @@ class RuleGeneratorTest {
         (itemsets, limit) ->
             RuleGenerator.generateRules(
                 itemsets.filter(filter, ItemCatalog.EMPTY),
-                new RuleQuery(minimums, List.of(), List.of(), UNLIMITED, UNLIMITED, sort, 0, limit),
+                new RuleQuery(
+                    minimums,
+                    null,
+                    List.of(),
+                    List.of(),
+                    UNLIMITED,
+                    UNLIMITED,
+                    sort,
+                    SortOrder.DESC,
+                    0,
+                    limit),
                 _ -> {});
 
     RuleTable table = generateRules.apply(listed, UNLIMITED);
@@ -228,7 +256,9 @@ class RuleGeneratorTest {
             IntStream.range(0, 40).toArray(),
             new long[] {1},
             new ItemsetTable.Bounds(new long[] {0}, new long[] {2}));
-    var query = new RuleQuery(Map.of(), List.of(), List.of(), 1, 1, RuleMeasure.LIFT, 0, 1);
+    var query =
+        new RuleQuery(
+            Map.of(), null, List.of(), List.of(), 1, 1, RuleMeasure.LIFT, SortOrder.DESC, 0, 1);
     assertEquals(
         ErrorCode.RESULT_TOO_LARGE,
         assertThrows(

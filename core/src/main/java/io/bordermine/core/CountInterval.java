@@ -1,16 +1,16 @@
-package io.bordermine.coordinator.api;
+package io.bordermine.core;
 
 /** Inclusive bounds on a count, which are equal if it is known. */
-record CountInterval(long lowerBound, long upperBound) {
-  static CountInterval ofCount(long count) {
+public record CountInterval(long lowerBound, long upperBound) {
+  public static CountInterval ofCount(long count) {
     return new CountInterval(count, count);
   }
 
-  long getWidth() {
+  public long getWidth() {
     return upperBound - lowerBound;
   }
 
-  CountInterval add(CountInterval other) {
+  public CountInterval add(CountInterval other) {
     return new CountInterval(lowerBound + other.lowerBound, upperBound + other.upperBound);
   }
 }

@@ -1,0 +1,30 @@
+package io.bordermine.cli.client;
+
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Command;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import java.util.Map;
+import java.util.ArrayList;
+import tools.jackson.databind.JsonNode;
+import io.bordermine.client.BordermineClient;
+import java.util.stream.Collectors;
+
+/** The command {@code site-group}. */
+@Command(name = "site-group", sortOptions = false, description = "Lists, sets or deletes named groups of sites.")
+public final class SiteGroupCommand implements Runnable {
+  @Mixin private EntryOptions entry;
+
+  @Parameters(index = "1..*", split = "\\s*,\\s*", hideParamSyntax = true, paramLabel = "[SITE...]", description = "The group's new sites.")
+  private List<String> sites = new ArrayList<>();
+
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public void run() {
+    try (BordermineClient client = connection.createClient()) {
+      if (!sites.isEmpty()) { client.getSiteGroups().putEntry(entry.getNameForPut(), Map.of("sites", sites)); }
+      entry.printOrDelete(client.getSiteGroups(), group -> group.path("sites").valueStream().map(JsonNode::asString).collect(Collectors.joining(" ")));
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.ResultRows;
+import io.bordermine.coordinator.results.ResultView;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemsetComparison;
+import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.server.ErrorResponses;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Serves {@code POST /v1/comparisons}. It queries both scopes at once, and then counts each itemset
+ * that only one of them lists at the cut of the other.
+ */
+record ComparisonEndpoint(ApiServices services, String coordinatorId) {
+  void handleComparison(Context context)
+      throws IOException, InterruptedException, ExecutionException {
+    var execution = new Execution(context, ComparisonRequest.readBody(context, services.scopes()));
+    try {
+      execution.writeComparison(execution.storeComparison());
+    } catch (RuntimeException e) {
+      execution.stream.writeError(ErrorResponses.toPublicError(e));
+    }
+  }
+
+  private final class Execution {
+    private final long startNanos = System.nanoTime();
+    private final String resultId = ResultEndpoints.createResultId(coordinatorId);
+    private final Context context;
+    private final ClientConnection connection;
+    private final ComparisonRequest request;
+    private final ResultView view;
+    private final JsonLineStream stream;
+    private final Disclosure disclosure;
+
+    Execution(Context context, ComparisonRequest request) {
+      this.context = context;
+      this.request = request;
+      connection = ClientConnection.of(context);
+      view = request.scope().createView(request.filter(), ResultView.NO_TOP_K);
+      stream =
+          new JsonLineStream(
+              context, request.heartbeats() ? QueryEndpoint.HEARTBEAT_INTERVAL : null);
+      disclosure = services.disclosure().getDisclosure(context);
+    }
+
+    /** Returns the fields of both answers, without their snapshots. */
+    Map<String, Object> storeComparison() throws InterruptedException, ExecutionException {
+      services.results().checkCapacity(view);
+      for (ResolvedScope scope : List.of(request.scope(), request.baseScope())) {
+        services
+            .disclosure()
+            .checkRequest(
+                context, request.threshold(), scope.engineScope(), request.timeout(), stream);
+      }
+      AnswerQueue answers = new AnswerQueue();
+      AnswerQueue baseAnswers = new AnswerQueue();
+      Cancellable query =
+          services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
+      Cancellable baseQuery =
+          services.engine().submitQuery(request.toEngineQuery(request.baseScope()), baseAnswers);
+      try {
+        return joinAnswers(answers.awaitAnswer(stream), baseAnswers.awaitAnswer(stream));
+      } finally {
+        query.cancel();
+        baseQuery.cancel();
+      }
+    }
+
+    private Map<String, Object> joinAnswers(Answer answer, Answer base) {
+      Map<String, Object> fields = ReplyFields.describeAnswer(answer, request.scope());
+      fields.put("base", ReplyFields.describeAnswer(base, request.baseScope()));
+      try (var session = services.workspace().openSession(connection)) {
+        ItemsetSelection matches = selectMatches(answer, request.scope(), 0, session);
+        int rowCount = matches.getSource().getTable().getRowCount();
+        // The reservation also covers the first table, the union and its counts.
+        ItemsetSelection baseMatches =
+            selectMatches(
+                base, request.baseScope(), 2 * rowCount + base.listing().countRows(), session);
+        ItemsetTable itemsets =
+            ItemsetComparison.unionItemsets(matches.toTable(), baseMatches.toTable());
+        ItemsetTable table = fillCounts(itemsets, matches, answer, request.scope());
+        ItemsetTable baseTable = fillCounts(itemsets, baseMatches, base, request.baseScope());
+        ResultView allRows = request.scope().createView(ItemsetFilter.NONE, ResultView.NO_TOP_K);
+        services
+            .results()
+            .addResult(
+                resultId,
+                ResultDescription.encodeFields(true, request.selection(), fields),
+                session.getExecutor(),
+                writer -> {
+                  ResultRows rows = writer.storeTables(itemsets.itemNames(), List.of(table), false);
+                  ResultRows baseRows =
+                      writer.storeTables(itemsets.itemNames(), List.of(baseTable), false);
+                  return Result.ofRows(
+                      rows,
+                      answer.basketCount(),
+                      answer.minCount(),
+                      allRows,
+                      Result.ofRows(
+                          baseRows, base.basketCount(), base.minCount(), ResultView.ALL, null));
+                })
+            .close();
+      }
+      return fields;
+    }
+
+    private ItemsetSelection selectMatches(
+        Answer answer, ResolvedScope scope, int otherRowCount, ResultWorkspace.Session session) {
+      stream.keepAlive();
+      try (var lease =
+          services
+              .results()
+              .addAnswer(null, "{}", answer, scope.engineScope(), view, session.getExecutor())) {
+        return session.analyzeResult(
+            lease.getResult().applyDisclosure(disclosure), otherRowCount, matches -> matches);
+      }
+    }
+
+    private ItemsetTable fillCounts(
+        ItemsetTable itemsets, ItemsetSelection matches, Answer answer, ResolvedScope scope) {
+      var counter =
+          new CutCounter(
+              services.engine(),
+              connection,
+              stream::keepAlive,
+              request.allowLag(),
+              this::getRemainingTime);
+      return ItemsetComparison.fillCounts(
+          itemsets,
+          matches.getSource().getTable(),
+          unlisted -> counter.countItemsets(unlisted, scope.engineScope(), answer.cut()));
+    }
+
+    private Duration getRemainingTime() {
+      return Duration.ofMillis(
+          Math.max(1, request.timeout().minusNanos(System.nanoTime() - startNanos).toMillis()));
+    }
+
+    void writeComparison(Map<String, Object> fields) {
+      try (var lease = services.leaseNewResult(resultId);
+          var session = services.workspace().openSession(connection)) {
+        Result result = lease.getResult().applyDisclosure(disclosure);
+        ResultWorkspace.Page page = session.readPage(result, request.inlinePage());
+        Map<String, Object> line = ReplyFields.createLine("exact");
+        line.put("resultId", resultId);
+        line.putAll(fields);
+        line.putAll(ResultDescription.describeSize(result, page));
+        stream.writeLine(
+            line, Map.of("itemsets", request.inlinePage().toColumns(page, result.basketCount())));
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.server.ErrorResponses;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+
+/**
+ * Counts any number of itemsets at the cut of an earlier answer.
+ *
+ * @param onIdle runs while the sites count, and may throw to cancel
+ */
+record CutCounter(
+    QueryEngine engine,
+    ClientConnection connection,
+    Runnable onIdle,
+    QueryEngine.AllowLag allowLag,
+    Supplier<Duration> timeout) {
+  /** The engine returns a count for each site and itemset, which makes 24 MB. */
+  private static final int COUNTS_PER_REQUEST = 3_000_000;
+
+  private static final int MAX_ITEMSETS_PER_REQUEST = 50_000;
+
+  ItemsetTable.Bounds countItemsets(List<List<String>> itemsets, QueryEngine.Scope scope, Cut cut) {
+    int chunkSize =
+        Math.min(
+            MAX_ITEMSETS_PER_REQUEST, COUNTS_PER_REQUEST / Math.max(1, cut.positions().size()));
+    long[] lower = new long[itemsets.size()];
+    long[] upper = new long[itemsets.size()];
+    for (int start = 0; start < itemsets.size(); start += chunkSize) {
+      List<List<String>> chunk =
+          itemsets.subList(start, Math.min(itemsets.size(), start + chunkSize));
+      var request = new QueryEngine.CountRequest(chunk, allowLag, timeout.get(), scope, cut);
+      for (QueryEngine.SiteCounts site : fetchCounts(request).countsBySite().values()) {
+        for (int index = 0; index < chunk.size(); index++) {
+          lower[start + index] += site.lower()[index];
+          upper[start + index] += site.upper()[index];
+        }
+      }
+    }
+    return new ItemsetTable.Bounds(lower, upper);
+  }
+
+  private QueryEngine.ItemsetCounts fetchCounts(QueryEngine.CountRequest request) {
+    try {
+      return connection.awaitResult(engine.countItemsets(request), onIdle);
+    } catch (ExecutionException e) {
+      throw ErrorResponses.toPublicError(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new BordermineException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.results.ResultArchive;
+import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.results.ResultView;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Finds retained results, and loads saved ones from their documents on demand. */
+record SavedResults(DocumentStore store, ResultStore results) {
+  static final String DOCUMENT_PREFIX = "saved-results/";
+  static final int FORMAT_VERSION = 1;
+
+  /**
+   * No coordinator id has a dot. The document's version follows, so an id never changes its rows.
+   */
+  private static final String ID_PREFIX = "saved.";
+
+  /**
+   * The content of a document, whose attachment has the rows.
+   *
+   * @param sourceResultId identifies a repeated request
+   */
+  record StoredResult(int version, String sourceResultId, ObjectNode description) {}
+
+  static boolean isSavedId(String resultId) {
+    return resultId.startsWith(ID_PREFIX);
+  }
+
+  static StoredResult decodeDocument(DocumentStore.Document document) {
+    return Documents.decodeContent(
+        document, StoredResult.class, StoredResult::version, FORMAT_VERSION);
+  }
+
+  static ObjectNode describeDocument(DocumentStore.Document document) {
+    return JsonMapper.shared()
+        .createObjectNode()
+        .put("name", document.name().substring(DOCUMENT_PREFIX.length()))
+        .put("resultId", ID_PREFIX + document.version())
+        .setAll(decodeDocument(document).description());
+  }
+
+  static BordermineException createExpiredError(String resultId) {
+    return new BordermineException(
+        ErrorCode.RESULT_EXPIRED,
+        "result '%s' %s"
+            .formatted(
+                resultId,
+                isSavedId(resultId)
+                    ? "was deleted or replaced"
+                    : "has expired or its coordinator has stopped; repeat the query"));
+  }
+
+  /** Returns null if the result has expired, was deleted or never existed. */
+  ResultStore.@Nullable Lease findResult(String resultId, ClientConnection connection)
+      throws IOException, InterruptedException, ExecutionException {
+    if (!isSavedId(resultId)) {
+      // The sets of watches are in the same store, under ids without an underscore.
+      return resultId.contains("_") ? results.findResult(resultId) : null;
+    }
+    Optional<DocumentStore.Document> document =
+        store.listDocuments(DOCUMENT_PREFIX).stream()
+            .filter(saved -> resultId.equals(ID_PREFIX + saved.version()))
+            .findFirst();
+    if (document.isEmpty()) {
+      return null;
+    }
+    ResultStore.Lease loaded = results.findResult(resultId);
+    if (loaded != null) {
+      return loaded;
+    }
+    results.checkCapacity(ResultView.ALL);
+    try (var input =
+        new DataInputStream(
+            new BufferedInputStream(
+                connection.awaitResult(store.openAttachment(document.get()))))) {
+      return results.addResult(
+          resultId,
+          describeDocument(document.get()).toString(),
+          Runnable::run,
+          writer -> ResultArchive.decodeResult(input, writer));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.plan.PlanScope;
+import io.javalin.http.Context;
+import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+
+/** Translates the scopes of requests into those of the engine. */
+record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
+  ResolvedScope readScope(Context context, RequestParameters parameters, String name)
+      throws InterruptedException, ExecutionException {
+    return resolveScope(ClientConnection.of(context), ScopeRequest.readField(parameters, name));
+  }
+
+  ResolvedScope resolveScope(ClientConnection connection, ScopeRequest request)
+      throws InterruptedException, ExecutionException {
+    CatalogEndpoints.VersionedCatalog catalog = catalogs.getCatalog();
+    ItemCatalog.Level level =
+        request.level() == null ? null : catalog.items().getLevel(request.level());
+    List<String> namedSites = Objects.requireNonNullElse(request.sites(), List.of());
+    Set<String> sites = new HashSet<>(namedSites);
+    Optional<SiteGroupEndpoints.SiteGroup> group = findGroup(request);
+    if (request.siteGroup() != null) {
+      sites = new HashSet<>(group.orElseThrow(() -> createGroupError(request)).sites());
+      sites.retainAll(groups.fetchMembers(connection, namedSites));
+      if (!namedSites.isEmpty()) {
+        sites.retainAll(Set.copyOf(namedSites));
+      }
+      // The engine would take an empty set for the whole chain.
+      Validation.checkArgument(
+          !sites.isEmpty(),
+          "the scope has no site, because no site of siteGroup '%s' is %s"
+              .formatted(
+                  request.siteGroup(), namedSites.isEmpty() ? "still a member" : "in sites"));
+    }
+    var baskets =
+        new PlanScope(
+            Objects.requireNonNullElse(request.fromDate(), LocalDate.MIN),
+            Objects.requireNonNullElse(request.toDate(), LocalDate.MAX),
+            level == null ? null : level.mapping(),
+            List.of());
+    return new ResolvedScope(
+        request,
+        new QueryEngine.Scope(Set.copyOf(sites), baskets),
+        level == null ? catalog.items() : level.values(),
+        catalog.version(),
+        group);
+  }
+
+  /** Returns whether the site group or the level of {@code scope} may have changed. */
+  boolean isOutdated(ResolvedScope scope) {
+    return (scope.request().level() != null
+            && catalogs.getCatalog().version() != scope.catalogVersion())
+        || !findGroup(scope.request()).equals(scope.group());
+  }
+
+  private Optional<SiteGroupEndpoints.SiteGroup> findGroup(ScopeRequest request) {
+    return Optional.ofNullable(request.siteGroup()).flatMap(groups::findGroup);
+  }
+
+  private BordermineException createGroupError(ScopeRequest request) {
+    List<String> names =
+        groups.listGroups().stream().map(SiteGroupEndpoints.SiteGroup::name).toList();
+    return Validation.createError(
+        "siteGroup is '%.100s', but %.1000s"
+            .formatted(
+                request.siteGroup(),
+                names.isEmpty() ? "there are no site groups" : "the site groups are " + names));
+  }
+}

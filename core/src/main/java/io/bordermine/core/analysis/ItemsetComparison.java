@@ -1,0 +1,154 @@
+package io.bordermine.core.analysis;
+
+import io.bordermine.core.ItemsetTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The counts of the same itemsets in two scopes. Both tables have the same rows, and bounds.
+ *
+ * @param hasIntervals whether any count is inexact, including in rows that a selection dropped
+ */
+public record ItemsetComparison(
+    ItemsetTable table,
+    long basketCount,
+    ItemsetTable baseTable,
+    long baseBasketCount,
+    boolean hasIntervals) {
+
+  public static ItemsetComparison ofTables(
+      ItemsetTable table, long basketCount, ItemsetTable baseTable, long baseBasketCount) {
+    return new ItemsetComparison(
+        table,
+        basketCount,
+        baseTable,
+        baseBasketCount,
+        Stream.of(table.getIntervals(), baseTable.getIntervals())
+            .anyMatch(bounds -> !Arrays.equals(bounds.lower(), bounds.upper())));
+  }
+
+  /**
+   * Returns the itemsets of {@code first}, then the further ones of {@code second}, with counts of
+   * 0.
+   */
+  public static ItemsetTable unionItemsets(ItemsetTable first, ItemsetTable second) {
+    ItemsetTable added = ItemsetDifference.compareTables(first, second).added();
+    String[] names =
+        Stream.of(first, added)
+            .flatMap(part -> Arrays.stream(part.itemNames()))
+            .distinct()
+            .sorted(ItemsetTable.ITEM_ORDER)
+            .toArray(String[]::new);
+    IntArrayList offsets = IntArrayList.of(0);
+    IntArrayList items = new IntArrayList();
+    for (ItemsetTable part : List.of(first, added)) {
+      for (int row = 1; row <= part.getRowCount(); row++) {
+        offsets.add(items.size() + part.offsets()[row]);
+      }
+      items.addElements(items.size(), RowIndex.translateItems(part, names));
+    }
+    return new ItemsetTable(
+        names, offsets.toIntArray(), items.toIntArray(), new long[offsets.size() - 1], null);
+  }
+
+  /**
+   * Returns {@code itemsets} with their counts in the exact table {@code known}, or else in {@code
+   * source}.
+   */
+  public static ItemsetTable fillCounts(
+      ItemsetTable itemsets, ItemsetTable known, CountSource source) {
+    int[] knownRows = RowIndex.findRows(itemsets, known);
+    ItemsetTable.Bounds counted =
+        source.countItemsets(
+            IntStream.range(0, knownRows.length)
+                .filter(row -> knownRows[row] == RowIndex.ABSENT)
+                .mapToObj(itemsets::getItems)
+                .toList());
+    long[] lower = new long[knownRows.length];
+    long[] upper = new long[knownRows.length];
+    int countedIndex = 0;
+    for (int row = 0; row < knownRows.length; row++) {
+      if (knownRows[row] == RowIndex.ABSENT) {
+        lower[row] = counted.lower()[countedIndex];
+        upper[row] = counted.upper()[countedIndex++];
+      } else {
+        lower[row] = known.counts()[knownRows[row]];
+        upper[row] = lower[row];
+      }
+    }
+    return new ItemsetTable(
+        itemsets.itemNames(),
+        itemsets.offsets(),
+        itemsets.items(),
+        lower,
+        new ItemsetTable.Bounds(lower, upper));
+  }
+
+  /** Takes a {@code selection} of the rows of {@code table}. */
+  public ItemsetComparison selectRows(ItemsetSelection selection) {
+    int[] rows = selection.copyRows(0, selection.getRowCount());
+    return new ItemsetComparison(
+        ItemsetSelection.gatherRows(table, rows),
+        basketCount,
+        ItemsetSelection.gatherRows(baseTable, rows),
+        baseBasketCount,
+        hasIntervals);
+  }
+
+  public Bound getLowerBound() {
+    return new Bound(this, false);
+  }
+
+  public Bound getUpperBound() {
+    return new Bound(this, true);
+  }
+
+  /**
+   * One end of the interval of each count and measure, which is its value if the counts are exact.
+   */
+  public record Bound(ItemsetComparison comparison, boolean upper) {
+    public long[] getCounts() {
+      return selectBound(comparison.table);
+    }
+
+    public long[] getBaseCounts() {
+      return selectBound(comparison.baseTable);
+    }
+
+    public double computeSupport(int row) {
+      return divideCount(getCounts()[row], comparison.basketCount);
+    }
+
+    public double computeBaseSupport(int row) {
+      return divideCount(getBaseCounts()[row], comparison.baseBasketCount);
+    }
+
+    public double computeChange(int row) {
+      return computeSupport(row) - getOpposite().computeBaseSupport(row);
+    }
+
+    public double computeRatio(int row) {
+      return computeSupport(row) / getOpposite().computeBaseSupport(row);
+    }
+
+    double computeAbsoluteChange(int row) {
+      return Math.max(0, Math.max(computeChange(row), -getOpposite().computeChange(row)));
+    }
+
+    private Bound getOpposite() {
+      return new Bound(comparison, !upper);
+    }
+
+    private long[] selectBound(ItemsetTable counts) {
+      return upper ? counts.getIntervals().upper() : counts.getIntervals().lower();
+    }
+
+    /** A masked upper bound can exceed the basket count. */
+    private static double divideCount(long count, long basketCount) {
+      return (double) Math.min(count, basketCount) / Math.max(1, basketCount);
+    }
+  }
+}
