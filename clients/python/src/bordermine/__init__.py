@@ -1,6 +1,6 @@
 """Client for a bordermine cluster. The entry point is :class:`Client`."""
 
-from bordermine.answer import Answer
+from bordermine.answer import Answer, ComparisonBase
 from bordermine.client import Client
 from bordermine.errors import (
     BordermineError,
@@ -9,19 +9,21 @@ from bordermine.errors import (
     ResultExpiredError,
     UnavailableError,
 )
-from bordermine.records import Change, Interval, ItemsetCounts, LogEntry, WriteReply
+from bordermine.records import Change, Interval, ItemsetCounts, LogEntry, Scope, WriteReply
 
 __all__ = [
     "Answer",
     "BordermineError",
     "Change",
     "Client",
+    "ComparisonBase",
     "Interval",
     "InvalidInputError",
     "ItemsetCounts",
     "LogEntry",
     "NoExactAnswerError",
     "ResultExpiredError",
+    "Scope",
     "UnavailableError",
     "WriteReply",
 ]

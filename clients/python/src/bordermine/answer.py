@@ -1,16 +1,22 @@
 """One answer of a query, and its itemsets and rules as data frames."""
 
 import gc
-import re
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from itertools import pairwise
-from typing import Any, Unpack
+from typing import Any, Unpack, cast
 
 import pandas as pd
 import pyarrow
 import pyarrow.parquet
 
-from bordermine.records import ResultOptions, RuleOptions, encode_options
+from bordermine.records import (
+    ResultOptions,
+    RuleOptions,
+    Scope,
+    decode_names,
+    encode_options,
+    to_snake_case,
+)
 from bordermine.transport import NodeGroup
 
 # The server is silent while it generates rules.
@@ -20,8 +26,21 @@ _COLUMN_NAMES = {"items": "itemsets", "antecedent": "antecedents", "consequent":
 
 
 @dataclass(frozen=True)
+class ComparisonBase:
+    """The base scope of a comparison."""
+
+    scope: Scope
+    basket_count: int
+    min_count: int
+    cut: dict[str, int] = field(repr=False)
+
+
+@dataclass(frozen=True)
 class Answer:
-    """An exact or approximate answer. Its result expires 60 seconds after its last use."""
+    """An exact or approximate answer, or a comparison.
+
+    Unless it was saved, its result expires 60 seconds after its last use.
+    """
 
     is_exact: bool
     is_converged: bool
@@ -34,16 +53,21 @@ class Answer:
     unreachable_sites: list[str]
     cut: dict[str, int] = field(repr=False)
     _coordinators: NodeGroup = field(repr=False, compare=False)
+    scope: Scope
+    catalog_version: int | None
+    base: ComparisonBase | None
 
     def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> pd.DataFrame:
-        """Download the itemsets, by descending count.
+        """Download the itemsets, by default by descending count.
 
         An exact answer has the columns ``support``, ``itemsets`` and ``count``, as
         ``mlxtend.frequent_patterns.association_rules`` expects. An approximate answer has
-        ``itemsets``, ``lower_bound``, ``upper_bound`` and ``estimate``.
+        ``itemsets``, ``lower_bound``, ``upper_bound`` and ``estimate``. A comparison has
+        ``itemsets``, ``base_count``, ``count``, ``base_support``, ``support``, ``change`` and
+        ``ratio``.
         """
         frame = self._fetch_frame(f"/v1/results/{self.result_id}", encode_options(options))
-        if self.is_exact:
+        if self.is_exact and self.base is None:
             frame.insert(0, "support", frame.pop("support"))
         return frame
 
@@ -57,20 +81,29 @@ class Answer:
 
     def _fetch_frame(self, path: str, parameters: dict[str, Any]) -> pd.DataFrame:
         body = self._coordinators.fetch_bytes(
-            "GET",
+            "POST",
             path,
-            params=parameters | {"format": "parquet"},
+            json=parameters | {"format": "parquet"},
             read_timeout=_READ_TIMEOUT_SECONDS,
         )
         table = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(body)).read()
         frame = pd.DataFrame(
             {_convert_name(name): _convert_column(table[name]) for name in table.column_names}
         )
-        frame.attrs.update(cut=self.cut, basket_count=self.basket_count, min_count=self.min_count)
+        frame.attrs.update(
+            cut=self.cut,
+            basket_count=self.basket_count,
+            min_count=self.min_count,
+            scope=self.scope,
+            catalog_version=self.catalog_version,
+        )
+        if self.base:
+            frame.attrs["base"] = asdict(self.base)
         return frame
 
 
 def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
+    base = line.get("base")
     return Answer(
         is_exact=line["status"] == "exact",
         is_converged=line.get("converged", False),
@@ -83,11 +116,20 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         unreachable_sites=line["unreachableSites"],
         cut=line["cut"],
         _coordinators=coordinators,
+        scope=_parse_scope(line),
+        catalog_version=line.get("catalogVersion"),
+        base=ComparisonBase(_parse_scope(base), base["basketCount"], base["minCount"], base["cut"])
+        if base
+        else None,
     )
 
 
+def _parse_scope(line: dict[str, Any]) -> Scope:
+    return cast(Scope, decode_names(line.get("scope", {})))
+
+
 def _convert_name(name: str) -> str:
-    return _COLUMN_NAMES.get(name) or re.sub("[A-Z]", r"_\g<0>", name).lower()
+    return _COLUMN_NAMES.get(name) or to_snake_case(name)
 
 
 def _convert_column(column: Any) -> Any:

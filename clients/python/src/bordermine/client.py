@@ -29,9 +29,11 @@ from bordermine.baskets import (
     select_purchases,
 )
 from bordermine.concurrency import run_sequences
+from bordermine.documents import DocumentClient
 from bordermine.errors import InvalidInputError, create_input_error
 from bordermine.records import (
     Change,
+    ComparisonOptions,
     CountOptions,
     ItemsetCounts,
     LogEntry,
@@ -52,7 +54,7 @@ _HEARTBEAT_TIMEOUT_SECONDS = 1.5
 _logger = logging.getLogger("bordermine")
 
 
-class Client:
+class Client(DocumentClient):
     """A blocking client that repeats failed requests and fails over between coordinators.
 
     Args:
@@ -206,7 +208,12 @@ class Client:
 
     def iter_answers(self, **options: Unpack[QueryOptions]) -> Generator[Answer, None, None]:
         """Yield improving approximate answers, then the exact one. Closing cancels the query."""
-        return self._stream_answers(encode_options(options))
+        return self._stream_answers("/v1/queries", encode_options(options))
+
+    def compare_scopes(self, **options: Unpack[ComparisonOptions]) -> Answer:
+        """Count each itemset that is frequent in ``scope`` or in ``base_scope`` in both."""
+        (answer,) = self._stream_answers("/v1/comparisons", encode_options(options))
+        return answer
 
     def count_itemsets(self, itemsets: Baskets, **options: Unpack[CountOptions]) -> ItemsetCounts:
         """Count itemsets, frequent or not, in total and per site."""
@@ -263,21 +270,6 @@ class Client:
         """Return the reply of ``GET /v1/status``."""
         return self._coordinators.fetch_json("GET", "/v1/status")
 
-    def get_catalog(self) -> pd.DataFrame:
-        items = self._coordinators.fetch_json("GET", "/v1/catalog")["items"]
-        return pd.DataFrame(items, columns=["code", "name", "category"])
-
-    def replace_catalog(self, frame: pd.DataFrame) -> None:
-        """Upload the columns ``code`` and, where present, ``name`` and ``category``."""
-        items = [{"code": code} for code in read_text_column(frame, "code", required=True)]
-        for name in {"name", "category"}.intersection(frame.columns):
-            for item, cell in zip(
-                items, read_text_column(frame, name, required=False), strict=True
-            ):
-                if cell:
-                    item[name] = cell
-        self._coordinators.fetch_json("PUT", "/v1/catalog", json={"items": items})
-
     def close(self) -> None:
         self._http.close()
 
@@ -287,7 +279,7 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _stream_answers(self, fields: dict[str, Any]) -> Generator[Answer, None, None]:
+    def _stream_answers(self, path: str, fields: dict[str, Any]) -> Generator[Answer, None, None]:
         request = {"limit": 0, "heartbeats": True, "timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | fields
         start_time: float | None = None
 
@@ -308,7 +300,7 @@ class Client:
                     return
 
         return self._coordinators.stream_values(
-            "POST", "/v1/queries", get_arguments, read_answers, _HEARTBEAT_TIMEOUT_SECONDS
+            "POST", path, get_arguments, read_answers, _HEARTBEAT_TIMEOUT_SECONDS
         )
 
     def _get_site(self, site: str) -> NodeGroup:

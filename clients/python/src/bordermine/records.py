@@ -1,5 +1,7 @@
 """Keyword arguments and replies. Names are those of the HTTP API in snake case."""
 
+import datetime
+import re
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -27,10 +29,26 @@ class Filters(TypedDict, total=False):
     search: str
 
 
+class Scope(TypedDict, total=False):
+    """Which baskets are counted, and at which catalog level. The fields intersect."""
+
+    sites: Iterable[Item]
+    site_group: str
+    from_date: datetime.date | str
+    to_date: datetime.date | str
+    level: str
+
+
 class WatchOptions(Filters, total=False):
+    scope: Scope
     min_support: Number
     min_count: int
     allow_lag: AllowLag
+
+
+class ComparisonOptions(WatchOptions, total=False):
+    base_scope: Scope
+    timeout_ms: int
 
 
 class QueryOptions(WatchOptions, total=False):
@@ -40,19 +58,26 @@ class QueryOptions(WatchOptions, total=False):
 
 
 class CountOptions(TypedDict, total=False):
+    scope: Scope
     timeout_ms: int
     allow_lag: AllowLag
 
 
-class ResultOptions(Filters, total=False):
+class PageOptions(Filters, total=False):
     offset: int
     limit: int
     names: bool
+    order: Literal["desc", "asc"]
 
 
-class RuleOptions(ResultOptions, total=False):
+class ResultOptions(PageOptions, total=False):
+    sort: Literal["count", "length", "items", "base_count", "change", "absolute_change", "ratio"]
+
+
+class RuleOptions(PageOptions, total=False):
     min_confidence: Number
     min_lift: Number
+    max_lift: Number
     min_leverage: Number
     min_conviction: Number
     antecedent: Iterable[Item]
@@ -63,7 +88,15 @@ class RuleOptions(ResultOptions, total=False):
 
 
 _LIST_OPTIONS = frozenset(
-    ["include", "exclude", "include_category", "exclude_category", "antecedent", "consequent"]
+    [
+        "include",
+        "exclude",
+        "include_category",
+        "exclude_category",
+        "antecedent",
+        "consequent",
+        "sites",
+    ]
 )
 
 
@@ -71,18 +104,36 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
     """Convert keyword arguments to API fields. The server rejects unknown names."""
     fields: dict[str, Any] = {}
     for name, value in options.items():
-        first_word, *other_words = name.split("_")
-        field = first_word + "".join(map(str.title, other_words))
+        field = _to_camel_case(name)
         if value is None:
             continue
         if name in _LIST_OPTIONS:
             fields[field] = format_items([value] if isinstance(value, Item) else value)
+        elif isinstance(value, Mapping):
+            fields[field] = encode_options(value)
+        elif isinstance(value, datetime.date):
+            fields[field] = f"{value:%Y-%m-%d}"
+        elif name == "sort":
+            fields[field] = _to_camel_case(value)
         elif isinstance(value, Integral):
             fields[field] = value if isinstance(value, bool) else int(value)
         else:
             # The shortest decimal form of a float is the literal that the caller wrote.
             fields[field] = str(value)
     return fields
+
+
+def decode_names(fields: Mapping[str, Any]) -> dict[str, Any]:
+    return {to_snake_case(name): value for name, value in fields.items()}
+
+
+def to_snake_case(name: str) -> str:
+    return re.sub("[A-Z]", r"_\g<0>", name).lower()
+
+
+def _to_camel_case(name: str) -> str:
+    first_word, *other_words = name.split("_")
+    return first_word + "".join(map(str.title, other_words))
 
 
 @dataclass(frozen=True)

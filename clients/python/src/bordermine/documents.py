@@ -1,0 +1,109 @@
+"""What the coordinators store for analysts: the catalog, site groups and saved results."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+from urllib.parse import quote
+
+import pandas as pd
+
+from bordermine.answer import Answer, parse_answer
+from bordermine.baskets import read_text_column
+from bordermine.records import Item, decode_names, encode_options
+from bordermine.transport import NodeGroup
+
+_ITEM_COLUMNS = ["code", "name", "category"]
+# The server is silent until a large document is durable.
+_SAVE_TIMEOUT_SECONDS = 300.0
+
+
+class DocumentClient:
+    """The methods of :class:`bordermine.Client` for stored documents."""
+
+    _coordinators: NodeGroup
+
+    def get_catalog(self) -> pd.DataFrame:
+        """Return the columns ``code``, ``name`` and ``category``, and one for each other level."""
+        return _convert_items(self._coordinators.fetch_json("GET", "/v1/catalog")["items"])
+
+    def search_catalog(
+        self, text: str = "", *, level: str | None = None, limit: int | None = None
+    ) -> pd.DataFrame:
+        """Find items, or the values of ``level``, by parts of their code, name or category."""
+        params = encode_options({"text": text, "level": level, "limit": limit})
+        reply = self._coordinators.fetch_json("GET", "/v1/catalog/search", params=params)
+        return _convert_items(reply["items"])
+
+    def replace_catalog(self, frame: pd.DataFrame, *, levels: str | Sequence[str] = ()) -> None:
+        """Upload the columns ``code``, ``levels`` and, where present, ``name`` and ``category``."""
+        items: list[dict[str, Any]] = [
+            {"code": code} for code in read_text_column(frame, "code", required=True)
+        ]
+        level_names = {levels} if isinstance(levels, str) else set(levels)
+        for name in {"name", "category"}.intersection(frame.columns) | level_names:
+            cells = read_text_column(frame, name, required=False)
+            for item, cell in zip(items, cells, strict=True):
+                if cell:
+                    (item if name in _ITEM_COLUMNS else item.setdefault("levels", {}))[name] = cell
+        self._coordinators.fetch_json(
+            "PUT", "/v1/catalog", json={"items": items}, read_timeout=_SAVE_TIMEOUT_SECONDS
+        )
+
+    def get_site_groups(self) -> dict[str, list[str]]:
+        groups = self._coordinators.fetch_json("GET", "/v1/site-groups")["siteGroups"]
+        return {group["name"]: group["sites"] for group in groups}
+
+    def set_site_group(self, name: str, sites: Iterable[Item]) -> None:
+        self._request_entry("PUT", "site-groups", name, json=encode_options({"sites": sites}))
+
+    def delete_site_group(self, name: str) -> bool:
+        """Return whether the group existed."""
+        return bool(self._request_entry("DELETE", "site-groups", name)["deleted"])
+
+    def save_result(self, name: str, answer: Answer, *, replace: bool = False) -> Answer:
+        """Keep an answer or a comparison until it is deleted, and return the saved copy."""
+        body = {"resultId": answer.result_id, "replace": replace}
+        reply = self._request_entry(
+            "PUT", "saved-results", name, json=body, read_timeout=_SAVE_TIMEOUT_SECONDS
+        )
+        return parse_answer(reply, self._coordinators)
+
+    def get_saved_result(self, name: str) -> Answer:
+        return parse_answer(self._request_entry("GET", "saved-results", name), self._coordinators)
+
+    def list_saved_results(self) -> pd.DataFrame:
+        results = self._coordinators.fetch_json("GET", "/v1/saved-results")["savedResults"]
+        return pd.DataFrame(
+            [
+                decode_names(result)
+                | {key: decode_names(result.get(key, {})) for key in ("scope", "query")}
+                | {"is_comparison": "base" in result}
+                for result in results
+            ],
+            columns=[
+                "name",
+                "saved_at",
+                "status",
+                "is_comparison",
+                "itemset_count",
+                "scope",
+                "query",
+            ],
+        )
+
+    def delete_saved_result(self, name: str) -> bool:
+        """Return whether the result existed."""
+        return bool(self._request_entry("DELETE", "saved-results", name)["deleted"])
+
+    def _request_entry(
+        self, method: str, collection: str, name: str, **arguments: Any
+    ) -> dict[str, Any]:
+        path = f"/v1/{collection}/{quote(name, safe='')}"
+        return self._coordinators.fetch_json(method, path, **arguments)
+
+
+def _convert_items(items: list[dict[str, Any]]) -> pd.DataFrame:
+    levels = {level for item in items for level in item.get("levels", ())}
+    return pd.DataFrame(
+        [item.get("levels", {}) | item for item in items],
+        columns=_ITEM_COLUMNS + sorted(levels.difference(_ITEM_COLUMNS)),
+    )
