@@ -90,6 +90,7 @@ paths:
         - {$ref: "#/components/parameters/search"}
         - {name: minConfidence, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: minLift, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: maxLift, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: minLeverage, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: minConviction, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: antecedent, in: query, schema: {type: array, items: {type: string}}}

@@ -1,15 +1,14 @@
 package io.bordermine.cli;
 
-import io.bordermine.cli.client.SavedCommand;
-import io.bordermine.cli.client.CompareCommand;
-import io.bordermine.cli.client.SiteGroupCommand;
-
 import io.bordermine.cli.backup.BackupCommand;
 import io.bordermine.cli.backup.RestoreCommand;
 import io.bordermine.cli.client.CatalogCommand;
+import io.bordermine.cli.client.CompareCommand;
 import io.bordermine.cli.client.CountCommand;
 import io.bordermine.cli.client.QueryCommand;
 import io.bordermine.cli.client.RulesCommand;
+import io.bordermine.cli.client.SavedCommand;
+import io.bordermine.cli.client.SiteGroupCommand;
 import io.bordermine.cli.client.StatusCommand;
 import io.bordermine.cli.client.WatchCommand;
 import io.bordermine.cli.cluster.ClusterCommand;
@@ -42,10 +41,13 @@ final class RootCommand {
           ExpireCommand.class,
           QueryCommand.class,
           RulesCommand.class,
-          CompareCommand.class, CountCommand.class,
+          CompareCommand.class,
+          CountCommand.class,
           WatchCommand.class,
           StatusCommand.class,
-          CatalogCommand.class, SiteGroupCommand.class, SavedCommand.class,
+          CatalogCommand.class,
+          SiteGroupCommand.class,
+          SavedCommand.class,
           MineCommand.class,
           ClusterCommand.class,
           NodeCommand.class,

@@ -6,7 +6,7 @@ public record CountInterval(long lowerBound, long upperBound) {
     return new CountInterval(count, count);
   }
 
-  public long getWidth() {
+  public long computeWidth() {
     return upperBound - lowerBound;
   }
 

@@ -80,7 +80,8 @@ final class OpenApiTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/v1/results/{resultId}", "/v1/results/{resultId}/rules", "/v1/catalog/search"})
+  @ValueSource(
+      strings = {"/v1/results/{resultId}", "/v1/results/{resultId}/rules", "/v1/catalog/search"})
   void listsExactlyTheAcceptedUrlParameters(String path) throws Exception {
     Set<String> documented = new TreeSet<>();
     for (JsonNode parameter : specification.get("paths").get(path).at("/get/parameters")) {
@@ -103,7 +104,11 @@ final class OpenApiTest {
   void repliesHaveTheDocumentedFields() throws Exception {
     assertReply("WriteReply", "PUT", "/v1/sites/site-000/batches/first", "tea jam\ntea\n");
     assertReply("LogEntry", "GET", "/v1/sites/site-000/log", "");
-    assertReply("CatalogReply", "PUT", "/v1/catalog", "{\"items\": [{\"code\": \"tea\", \"levels\": {\"aisle\": \"1\"}}]}");
+    assertReply(
+        "CatalogReply",
+        "PUT",
+        "/v1/catalog",
+        "{\"items\": [{\"code\": \"tea\", \"levels\": {\"aisle\": \"1\"}}]}");
     assertReply("Catalog", "GET", "/v1/catalog", "");
     assertReply("Answer", "POST", "/v1/queries", "{\"minCount\": 1}");
     JsonNode answer =
@@ -114,13 +119,18 @@ final class OpenApiTest {
     assertReply("WatchEvent", "POST", "/v1/watch", "{\"minCount\": 1}");
     assertReply("Counts", "POST", "/v1/counts", "{\"itemsets\": [[\"tea\"]]}");
     assertReply("CatalogLevels", "GET", "/v1/catalog/levels", "");
-assertReply("CatalogMatches", "GET", "/v1/catalog/search?text=t", "");
-assertReply("SiteGroup", "PUT", "/v1/site-groups/north", "{\"sites\": [\"site-000\"]}");
-assertReply("SiteGroups", "GET", "/v1/site-groups", "");
-assertReply("Answer", "POST", "/v1/queries", "{\"minCount\": 1, \"scope\": {\"level\": \"aisle\"}}");
-assertReply("Comparison", "POST", "/v1/comparisons", "{\"minCount\": 1, \"scope\": {\"siteGroup\": \"north\"}}");
-assertReply("DeleteReply", "DELETE", "/v1/site-groups/north", "");
-assertReply("Status", "GET", "/v1/status", "");
+    assertReply("CatalogMatches", "GET", "/v1/catalog/search?text=t", "");
+    assertReply("SiteGroup", "PUT", "/v1/site-groups/north", "{\"sites\": [\"site-000\"]}");
+    assertReply("SiteGroups", "GET", "/v1/site-groups", "");
+    assertReply(
+        "Answer", "POST", "/v1/queries", "{\"minCount\": 1, \"scope\": {\"level\": \"aisle\"}}");
+    assertReply(
+        "Comparison",
+        "POST",
+        "/v1/comparisons",
+        "{\"minCount\": 1, \"scope\": {\"siteGroup\": \"north\"}}");
+    assertReply("DeleteReply", "DELETE", "/v1/site-groups/north", "");
+    assertReply("Status", "GET", "/v1/status", "");
     assertReply("Membership", "GET", "/v1/membership", "");
     assertReply("Endpoints", "GET", "/v1/endpoints", "");
     assertReply("Error", "GET", "/v1/results/unknown", "");

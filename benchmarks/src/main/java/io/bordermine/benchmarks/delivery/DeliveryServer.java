@@ -4,6 +4,7 @@ import io.bordermine.client.ResultParser;
 import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.QueryApi;
 import io.bordermine.coordinator.results.DeliveryWarmUp;
+import io.bordermine.coordinator.state.InMemoryDocumentStore;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
@@ -46,7 +47,7 @@ public final class DeliveryServer {
     var api =
         new QueryApi(
             engine,
-            engine,
+            new InMemoryDocumentStore(),
             new LeaderRouter(ID, Map.of(), () -> Optional.of(ID)),
             directory.resolve("results"),
             QueryApi.Limits.createDefault(),

@@ -28,10 +28,15 @@ final class AnswerSummary {
   }
 
   static String formatBaskets(JsonNode answer) {
-  return "minimum count %s, %s baskets, %s%s".formatted(answer.path("minCount"), answer.path("basketCount"), formatCut(answer.path("cut").properties()), formatMissingSites(answer));
-}
+    return "minimum count %s, %s baskets, %s%s"
+        .formatted(
+            answer.path("minCount"),
+            answer.path("basketCount"),
+            formatCut(answer.path("cut").properties()),
+            formatMissingSites(answer));
+  }
 
-/** Lists the sequences of the first sites. */
+  /** Lists the sequences of the first sites. */
   static String formatCut(Collection<? extends Map.Entry<String, ?>> sequences) {
     int omittedCount = sequences.size() - MAX_LISTED_SITES;
     return sequences.stream()

@@ -1,41 +1,64 @@
 package io.bordermine.cli.client;
 
-import java.util.Locale;
-import picocli.CommandLine.Command;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import io.bordermine.core.analysis.SortOrder;
-import java.util.regex.Pattern;
-import java.util.Map;
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.SortOrder;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The command {@code compare}. */
-@Command(name = "compare", sortOptions = false, description = {"Prints the counts of each itemset that is frequent in either of two scopes.", "The base scope has the other's sites, dates and level, unless a --base option replaces them."})
+@Command(
+    name = "compare",
+    sortOptions = false,
+    description = {
+      "Prints the counts of each itemset that is frequent in either of two scopes.",
+      "The base scope has the other's sites, dates and level, unless a --base option replaces them."
+    })
 public final class CompareCommand implements Runnable {
   @Mixin private SelectionOptions selection;
 
-  @Option(names = "--base-sites", split = "\\s*,\\s*", splitSynopsisLabel = ",", paramLabel = "SITE", description = "Compare with these sites.")
+  @Option(
+      names = "--base-sites",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      paramLabel = "SITE",
+      description = "Compare with these sites.")
   private @Nullable List<String> sites;
 
-  @Option(names = "--base-site-group", paramLabel = "NAME", description = "Compare with the sites of this group.")
+  @Option(
+      names = "--base-site-group",
+      paramLabel = "NAME",
+      description = "Compare with the sites of this group.")
   private @Nullable String siteGroup;
 
   @Option(names = "--base-all-sites", description = "Compare with all sites.")
   private boolean allSites;
 
-  @Option(names = "--base-from-date", paramLabel = "YYYY-MM-DD", description = "The first date to compare with.")
+  @Option(
+      names = "--base-from-date",
+      paramLabel = "YYYY-MM-DD",
+      description = "The first date to compare with.")
   private @Nullable String fromDate;
 
-  @Option(names = "--base-to-date", paramLabel = "YYYY-MM-DD", description = "The last date to compare with.")
+  @Option(
+      names = "--base-to-date",
+      paramLabel = "YYYY-MM-DD",
+      description = "The last date to compare with.")
   private @Nullable String toDate;
 
   @Option(names = "--base-all-dates", description = "Compare with the whole window.")
   private boolean allDates;
 
-  @Option(names = "--sort", paramLabel = "KEY", description = "absolute-change (default), change, ratio, count, base-count, length or items.")
+  @Option(
+      names = "--sort",
+      paramLabel = "KEY",
+      description = "absolute-change (default), change, ratio, count, base-count, length or items.")
   private String sort = "absolute-change";
 
   @Option(names = "--order", paramLabel = "ORDER", description = "desc (default) or asc.")
@@ -45,21 +68,31 @@ public final class CompareCommand implements Runnable {
 
   @Override
   public void run() {
-    String key = Pattern.compile("-([a-z])").matcher(sort).replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
+    String key =
+        Pattern.compile("-([a-z])")
+            .matcher(sort)
+            .replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
     Map<String, Object> request = selection.toSearchFields(!export.readsSavedResult());
     Map<String, Object> baseScope = createBaseScope();
     if (baseScope.equals(selection.getScope().toFields())) {
-      Validation.checkArgument(export.readsSavedResult(), "the two scopes are equal; pass a --base option, such as --base-sites or --base-to-date");
+      Validation.checkArgument(
+          export.readsSavedResult(),
+          "the two scopes are equal; pass a --base option, such as --base-sites or --base-to-date");
     } else {
       request.put("baseScope", baseScope);
     }
-    export.exportResult(ResultExport.RowType.COMPARISON, request, selection, Map.of("sort", key, "order", order));
+    export.exportResult(
+        ResultExport.RowType.COMPARISON, request, selection, Map.of("sort", key, "order", order));
   }
 
   private Map<String, Object> createBaseScope() {
     Map<String, Object> fields = selection.getScope().toFields();
-    if (allSites || sites != null || siteGroup != null) { fields.keySet().removeAll(Set.of("sites", "siteGroup")); }
-    if (allDates || fromDate != null || toDate != null) { fields.keySet().removeAll(Set.of("fromDate", "toDate")); }
+    if (allSites || sites != null || siteGroup != null) {
+      fields.keySet().removeAll(Set.of("sites", "siteGroup"));
+    }
+    if (allDates || fromDate != null || toDate != null) {
+      fields.keySet().removeAll(Set.of("fromDate", "toDate"));
+    }
     fields.putAll(ScopeOptions.createFields(sites, siteGroup, fromDate, toDate, null));
     return fields;
   }

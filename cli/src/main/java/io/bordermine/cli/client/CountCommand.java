@@ -2,7 +2,6 @@ package io.bordermine.cli.client;
 
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
-import io.bordermine.client.RequestBody;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +35,7 @@ public final class CountCommand implements Runnable {
   private String allowLag = "none";
 
   @Mixin private ScopeOptions scope;
-@Mixin private TimeoutOption timeout;
+  @Mixin private TimeoutOption timeout;
   @Mixin private ConnectionOptions connection;
 
   @Override
@@ -44,10 +43,8 @@ public final class CountCommand implements Runnable {
     Map<String, Object> fields = new HashMap<>(timeout.toFields());
     fields.put("itemsets", List.of(items));
     fields.put("scope", scope.toFields());
-fields.put("allowLag", allowLag);
-    JsonNode reply =
-        connection.callCoordinator(
-            ApiRequest.createPost("/v1/counts", fields));
+    fields.put("allowLag", allowLag);
+    JsonNode reply = connection.callCoordinator(ApiRequest.createPost("/v1/counts", fields));
     OutputOptions.printText(json ? reply + "\n" : formatTable(reply));
   }
 

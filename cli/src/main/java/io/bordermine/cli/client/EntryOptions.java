@@ -1,15 +1,15 @@
 package io.bordermine.cli.client;
 
-import picocli.CommandLine.Parameters;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.NamedCollection;
 import io.bordermine.core.Validation;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** The options and steps that {@code site-group} and {@code saved} share. */
 final class EntryOptions {
@@ -29,9 +29,12 @@ final class EntryOptions {
 
   void printOrDelete(NamedCollection collection, Function<JsonNode, String> formatEntry) {
     Validation.checkArgument(!delete || name != null, "--delete requires a name");
-    for (JsonNode entry : name == null ? collection.listEntries() : List.of(collection.getEntry(name))) {
+    for (JsonNode entry :
+        name == null ? collection.listEntries() : List.of(collection.getEntry(name))) {
       String entryName = entry.path("name").asString();
-      if (delete) { collection.deleteEntry(entryName); }
+      if (delete) {
+        collection.deleteEntry(entryName);
+      }
       String text = entryName + ": " + (delete ? "deleted" : formatEntry.apply(entry));
       OutputOptions.printText((json ? entry.toString() : text) + "\n");
     }

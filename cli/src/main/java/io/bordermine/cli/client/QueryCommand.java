@@ -1,9 +1,8 @@
 package io.bordermine.cli.client;
 
-import java.util.stream.Stream;
-
 import io.bordermine.core.Validation;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +30,10 @@ public final class QueryCommand implements Runnable {
     if (topK != null) {
       query.put("topK", topK);
     }
-    Validation.checkArgument(export.readsSavedResult() || Stream.of("minSupport", "minCount", "topK").anyMatch(query::containsKey), "pass --min-support, --min-count or --top-k");
-export.exportResult(ResultExport.RowType.ITEMSETS, query, selection, Map.of());
+    Validation.checkArgument(
+        export.readsSavedResult()
+            || Stream.of("minSupport", "minCount", "topK").anyMatch(query::containsKey),
+        "pass --min-support, --min-count or --top-k");
+    export.exportResult(ResultExport.RowType.ITEMSETS, query, selection, Map.of());
   }
 }

@@ -1,7 +1,5 @@
 package io.bordermine.cli.client;
 
-import tools.jackson.databind.JsonNode;
-
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
@@ -21,8 +19,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
-/** The options and steps that {@code query}, {@code rules} and {@code compare} share: query, download, write. */
+/**
+ * The options and steps that {@code query}, {@code rules} and {@code compare} share: query,
+ * download, write.
+ */
 final class ResultExport {
   private static final int TERMINAL_ROW_COUNT = 30;
   private static final int BLOCK_BYTES = 1 << 20;
@@ -54,51 +56,78 @@ final class ResultExport {
       description = "Without an exact answer, print the last bounds. The exit status is still 3.")
   private boolean approximateAllowed;
 
-  @Option(names = "--save", paramLabel = "NAME", description = "Keep the whole result in the cluster under this name.")
-private @Nullable String saveName;
+  @Option(
+      names = "--save",
+      paramLabel = "NAME",
+      description = "Keep the whole result in the cluster under this name.")
+  private @Nullable String saveName;
 
-@Option(names = "--replace", description = "Let --save replace an existing result.")
-private boolean replace;
+  @Option(names = "--replace", description = "Let --save replace an existing result.")
+  private boolean replace;
 
-@Option(names = "--saved", paramLabel = "NAME", description = "Read this saved result instead of querying.")
-private @Nullable String savedName;
+  @Option(
+      names = "--saved",
+      paramLabel = "NAME",
+      description = "Read this saved result instead of querying.")
+  private @Nullable String savedName;
 
-@Option(names = "--metadata", description = "Add the cut, the scope and the threshold to the output.")
-private boolean metadata;
+  @Option(
+      names = "--metadata",
+      description = "Add the cut, the scope and the threshold to the output.")
+  private boolean metadata;
 
-@Mixin private OutputOptions output;
+  @Mixin private OutputOptions output;
   @Mixin private ConnectionOptions connection;
 
   private @Nullable QueryAnswer lastAnswer;
 
-  enum RowType { ITEMSETS, RULES, COMPARISON }
+  enum RowType {
+    ITEMSETS,
+    RULES,
+    COMPARISON
+  }
 
-boolean readsSavedResult() { return savedName != null; }
+  boolean readsSavedResult() {
+    return savedName != null;
+  }
 
-/**
- * Writes a new or a saved result.
- *
- * @param search the fields that only a new result can have, such as the threshold
- * @param parameters those of the download
- */
-void exportResult(RowType type, Map<String, Object> search, SelectionOptions selection, Map<String, Object> parameters) {
-if (saveName != null) { Validation.checkName(saveName); }
-Validation.checkArgument(!replace || saveName != null, "--replace requires --save");
-Validation.checkArgument(savedName == null || search.isEmpty(), "--saved takes filters, but no threshold, --top-k or scope");
-if (limit != null && limit < 0) {
+  /**
+   * Writes a new or a saved result.
+   *
+   * @param search the fields that only a new result can have, such as the threshold
+   * @param parameters those of the download
+   */
+  void exportResult(
+      RowType type,
+      Map<String, Object> search,
+      SelectionOptions selection,
+      Map<String, Object> parameters) {
+    if (saveName != null) {
+      Validation.checkName(saveName);
+    }
+    Validation.checkArgument(!replace || saveName != null, "--replace requires --save");
+    Validation.checkArgument(
+        savedName == null || search.isEmpty(),
+        "--saved takes filters, but no threshold, --top-k or scope");
+    if (limit != null && limit < 0) {
       throw Validation.createError("--limit must be at least 0, but is " + limit);
     }
     Map<String, Object> downloadFields = new HashMap<>(parameters);
-downloadFields.put("names", selection.hasNames());
-Map<String, Object> fields = new HashMap<>(search);
-(savedName == null ? fields : downloadFields).putAll(selection.toFilterFields());
+    downloadFields.put("names", selection.hasNames());
+    Map<String, Object> fields = new HashMap<>(search);
+    (savedName == null ? fields : downloadFields).putAll(selection.toFilterFields());
     fields.put("limit", 0);
-    
+
     fields.put("allowLag", allowLag);
     fields.putAll(timeout.toFields());
     try (BordermineClient client = connection.createClient()) {
-      Function<String, List<byte[]>> download = resultId -> downloadResult(client, saveIfRequested(client, resultId), type, downloadFields);
-try { writeBlocks(BordermineClient.repeatIfExpired(() -> download.apply(obtainResult(client, type, fields))));
+      Function<String, List<byte[]>> download =
+          resultId ->
+              downloadResult(client, saveIfRequested(client, resultId), type, downloadFields);
+      try {
+        writeBlocks(
+            BordermineClient.repeatIfExpired(
+                () -> download.apply(obtainResult(client, type, fields))));
       } catch (BordermineException e) {
         if (approximateAllowed
             && lastAnswer != null
@@ -111,34 +140,46 @@ try { writeBlocks(BordermineClient.repeatIfExpired(() -> download.apply(obtainRe
   }
 
   /** Returns the id of the result. */
-private String obtainResult(BordermineClient client, RowType type, Map<String, Object> fields) {
-  if (savedName == null && type != RowType.COMPARISON) {
-    fields.put("heartbeats", true);
-    fields.put("stopWhenConverged", stopWhenConverged);
-    return client.runQuery(fields, this::reportAnswer).resultId();
+  private String obtainResult(BordermineClient client, RowType type, Map<String, Object> fields) {
+    if (savedName == null && type != RowType.COMPARISON) {
+      fields.put("heartbeats", true);
+      fields.put("stopWhenConverged", stopWhenConverged);
+      return client.runQuery(fields, this::reportAnswer).resultId();
+    }
+    Validation.checkArgument(
+        !stopWhenConverged && !approximateAllowed,
+        "--stop-when-converged and --allow-approximate apply to neither compare nor --saved");
+    JsonNode answer =
+        savedName == null
+            ? client.runComparison(fields)
+            : client.getSavedResults().getEntry(savedName);
+    Validation.checkArgument(
+        answer.has("base") == (type == RowType.COMPARISON),
+        "read saved result '%s' with the command %s"
+            .formatted(savedName, answer.has("base") ? "compare" : "query"));
+    System.err.println(AnswerSummary.formatAnswer(QueryAnswer.parseJson(answer)));
+    if (answer.has("base")) {
+      System.err.println("base: " + AnswerSummary.formatBaskets(answer.path("base")));
+    }
+    return answer.path("resultId").asString();
   }
-  Validation.checkArgument(!stopWhenConverged && !approximateAllowed, "--stop-when-converged and --allow-approximate apply to neither compare nor --saved");
-  JsonNode answer = savedName == null ? client.runComparison(fields) : client.getSavedResults().getEntry(savedName);
-  Validation.checkArgument(answer.has("base") == (type == RowType.COMPARISON), "read saved result '%s' with the command %s".formatted(savedName, answer.has("base") ? "compare" : "query"));
-  System.err.println(AnswerSummary.formatAnswer(QueryAnswer.parseJson(answer)));
-  if (answer.has("base")) { System.err.println("base: " + AnswerSummary.formatBaskets(answer.path("base"))); }
-  return answer.path("resultId").asString();
-}
 
-/** Returns the id of the saved copy, or else {@code resultId}. */
-private String saveIfRequested(BordermineClient client, String resultId) {
-  if (saveName == null) { return resultId; }
-  JsonNode saved = client.saveResult(saveName, resultId, replace);
-  System.err.println("saved as '" + saveName + "'");
-  return saved.path("resultId").asString();
-}
+  /** Returns the id of the saved copy, or else {@code resultId}. */
+  private String saveIfRequested(BordermineClient client, String resultId) {
+    if (saveName == null) {
+      return resultId;
+    }
+    JsonNode saved = client.saveResult(saveName, resultId, replace);
+    System.err.println("saved as '" + saveName + "'");
+    return saved.path("resultId").asString();
+  }
 
-private List<byte[]> downloadResult(BordermineClient client, String resultId, RowType type,
-      Map<String, Object> parameters) {
+  private List<byte[]> downloadResult(
+      BordermineClient client, String resultId, RowType type, Map<String, Object> parameters) {
     Map<String, Object> allParameters = new HashMap<>(parameters);
     allParameters.put("format", output.getFormat().name().toLowerCase(Locale.ROOT));
     allParameters.put("metadata", metadata);
-if (limit != null) {
+    if (limit != null) {
       allParameters.put("limit", limit);
     } else if (output.isTerminalTable()) {
       allParameters.put("limit", TERMINAL_ROW_COUNT);
@@ -147,7 +188,8 @@ if (limit != null) {
     }
     // The download completes before any output, so that a failover never leaves partial output.
     return client.callCoordinator(
-        ApiRequest.createPost("/v1/results/" + resultId + (type == RowType.RULES ? "/rules" : ""), allParameters),
+        ApiRequest.createPost(
+            "/v1/results/" + resultId + (type == RowType.RULES ? "/rules" : ""), allParameters),
         ResultExport::readBlocks);
   }
 

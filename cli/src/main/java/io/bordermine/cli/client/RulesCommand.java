@@ -1,7 +1,6 @@
 package io.bordermine.cli.client;
 
 import io.bordermine.cli.options.RuleOptions;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -20,6 +19,10 @@ public final class RulesCommand implements Runnable {
   public void run() {
     // The server would reject an invalid rule option only after the query.
     var _ = rules.toQuery(0);
-    export.exportResult(ResultExport.RowType.RULES, selection.toSearchFields(!export.readsSavedResult()), selection, rules.toFields());
+    export.exportResult(
+        ResultExport.RowType.RULES,
+        selection.toSearchFields(!export.readsSavedResult()),
+        selection,
+        rules.toFields());
   }
 }

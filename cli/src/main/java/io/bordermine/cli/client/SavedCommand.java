@@ -1,12 +1,15 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.client.BordermineClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
-import io.bordermine.client.BordermineClient;
 
 /** The command {@code saved}. */
-@Command(name = "saved", sortOptions = false, description = "Lists or deletes the results that --save has kept.")
+@Command(
+    name = "saved",
+    sortOptions = false,
+    description = "Lists or deletes the results that --save has kept.")
 public final class SavedCommand implements Runnable {
   @Mixin private EntryOptions entry;
   @Mixin private ConnectionOptions connection;
@@ -19,9 +22,17 @@ public final class SavedCommand implements Runnable {
   }
 
   private static String formatResult(JsonNode result) {
-    return "%s, %s itemsets at minimum count %s, saved %s, %s%s".formatted(result.path("status").asString(), result.path("itemsetCount"), result.path("minCount"), result.path("savedAt").asString(),
-        formatScope(result), result.has("base") ? " compared with " + formatScope(result.path("base")) : "");
+    return "%s, %s itemsets at minimum count %s, saved %s, %s%s"
+        .formatted(
+            result.path("status").asString(),
+            result.path("itemsetCount"),
+            result.path("minCount"),
+            result.path("savedAt").asString(),
+            formatScope(result),
+            result.has("base") ? " compared with " + formatScope(result.path("base")) : "");
   }
 
-  private static String formatScope(JsonNode answer) { return answer.has("scope") ? "scope " + answer.path("scope") : "all baskets"; }
+  private static String formatScope(JsonNode answer) {
+    return answer.has("scope") ? "scope " + answer.path("scope") : "all baskets";
+  }
 }

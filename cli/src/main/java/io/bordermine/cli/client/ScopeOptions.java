@@ -1,33 +1,54 @@
 package io.bordermine.cli.client;
 
-import java.util.List;
-import java.util.Objects;
-import java.util.Map;
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** Which baskets a command counts, and at which catalog level. */
 final class ScopeOptions {
-  @Option(names = "--sites", split = "\\s*,\\s*", splitSynopsisLabel = ",", paramLabel = "SITE", description = "Only these sites.")
+  @Option(
+      names = "--sites",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      paramLabel = "SITE",
+      description = "Only these sites.")
   private @Nullable List<String> sites;
 
-  @Option(names = "--site-group", paramLabel = "NAME", description = "Only the sites of this group.")
+  @Option(
+      names = "--site-group",
+      paramLabel = "NAME",
+      description = "Only the sites of this group.")
   private @Nullable String siteGroup;
 
-  @Option(names = "--from-date", paramLabel = "YYYY-MM-DD", description = "The first date in scope.")
+  @Option(
+      names = "--from-date",
+      paramLabel = "YYYY-MM-DD",
+      description = "The first date in scope.")
   private @Nullable String fromDate;
 
   @Option(names = "--to-date", paramLabel = "YYYY-MM-DD", description = "The last date in scope.")
   private @Nullable String toDate;
 
-  @Option(names = "--level", paramLabel = "NAME", description = "Replace each item by its value at this catalog level, such as category.")
+  @Option(
+      names = "--level",
+      paramLabel = "NAME",
+      description = "Replace each item by its value at this catalog level, such as category.")
   private @Nullable String level;
 
   /** Returns a mutable map of the fields of the API's {@code scope}. */
-  Map<String, Object> toFields() { return createFields(sites, siteGroup, fromDate, toDate, level); }
+  Map<String, Object> toFields() {
+    return createFields(sites, siteGroup, fromDate, toDate, level);
+  }
 
-  static Map<String, Object> createFields(@Nullable List<String> sites, @Nullable String siteGroup, @Nullable String fromDate, @Nullable String toDate, @Nullable String level) {
+  static Map<String, Object> createFields(
+      @Nullable List<String> sites,
+      @Nullable String siteGroup,
+      @Nullable String fromDate,
+      @Nullable String toDate,
+      @Nullable String level) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("sites", sites);
     fields.put("siteGroup", siteGroup);

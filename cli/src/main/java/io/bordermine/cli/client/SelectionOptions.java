@@ -9,11 +9,14 @@ import java.util.Map;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The threshold, the scope and the filters of a command that queries a cluster, which has a catalog. */
+/**
+ * The threshold, the scope and the filters of a command that queries a cluster, which has a
+ * catalog.
+ */
 final class SelectionOptions {
   @Mixin private ThresholdOptions threshold;
   @Mixin private ScopeOptions scope;
-@Mixin private FilterOptions filter;
+  @Mixin private FilterOptions filter;
 
   @Option(
       names = "--include-category",
@@ -30,19 +33,26 @@ final class SelectionOptions {
   @Option(names = "--names", description = "Add the item names of the catalog.")
   private boolean names;
 
-  boolean hasNames() { return names; }
+  boolean hasNames() {
+    return names;
+  }
 
-/** Returns a mutable map of the API fields for the threshold and the scope, where present. */
-Map<String, Object> toSearchFields(boolean thresholdRequired) {
-  Map<String, Object> fields = new HashMap<>(thresholdRequired || threshold.isPresent() ? threshold.toFields() : Map.of());
-  if (!scope.toFields().isEmpty()) { fields.put("scope", scope.toFields()); }
-  return fields;
-}
+  /** Returns a mutable map of the API fields for the threshold and the scope, where present. */
+  Map<String, Object> toSearchFields(boolean thresholdRequired) {
+    Map<String, Object> fields =
+        new HashMap<>(thresholdRequired || threshold.isPresent() ? threshold.toFields() : Map.of());
+    if (!scope.toFields().isEmpty()) {
+      fields.put("scope", scope.toFields());
+    }
+    return fields;
+  }
 
-ScopeOptions getScope() { return scope; }
+  ScopeOptions getScope() {
+    return scope;
+  }
 
-/** Returns a mutable map of the other API fields. */
-Map<String, Object> toFilterFields() {
+  /** Returns a mutable map of the other API fields. */
+  Map<String, Object> toFilterFields() {
     Map<String, Object> fields = new HashMap<>(filter.toFields());
     fields.put("includeCategory", includeCategories);
     fields.put("excludeCategory", excludeCategories);

@@ -1,21 +1,29 @@
 package io.bordermine.cli.client;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Command;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import java.util.Map;
-import java.util.ArrayList;
-import tools.jackson.databind.JsonNode;
 import io.bordermine.client.BordermineClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** The command {@code site-group}. */
-@Command(name = "site-group", sortOptions = false, description = "Lists, sets or deletes named groups of sites.")
+@Command(
+    name = "site-group",
+    sortOptions = false,
+    description = "Lists, sets or deletes named groups of sites.")
 public final class SiteGroupCommand implements Runnable {
   @Mixin private EntryOptions entry;
 
-  @Parameters(index = "1..*", split = "\\s*,\\s*", hideParamSyntax = true, paramLabel = "[SITE...]", description = "The group's new sites.")
+  @Parameters(
+      index = "1..*",
+      split = "\\s*,\\s*",
+      hideParamSyntax = true,
+      paramLabel = "[SITE...]",
+      description = "The group's new sites.")
   private List<String> sites = new ArrayList<>();
 
   @Mixin private ConnectionOptions connection;
@@ -23,8 +31,17 @@ public final class SiteGroupCommand implements Runnable {
   @Override
   public void run() {
     try (BordermineClient client = connection.createClient()) {
-      if (!sites.isEmpty()) { client.getSiteGroups().putEntry(entry.getNameForPut(), Map.of("sites", sites)); }
-      entry.printOrDelete(client.getSiteGroups(), group -> group.path("sites").valueStream().map(JsonNode::asString).collect(Collectors.joining(" ")));
+      if (!sites.isEmpty()) {
+        client.getSiteGroups().putEntry(entry.getNameForPut(), Map.of("sites", sites));
+      }
+      entry.printOrDelete(
+          client.getSiteGroups(),
+          group ->
+              group
+                  .path("sites")
+                  .valueStream()
+                  .map(JsonNode::asString)
+                  .collect(Collectors.joining(" ")));
     }
   }
 }

@@ -104,7 +104,7 @@ record CountEndpoint(ApiServices services) {
     if (nameCatalog != null) {
       fields.put("names", items.stream().map(nameCatalog::getName).toList());
     }
-    if (counts.total().getWidth() == 0) {
+    if (counts.total().computeWidth() == 0) {
       fields.put("count", counts.total().lowerBound());
     } else {
       fields.put("lowerBound", counts.total().lowerBound());
@@ -113,7 +113,7 @@ record CountEndpoint(ApiServices services) {
     Map<String, Object> siteCounts = new LinkedHashMap<>();
     for (int site = 0; site < sites.size(); site++) {
       CountInterval count = counts.bySite().get(site);
-      siteCounts.put(sites.get(site), count.getWidth() == 0 ? count.lowerBound() : count);
+      siteCounts.put(sites.get(site), count.computeWidth() == 0 ? count.lowerBound() : count);
     }
     fields.put("siteCounts", siteCounts);
     return fields;

@@ -27,7 +27,7 @@ final class ReplyFields {
     fields.put("laggingSites", answer.laggingSites());
     fields.put("unreachableSites", answer.unreachableSites());
     CountInterval baskets = answer.getBasketCountBounds(scope.engineScope());
-    if (baskets.getWidth() > 0) {
+    if (baskets.computeWidth() > 0) {
       fields.put("basketCountBounds", baskets);
     }
     if (!answer.isExact()) {

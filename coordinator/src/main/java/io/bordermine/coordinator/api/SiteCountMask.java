@@ -41,7 +41,7 @@ final class SiteCountMask {
     for (int site = 0; site < counts.size(); site++) {
       CountInterval count = counts.get(site);
       shown.add(maskInterval(count));
-      if (count.getWidth() == 0 && count.lowerBound() < minimum) {
+      if (count.computeWidth() == 0 && count.lowerBound() < minimum) {
         group.addSite(
             site,
             count.lowerBound(),
@@ -51,7 +51,7 @@ final class SiteCountMask {
     List<Integer> furtherSites = new ArrayList<>();
     for (int site : maskingOrder) {
       CountInterval count = counts.get(site);
-      if (group.needsSite(minimum) && count.getWidth() == 0 && count.lowerBound() >= minimum) {
+      if (group.needsSite(minimum) && count.computeWidth() == 0 && count.lowerBound() >= minimum) {
         group.addSite(site, count.lowerBound(), new CountInterval(minimum, basketCounts[site]));
         furtherSites.add(site);
       }
@@ -95,7 +95,7 @@ final class SiteCountMask {
     }
 
     boolean needsSite(long margin) {
-      return range.getWidth() > 0
+      return range.computeWidth() > 0
           && Math.min(sum - range.lowerBound(), range.upperBound() - sum) < margin;
     }
 
@@ -103,7 +103,7 @@ final class SiteCountMask {
      * A sum at either end of its range determines every site, so it is merged with its neighbor.
      */
     CountInterval getShownSum() {
-      if (range.getWidth() <= 2) {
+      if (range.computeWidth() <= 2) {
         return range;
       }
       if (sum <= range.lowerBound() + 1) {

@@ -49,6 +49,7 @@ public final class ResultArchive {
    *
    * @param subsets the counts that replace the result's subset source, if it has one
    */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes only an Enumeration.
   public static InputStream encodeResult(Result result, @Nullable ItemsetTable subsets) {
     Iterator<Supplier<byte[]>> frames = listFrames(result, subsets).iterator();
     return new SequenceInputStream(

@@ -216,7 +216,7 @@ public final class RuleGenerator {
       double value = measure.computeUpperBound(count, antecedent, consequent, basketCount);
       boolean needsExactComparison =
           Double.isFinite(value)
-              && basketCount.getWidth() == 0
+              && basketCount.computeWidth() == 0
               && antecedent > 0
               && consequent > 0
               && Math.abs(value - minimum.rounded()) <= RELATIVE_TOLERANCE * Math.abs(value);

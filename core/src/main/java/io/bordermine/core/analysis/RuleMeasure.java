@@ -40,7 +40,7 @@ public enum RuleMeasure {
   double computeUpperBound(
       long maxCount, long minAntecedent, long minConsequent, CountInterval baskets) {
     long highest = baskets.upperBound();
-    if (baskets.getWidth() == 0 || (this != SUPPORT && this != LEVERAGE)) {
+    if (baskets.computeWidth() == 0 || (this != SUPPORT && this != LEVERAGE)) {
       return computeUpperBound(maxCount, minAntecedent, minConsequent, highest);
     }
     // Leverage rises with the basket count up to this peak, and falls after it.
@@ -87,7 +87,7 @@ public enum RuleMeasure {
       return Double.NaN;
     }
     double value = computeLowerBound(minCount, maxAntecedent, maxConsequent, highest);
-    if (baskets.getWidth() == 0) {
+    if (baskets.computeWidth() == 0) {
       return value;
     }
     long lowest = Math.max(baskets.lowerBound(), this == CONVICTION ? maxConsequent : 1);

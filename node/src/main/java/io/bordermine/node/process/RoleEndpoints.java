@@ -39,7 +39,7 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
     var queries =
         new QueryApi(
             services.engine(),
-            services.store(),
+            services.store().getDocuments(),
             router,
             dataDirectory.resolve("results"),
             QueryApi.Limits.createDefault()
