@@ -8,6 +8,7 @@ import io.bordermine.formats.FimiParser;
 import io.bordermine.formats.Gzip;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.ndjson.NdjsonParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package io.bordermine.site.ingestion;
+package io.bordermine.site.ndjson;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,7 +18,7 @@ import tools.jackson.core.json.JsonFactory;
  * Parses a request body whose lines are arrays of items or {@code {"id": ..., "items": [...]}}.
  * Errors name the line and never quote it, because it holds a basket.
  */
-final class NdjsonParser {
+public final class NdjsonParser {
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private final JsonParser parser;
@@ -30,7 +30,7 @@ final class NdjsonParser {
     builder = new BasketBatchBuilder(limits);
   }
 
-  static BatchContent parse(byte[] text, BatchLimits limits) {
+  public static BatchContent parse(byte[] text, BatchLimits limits) {
     BatchContent content = PlainNdjsonParser.tryParse(text, limits);
     return content != null ? content : parseTokens(text, limits);
   }

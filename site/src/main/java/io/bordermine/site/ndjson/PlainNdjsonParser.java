@@ -1,4 +1,4 @@
-package io.bordermine.site.ingestion;
+package io.bordermine.site.ndjson;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

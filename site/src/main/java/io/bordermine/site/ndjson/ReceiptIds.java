@@ -1,4 +1,4 @@
-package io.bordermine.site.ingestion;
+package io.bordermine.site.ndjson;
 
 import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
