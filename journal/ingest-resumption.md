@@ -1,5 +1,7 @@
 # Repeating an ingestion without counting twice
 
+[Receipt identity](receipt-identity.md) has replaced this design.
+
 **Problem.** A site ignores a repeated batch id, so `ingest` must choose the same ids for the same data and different
 ids for different data. Both errors are silent: a double count, or lost baskets.
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Repeats, overlaps and corrects loads against three real sites. */
 @Timeout(120)
@@ -108,6 +109,31 @@ final class FileIngesterTest {
       ingestText("x.dat", formatBaskets(0, 9), SPREAD);
       assertBaskets(DAY_BASKETS + formatBaskets(0, 9));
     }
+  }
+
+  @Test
+  void reloadRestoresWhatOneSiteHasLost() throws Exception {
+    ingestText("day.csv", DAY, COLUMNS);
+    ingestText("x.dat", formatBaskets(0, 9), SPREAD);
+    sites.close();
+    for (String node : List.of("primary", "replica")) {
+      Files.move(directory.resolve(node, "a"), directory.resolve(node, "lost"));
+    }
+    startSites();
+    assertEquals("2 baskets inserted, 1 already present", ingestText("day.csv", DAY, COLUMNS));
+    ingestText("x.dat", formatBaskets(0, 9), SPREAD);
+    assertBaskets(DAY_BASKETS + formatBaskets(0, 9));
+  }
+
+  @Test
+  void expiryOfOneDateOfOneSourceCanBeRepeated() throws IOException {
+    var settings = new Settings(null, false, null, "nightly", false);
+    ingestText("day.csv", DAY + "a,2024-03-02,1,14\n", settings);
+    for (int round = 0; round < 2; round++) {
+      expireSource("nightly");
+      assertBaskets("11\n14\n");
+    }
+    assertThrows(BordermineException.class, () -> expireSource("night"));
   }
 
   @Test
@@ -253,6 +279,16 @@ final class FileIngesterTest {
             "v1." + fields + ".942224c9ae100273".repeat(4),
             DATE,
             RequestBody.ofText(text.getBytes(UTF_8)));
+  }
+
+  private void expireSource(String source) {
+    CommandLine.populateCommand(
+            new ExpireCommand(),
+            "--source=" + source,
+            "--date=" + DATE,
+            "--site=a",
+            "--url=" + sites.getUrl())
+        .run();
   }
 
   private void expireBatches(String site) {

@@ -94,6 +94,10 @@ final class InProcessSites implements AutoCloseable {
     return client;
   }
 
+  URI getUrl() {
+    return hosts.getFirst().server.getUrl();
+  }
+
   void stopReplica(String site) {
     requireNonNull(hosts.getLast().services.remove(site)).close().join();
   }

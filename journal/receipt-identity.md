@@ -1,0 +1,64 @@
+# Receipt identity
+
+**Problem.** Release 0.1.0 recognized an earlier load by [samples packed into batch ids](ingest-resumption.md). Only the
+command line knew them. A small overlap, late lines, padded codes, a shuffled file and a second client each counted twice.
+
+## The index
+
+| Option (the first two were only estimated) | Memory for 7.5M receipts | Restart |
+|---|---|---|
+| One table for the whole window | 240 MB or more at 24 bytes a slot, above the baskets themselves | Decodes every batch |
+| A stored index | Page cache | A second format to checksum, repair and back up |
+| **A table for each date, built from the log on demand** | 3.1 MB for each date in use | Nothing |
+
+The date is part of the identity, so a write needs one date's table. Only the primary has tables. They are dropped whenever the
+log's end is not the one that they last saw, which covers failed appends, reconciliations and promotions with one comparison.
+The check moved from the event loop to the disk queue, because it may read batches.
+
+## Replacing a receipt
+
+| Option | Why not |
+|---|---|
+| Expire the old batch, then insert a corrected one | Two sequences: a cut between them lacks the whole batch |
+| One record that holds the old batches' other baskets | They would expire with the correction, and one record could hold the whole window |
+| **The header lists the removed basket indexes** | |
+
+Counting sees the old batch leave and its remainder enter, so it needed four lines. The cost is that one corrected receipt
+recounts its batch twice. A header of version 1 is a valid header of version 2 with the same chain hash, so nothing is migrated.
+
+## The command line
+
+A table's batches get random ids. An id derived from the content was wrong: a repeated batch returns its original outcome, so
+a reload after an expiry, or a correction back to the first version, would do nothing. Input without ids keeps derived ids,
+which are all that stops two concurrent runs, and steps over expired ones.
+
+The stored content hash is a sum over baskets. Prefix sums over the input therefore find a stored batch at any offset, and the
+sum over a source recognizes a shuffled file. The same code recognizes the files of 0.1.0. What it cannot decide is whether
+other receipts of such a site and date overlap them. Matching single baskets would drop every new "milk only" receipt, so
+`ingest` refuses and names `--source`.
+
+## Speed
+
+Thread CPU microseconds for a batch of 578 baskets, in a loop, best of 14 passes:
+
+| Step | Without ids | With ids |
+|---|---|---|
+| Parse | 140 (text) | 826 with Jackson; 234 with the fast path |
+| Encode and hash | 157 | 179 |
+
+`IngestionBenchmark`, 7.5M baskets into fresh processes, the primary pinned to one core of a machine at a load average of 45
+on 32 cores. CPU seconds of the primary for each third; 5.0 is 500,000 baskets a second. One run each.
+
+| Load | CPU seconds |
+|---|---|
+| 0.1.0, text, 10-minute batches | 22.6, 8.7, 9.2 ([11.6, 6.9, 5.8](site-ingestion.md#small-batches-second-attempt) on an idle core) |
+| `--ids`, 10-minute batches, parser compiled by C1 only | 21.2, 14.2, 11.3 |
+| `--ids`, 10-minute batches | 22.1, 10.7, 11.4 |
+| `--ids`, one-day batches | 8.3, 4.0, 4.8 |
+
+The parser was first in a package that one-site processes exclude from C2. Moving it saved 8% of the request threads' time, far
+less than guessed. **Ten-minute batches miss the target**, as they did without ids. Even after 13,000 requests a third took
+8.5 s, of which the request threads took 4.8 s and the disk queue, with the receipt check, 1.3 s. Zstandard is about a fifth of
+the samples and the rest is flat. A request with several batches remains the untried option.
+
+Eleven-digit ids with random gaps add 1.3 bytes a receipt on disk (164 MB against 154 MB).
