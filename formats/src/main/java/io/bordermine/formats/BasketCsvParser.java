@@ -49,12 +49,7 @@ final class BasketCsvParser {
       return;
     }
     String[] names = Arrays.stream(batch.itemNames()).map(String::trim).toArray(String[]::new);
-    for (int basket = 0; basket < batch.getBasketCount(); basket++) {
-      for (int index = batch.offsets()[basket]; index < batch.offsets()[basket + 1]; index++) {
-        output.addItem(names[batch.items()[index]]);
-      }
-      output.endBasket();
-    }
+    output.addRenamed(batch, names);
   }
 
   /** Returns whether {@link String#trim} would change one of the non-empty {@code names}. */

@@ -16,7 +16,7 @@ public final class CatalogReader {
 
   public static List<ItemCatalog.Item> readItems(Path path) {
     List<ItemCatalog.Item> items = new ArrayList<>();
-    InputFile.readFile(path, file -> readTable(file, items));
+    InputFile.readFile(path, InputSettings.DEFAULT, file -> readTable(file, items));
     return items;
   }
 

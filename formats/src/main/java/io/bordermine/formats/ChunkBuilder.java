@@ -20,11 +20,17 @@ final class ChunkBuilder {
   private BasketBatchBuilder builder = new BasketBatchBuilder();
   private final ByteArrayOutputStream idBytes = new ByteArrayOutputStream();
   private final IntArrayList idOffsets = IntArrayList.of(0);
+  private @Nullable String nullValue;
   private @Nullable String site;
   private @Nullable LocalDate date;
 
   ChunkBuilder(Consumer<BasketChunk> consumer) {
     this.consumer = consumer;
+  }
+
+  /** Sets the text that is no item. */
+  void setNullValue(@Nullable String text) {
+    nullValue = text;
   }
 
   /** Sets the site and date of the following baskets. */
@@ -38,7 +44,7 @@ final class ChunkBuilder {
 
   /** Adds an item to the current basket, unless {@code name} is empty. */
   void addItem(String name) {
-    if (!name.isEmpty()) {
+    if (!name.isEmpty() && !name.equals(nullValue)) {
       builder.addItem(name);
     }
   }
@@ -57,7 +63,21 @@ final class ChunkBuilder {
     }
   }
 
+  /** Adds the baskets of {@code batch} with {@code names} in place of its own. */
+  void addRenamed(BasketBatch batch, String[] names) {
+    for (int basket = 0; basket < batch.getBasketCount(); basket++) {
+      for (int index = batch.offsets()[basket]; index < batch.offsets()[basket + 1]; index++) {
+        addItem(names[batch.items()[index]]);
+      }
+      endBasket();
+    }
+  }
+
   void addBatch(BasketBatch batch) {
+    if (nullValue != null) {
+      addRenamed(batch, batch.itemNames());
+      return;
+    }
     flush();
     if (batch.getBasketCount() > 0) {
       consumer.accept(new BasketChunk(site, date, batch, null));

@@ -10,7 +10,11 @@ public enum ColumnRole {
   ITEM(
       "(item|product|article|sku)(id|no|nr|number|code|name|description)?|stockcode|barcode|ean|upc|gtin|plu"),
   SITE("(site|store|shop|branch|outlet)(id|no|nr|number|code|name)?"),
-  DATE("(transaction|receipt|order|invoice|sales?|purchase|business)?(date|datetime|timestamp)");
+  DATE(
+      "(transaction|receipt|order|invoice|bill|ticket|sales?|purchase|business)?(date|datetime|timestamp)"),
+  // These are never assigned by name.
+  QUANTITY("(?!)"),
+  IGNORE("(?!)");
 
   private final Pattern usualNames;
 
@@ -18,11 +22,11 @@ public enum ColumnRole {
     this.usualNames = Pattern.compile(usualNames);
   }
 
-  /** Removes the differences between {@code Order ID}, {@code order_id} and {@code orderId}. */
+  /** Removes the differences between {@code Order #}, {@code order_} and {@code ORDER}. */
   static String normalizeName(String name) {
     StringBuilder normalized = new StringBuilder();
     for (int index = 0; index < name.length(); index++) {
-      if (" \u00A0_-.".indexOf(name.charAt(index)) < 0) {
+      if (Character.isLetterOrDigit(name.charAt(index))) {
         normalized.append(Character.toLowerCase(name.charAt(index)));
       }
     }

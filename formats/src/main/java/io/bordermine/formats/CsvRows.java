@@ -41,7 +41,7 @@ final class CsvRows {
         throw new InputException(
             "the text at or after line "
                 + handler.getLineNumber()
-                + " is not valid UTF-8; save the file as UTF-8");
+                + " is not valid UTF-8; pass --encoding, such as windows-1252");
       }
       throw e;
     }

@@ -2,142 +2,282 @@ package io.bordermine.formats;
 
 import io.bordermine.formats.InputSettings.DateOrder;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
-import java.time.Month;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the dates of one column and ignores a time after them. A date is first a code, because a
- * later row can decide whether 01/02/2024 is in January.
+ * Parses the dates of one table. A date is first a code for its possible values, because a later
+ * row can decide whether 01/02/2024 is in January.
  */
 final class DateParser {
   static final int NO_DATE = 0;
 
-  private static final String TIME = "(?:[T ,].*)?";
-  private static final Pattern THREE_FIELDS =
-      Pattern.compile(
-          "(\\d{1,4}|\\p{Alpha}{3,9})([-/. ]) ?(\\d{1,2}|\\p{Alpha}{3,9})[-/., ] ?(\\d{1,4})"
-              + TIME);
-  private static final Pattern COMPACT = Pattern.compile("(\\d{8})" + TIME);
-  private static final Pattern SPREADSHEET_SERIAL = Pattern.compile("([3-6]\\d{4})(?:[.,]\\d+)?");
+  private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
+  private static final Pattern SPREADSHEET_SERIAL = Pattern.compile("[3-6]\\d{4}([.,]\\d+)?");
+  private static final Pattern EPOCH_TIME = Pattern.compile("1\\d{9}(\\d{3}){0,3}");
   private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
-  private static final int ISO_DATE_LENGTH = 10;
-  private static final int MAX_CACHE_SIZE = 1 << 16;
+  private static final int MAX_CACHE_SIZE = 1 << 17;
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .appendPattern("[h:mm[:ss][.SSS][ ]a][H:mm[:ss]]")
+          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+          .appendPattern("[ ][XXX][X][z]['['VV']']")
+          .toFormatter(Locale.US);
+  private static final List<DateTimeFormatter> UNAMBIGUOUS_FORMATS =
+      createFormats(
+          "uuuu M d",
+          "uuuuMMdd",
+          "d [MMMM][MMM] [uuuu][uu]",
+          "[MMMM][MMM] d [uuuu][uu]",
+          "uuuu [MMMM][MMM] d");
+  private static final Map<DateOrder, DateTimeFormatter> ORDER_FORMATS =
+      Map.of(
+          DateOrder.DMY,
+          createFormat("d M [uuuu][uu]"),
+          DateOrder.MDY,
+          createFormat("M d [uuuu][uu]"),
+          DateOrder.YMD,
+          createFormat("uu M d"));
 
-  private final Map<String, Integer> cache = new HashMap<>();
-  private final boolean orderRequired;
-  private @Nullable DateOrder order;
+  private final InputSettings.Dates settings;
+  private final boolean datesUsed;
+  private final @Nullable DateTimeFormatter statedFormat;
+  private final Set<DateOrder> possibleOrders;
+  private final Map<String, Map<DateOrder, LocalDate>> dateCache = new HashMap<>();
+  private final Map<String, TemporalAccessor> timeCache = new HashMap<>();
+  private final Map<Map<DateOrder, LocalDate>, Integer> codes = new HashMap<>();
+  private final List<Map<DateOrder, LocalDate>> candidatesByCode =
+      new ArrayList<>(List.of(Map.of()));
+  private @Nullable LocalTime lastTime;
 
-  DateParser(@Nullable DateOrder order, boolean orderRequired) {
-    this.order = order;
-    this.orderRequired = orderRequired;
-  }
-
-  /** Returns YYYYMMDD, or -YYYYAABB for the date AA/BB/YYYY. */
-  int parseDate(String text) {
-    boolean isoTimestamp =
-        text.length() > ISO_DATE_LENGTH
-            && text.charAt(4) == '-'
-            && "T ".indexOf(text.charAt(ISO_DATE_LENGTH)) >= 0;
-    if (cache.size() == MAX_CACHE_SIZE) {
-      cache.clear();
-    }
+  /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
+  DateParser(InputSettings.Dates settings, boolean datesUsed) {
+    this.settings = settings;
+    this.datesUsed = datesUsed || settings.zone() != null || settings.dayStart() != null;
+    possibleOrders =
+        settings.order() == null ? EnumSet.allOf(DateOrder.class) : EnumSet.of(settings.order());
     try {
-      return cache.computeIfAbsent(
-          isoTimestamp ? text.substring(0, ISO_DATE_LENGTH) : text, this::computeCode);
-    } catch (DateTimeException | NumberFormatException e) {
+      statedFormat = settings.pattern() == null ? null : createFormat(settings.pattern());
+    } catch (IllegalArgumentException e) {
       throw new InputException(
-          "'%s' is not a date%s; write dates as YYYY-MM-DD, or pass --date-column none"
-              .formatted(text, order == null ? "" : " in the order " + order));
+          "--date-format is not a pattern such as dd.MM.yyyy: " + e.getMessage());
     }
   }
 
-  /** Returns the date of {@code code}, using the order that the dates parsed so far imply. */
-  @Nullable LocalDate resolveDate(int code) {
-    if (code == NO_DATE || !orderRequired) {
-      return null;
-    }
-    if (code < 0 && order == null && -code / 100 % 100 != -code % 100) {
-      throw new InputException(
-          "the date %02d/%02d/%d is ambiguous; pass --date-order dmy or --date-order mdy"
-              .formatted(-code / 100 % 100, -code % 100, -code / 10000));
-    }
-    return decodeDate(code);
+  /** Returns whether {@code text} is a date that cannot be a number. */
+  static boolean isDate(String text) {
+    String date = text.substring(0, findTimeIndex(text));
+    return SEPARATORS.matcher(date).results().count() >= 2 && !parseCandidates(date).isEmpty();
   }
 
-  /** Returns a number that is equal for equal dates, and chronological if the order is required. */
-  long getSortKey(int code) {
-    LocalDate date = resolveDate(code);
-    return date == null ? code : date.toEpochDay();
+  /** Returns the code of the date in {@code text}. */
+  int parseDate(String text) {
+    try {
+      Map<DateOrder, LocalDate> candidates = parseCell(text);
+      if (!Collections.disjoint(possibleOrders, candidates.keySet())) {
+        possibleOrders.retainAll(candidates.keySet());
+        return codes.computeIfAbsent(
+            candidates,
+            _ -> {
+              candidatesByCode.add(candidates);
+              return candidatesByCode.size() - 1;
+            });
+      }
+    } catch (DateTimeException e) {
+      // Reported below, like a date that has no candidate.
+    }
+    throw new InputException(
+        "'%s' is not a date%s; pass --date-format with a pattern such as dd.MM.yyyy, or --date-column none"
+            .formatted(text, possibleOrders.size() == 1 ? " in the order " + possibleOrders : ""));
   }
 
-  private int computeCode(String text) {
-    Matcher serial = SPREADSHEET_SERIAL.matcher(text);
-    if (serial.matches()) {
-      LocalDate date = SPREADSHEET_EPOCH.plusDays(Integer.parseInt(serial.group(1)));
-      return encodeFields(date.getYear(), date.getMonthValue(), date.getDayOfMonth());
-    }
-    Matcher compact = COMPACT.matcher(text);
-    int code = compact.matches() ? Integer.parseInt(compact.group(1)) : parseFields(text);
-    if (decodeDate(code).getYear() < 1900) {
-      throw new DateTimeException("the year is before 1900");
-    }
-    return code;
+  /** Returns the local time of the last parsed cell, if it has one. */
+  @Nullable LocalTime getLastTime() {
+    return lastTime;
   }
 
-  private int parseFields(String text) {
-    Matcher fields = THREE_FIELDS.matcher(text);
-    if (!fields.matches()) {
-      throw new DateTimeException("unknown format");
-    }
-    String first = fields.group(1);
-    String second = fields.group(3);
-    int third = Integer.parseInt(fields.group(4));
-    int year = third < 100 ? 2000 + third : third;
-    if (Character.isLetter(first.charAt(0))) {
-      return encodeFields(year, parseMonth(first), Integer.parseInt(second));
-    }
-    int firstNumber = Integer.parseInt(first);
-    if (first.length() == 4) {
-      return encodeFields(firstNumber, parseMonth(second), third);
-    }
-    if (Character.isLetter(second.charAt(0))) {
-      return encodeFields(year, parseMonth(second), firstNumber);
-    }
-    int secondNumber = Integer.parseInt(second);
-    if (order == null && secondNumber > 12) {
-      order = DateOrder.MDY;
-    } else if (order == null && (firstNumber > 12 || fields.group(2).equals("."))) {
-      order = DateOrder.DMY;
-    }
-    return -encodeFields(year, firstNumber, secondNumber);
-  }
-
-  private LocalDate decodeDate(int code) {
-    int digits = Math.abs(code);
-    return code < 0 && order == DateOrder.DMY
-        ? LocalDate.of(digits / 10000, digits % 100, digits / 100 % 100)
-        : LocalDate.of(digits / 10000, digits / 100 % 100, digits % 100);
-  }
-
-  private static int encodeFields(int year, int first, int second) {
-    if (first > 31 || second > 31) {
-      throw new DateTimeException("the day or month is above 31");
-    }
-    return year * 10000 + first * 100 + second;
-  }
-
-  private static int parseMonth(String text) {
-    for (Month month : Month.values()) {
-      if (month.name().startsWith(text.toUpperCase(Locale.ROOT))) {
-        return month.getValue();
+  /** Returns the dates that {@code code} can mean, given the dates parsed so far. */
+  List<LocalDate> getPossibleDates(int code) {
+    List<LocalDate> dates = new ArrayList<>(1);
+    for (DateOrder order : possibleOrders) {
+      LocalDate date = candidatesByCode.get(code).get(order);
+      if (date != null && !dates.contains(date)) {
+        dates.add(date);
       }
     }
-    return Integer.parseInt(text);
+    return dates;
+  }
+
+  @Nullable LocalDate resolveDate(int code) {
+    if (code == NO_DATE || !datesUsed) {
+      return null;
+    }
+    List<LocalDate> dates = getPossibleDates(code);
+    if (dates.size() > 1) {
+      throw new InputException(
+          "a date is ambiguous and may be any of " + dates + "; pass --date-order dmy, mdy or ymd");
+    }
+    return dates.getFirst();
+  }
+
+  /** Returns a number that is equal for equal dates, and chronological if dates are used. */
+  long getSortKey(int code) {
+    LocalDate date = resolveDate(code);
+    if (date != null) {
+      return date.toEpochDay();
+    }
+    long key = 0;
+    for (LocalDate candidate : candidatesByCode.get(code).values()) {
+      long day = (candidate.toEpochDay() - SPREADSHEET_EPOCH.toEpochDay()) & 0xFFFFF;
+      key = (key & 0xFFFFF) == day ? key : key << 20 | day;
+    }
+    return key;
+  }
+
+  private Map<DateOrder, LocalDate> parseCell(String text) {
+    if (statedFormat != null) {
+      TemporalAccessor fields = statedFormat.parse(text);
+      return applyTime(createCandidates(LocalDate.from(fields)), fields);
+    }
+    int timeIndex = findTimeIndex(text);
+    if (timeIndex == text.length() && SPREADSHEET_SERIAL.matcher(text).matches()) {
+      LocalDateTime time =
+          SPREADSHEET_EPOCH
+              .atStartOfDay()
+              .plusSeconds(Math.round(Double.parseDouble(text.replace(',', '.')) * 86_400));
+      return applyTime(createCandidates(time.toLocalDate()), time);
+    }
+    if (timeIndex == text.length() && EPOCH_TIME.matcher(text).matches()) {
+      var time = Instant.ofEpochSecond(Long.parseLong(text, 0, 10, 10)).atZone(ZoneOffset.UTC);
+      return applyTime(createCandidates(time.toLocalDate()), time);
+    }
+    if (timeCache.size() == MAX_CACHE_SIZE) {
+      timeCache.clear();
+    }
+    var candidates = dateCache.computeIfAbsent(text.substring(0, timeIndex), this::parseDateText);
+    lastTime = null;
+    return timeIndex == text.length()
+        ? candidates
+        : applyTime(
+            candidates,
+            timeCache.computeIfAbsent(
+                text.substring(timeIndex + 1),
+                time -> TIME.parse(time.replace(',', '.').replace('\u202F', ' '))));
+  }
+
+  private Map<DateOrder, LocalDate> parseDateText(String text) {
+    Map<DateOrder, LocalDate> candidates = parseCandidates(text);
+    // By convention, 01.02.24 starts with the day.
+    if (settings.order() == null
+        && text.matches("\\d\\d?\\..*")
+        && candidates.containsKey(DateOrder.DMY)) {
+      candidates.keySet().retainAll(Set.of(DateOrder.DMY));
+    }
+    return candidates;
+  }
+
+  /** Moves {@code candidates} by the days that the time zone and the start of the day imply. */
+  private Map<DateOrder, LocalDate> applyTime(
+      Map<DateOrder, LocalDate> candidates, TemporalAccessor fields) {
+    LocalTime time = fields.query(TemporalQueries.localTime());
+    ZoneId zone = fields.query(TemporalQueries.zone());
+    lastTime = time;
+    if (time == null) {
+      return candidates;
+    }
+    if (settings.zone() == null
+        && datesUsed
+        && zone != null
+        && zone.normalized().equals(ZoneOffset.UTC)
+        && !time.equals(LocalTime.MIDNIGHT)) {
+      throw new InputException(
+          "a time in UTC does not determine the local date; pass --time-zone, such as America/Chicago or UTC");
+    }
+    if (settings.zone() == null && settings.dayStart() == null) {
+      return candidates;
+    }
+    Map<DateOrder, LocalDate> moved = new EnumMap<>(DateOrder.class);
+    for (var candidate : candidates.entrySet()) {
+      LocalDateTime local = candidate.getValue().atTime(time);
+      if (zone != null && settings.zone() != null) {
+        local = local.atZone(zone).withZoneSameInstant(settings.zone()).toLocalDateTime();
+      }
+      lastTime = local.toLocalTime();
+      boolean beforeStart = settings.dayStart() != null && lastTime.isBefore(settings.dayStart());
+      moved.put(candidate.getKey(), local.toLocalDate().minusDays(beforeStart ? 1 : 0));
+    }
+    return moved;
+  }
+
+  /** Returns the index of the character before the hour, or the length of {@code text}. */
+  private static int findTimeIndex(String text) {
+    int index = text.indexOf(':') - 1;
+    while (index > 0 && Character.isDigit(text.charAt(index))) {
+      index--;
+    }
+    return index <= 0 ? text.length() : index;
+  }
+
+  private static Map<DateOrder, LocalDate> parseCandidates(String text) {
+    String fields = SEPARATORS.matcher(text).replaceAll(" ").trim();
+    for (DateTimeFormatter format : UNAMBIGUOUS_FORMATS) {
+      LocalDate date = tryParse(fields, format);
+      if (date != null) {
+        return createCandidates(date);
+      }
+    }
+    Map<DateOrder, LocalDate> candidates = new EnumMap<>(DateOrder.class);
+    ORDER_FORMATS.forEach(
+        (order, format) -> candidates.compute(order, (_, _) -> tryParse(fields, format)));
+    return candidates;
+  }
+
+  private static @Nullable LocalDate tryParse(String text, DateTimeFormatter format) {
+    try {
+      LocalDate date = LocalDate.parse(text, format);
+      return date.getYear() < 1900 ? null : date;
+    } catch (DateTimeException e) {
+      return null;
+    }
+  }
+
+  private static Map<DateOrder, LocalDate> createCandidates(LocalDate date) {
+    return new EnumMap<>(Map.of(DateOrder.DMY, date, DateOrder.MDY, date, DateOrder.YMD, date));
+  }
+
+  private static List<DateTimeFormatter> createFormats(String... patterns) {
+    return Arrays.stream(patterns).map(DateParser::createFormat).toList();
+  }
+
+  private static DateTimeFormatter createFormat(String pattern) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(pattern)
+        .parseDefaulting(ChronoField.ERA, 1)
+        .toFormatter(Locale.US)
+        .withResolverStyle(ResolverStyle.STRICT);
   }
 }

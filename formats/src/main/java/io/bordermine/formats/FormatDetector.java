@@ -38,7 +38,24 @@ final class FormatDetector {
     if (format == null && isJson()) {
       return new FileLayout(InputFormat.JSONL, ' ', 0, List.of());
     }
-    FileLayout table = findTableHeader();
+    if (sample.hasLine("@data")
+        || sample.getFirstLine().regionMatches(true, 0, "@relation ", 0, 10)) {
+      throw new InputException(
+          "the file is in the ARFF format; convert it to CSV and pass --one-hot");
+    }
+    FileLayout table = settings.oneHot() ? assumeTableHeader() : findTableHeader();
+    if (!settings.oneHot()
+        && !separators.isEmpty()
+        && (table == null || !TableLayout.isHeader(table.header(), settings))) {
+      List<TextRow> rows = sample.splitCsv(getLikelySeparator());
+      TextRow header = findWidestRow(rows);
+      if (format == null && header != null && !settings.columns().containsKey(ColumnRole.ITEM)) {
+        ShapeCheck.checkNotOneHot(header, rows);
+      }
+      if (settings.nullValue() == null) {
+        ShapeCheck.checkNotPadded(rows);
+      }
+    }
     if (table != null) {
       return table;
     }
@@ -84,11 +101,13 @@ final class FormatDetector {
         }
         long skippedLines = headerRows == null ? row.lineNumber() : headerRows;
         int[] numberedColumns = TableLayout.findNumberedColumns(row.cells());
-        if (numberedColumns.length > 1 && !hasSimilarCell(rows, row, numberedColumns[0])) {
+        if (numberedColumns.length > 1
+            && (row.getCell(numberedColumns[0]).equals("0")
+                || !hasSimilarCell(rows, row, numberedColumns[0]))) {
           boolean onlyItems =
               numberedColumns.length == row.getValues().size()
                   && !row.cells().getFirst().isEmpty()
-                  && settings.columns().isEmpty();
+                  && settings.format() == InputFormat.BASKET_CSV;
           return new FileLayout(
               onlyItems ? InputFormat.BASKET_CSV : InputFormat.RECEIPT_CSV,
               separator,
@@ -109,7 +128,9 @@ final class FormatDetector {
     Pattern similar =
         Pattern.compile(Pattern.quote(header.cells().get(column).replaceAll("\\d+$", "")) + "\\d+");
     return rows.stream()
-        .filter(row -> !row.equals(header))
+        .filter(row ->
+            !ColumnRole.normalizeName(row.cells().toString())
+                .equals(ColumnRole.normalizeName(header.cells().toString())))
         .flatMap(row -> row.cells().stream())
         .anyMatch(similar.asMatchPredicate());
   }
@@ -117,11 +138,7 @@ final class FormatDetector {
   /** Takes the first of the widest rows as the header, so that an error can list its columns. */
   private FileLayout assumeTableHeader() {
     char separator = getLikelySeparator();
-    TextRow widest =
-        sample.splitCsv(separator).stream()
-            .limit(TextSample.MAX_HEADER_ROWS)
-            .max(Comparator.comparingInt(row -> row.getValues().size()))
-            .orElse(null);
+    TextRow widest = findWidestRow(sample.splitCsv(separator));
     if (widest == null) {
       return new FileLayout(InputFormat.BASKET_CSV, separator, 0, List.of());
     }
@@ -182,6 +199,10 @@ final class FormatDetector {
         check.checkIsolatedRows(true);
       }
     }
+    ShapeCheck.checkNoIdColumn(
+        getDataRows(sample.splitWords()),
+        describeSeparator(separators.isEmpty() ? ' ' : '\t'),
+        InputFormat.FIMI);
     return new FileLayout(
         InputFormat.FIMI, ' ', Objects.requireNonNullElse(settings.headerRows(), 0), List.of());
   }
@@ -210,7 +231,30 @@ final class FormatDetector {
       check.checkIsolatedRows(settings.format() != null);
       check.checkIndexHeader();
     }
+    if (settings.format() == null) {
+      ShapeCheck.checkNoIdColumn(
+          getDataRows(sample.splitCsv(separator)),
+          describeSeparator(separator),
+          InputFormat.BASKET_CSV);
+    }
     return new FileLayout(InputFormat.BASKET_CSV, separator, headerRows, List.of());
+  }
+
+  private List<TextRow> getDataRows(List<TextRow> rows) {
+    int headerRows = Objects.requireNonNullElse(settings.headerRows(), 0);
+    return rows.stream().filter(row -> row.lineNumber() > headerRows).toList();
+  }
+
+  /** Counts an empty first cell, which is the name of an index column. */
+  private @Nullable TextRow findWidestRow(List<TextRow> rows) {
+    int headerRows = Objects.requireNonNullElse(settings.headerRows(), 0);
+    return rows.stream()
+        .limit(headerRows > 0 ? headerRows : TextSample.MAX_HEADER_ROWS)
+        .filter(row -> headerRows == 0 || row.lineNumber() <= headerRows)
+        .max(
+            Comparator.comparingInt(
+                row -> row.getValues().size() + (row.getCell(0).isEmpty() ? 1 : 0)))
+        .orElse(null);
   }
 
   private static String describeSeparator(char separator) {

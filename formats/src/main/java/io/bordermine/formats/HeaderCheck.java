@@ -180,7 +180,7 @@ final class HeaderCheck {
     return rows.get(index).lineNumber() > rows.get(index - 1).lineNumber() + 1;
   }
 
-  private static boolean isNumber(String cell) {
+  static boolean isNumber(String cell) {
     for (int index = 0; index < cell.length(); index++) {
       if (cell.charAt(index) < '0' || cell.charAt(index) > '9') {
         return false;

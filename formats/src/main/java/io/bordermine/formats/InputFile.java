@@ -11,13 +11,19 @@ import java.io.FileNotFoundException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ReaderInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** An open file or standard input, decompressed if it starts with the gzip signature. */
 public final class InputFile implements Closeable {
@@ -29,7 +35,7 @@ public final class InputFile implements Closeable {
   private final boolean compressed;
   private final AtomicLong consumedBytes = new AtomicLong();
 
-  private InputFile(Path path) throws IOException {
+  private InputFile(Path path, InputSettings settings) throws IOException {
     this.path = path;
     InputStream source = isStandardInput(path) ? System.in : new FileInputStream(path.toFile());
     try {
@@ -38,10 +44,12 @@ public final class InputFile implements Closeable {
       if (compressed) {
         content = new BufferedInputStream(Gzip.openStream(content));
       }
-      stream = content;
-      if (new String(peekBytes(stream, 3), UTF_8).equals("\uFEFF")) {
-        stream.skipNBytes(3);
-      }
+      content = convertToUtf8(content, settings.encoding());
+      int footerRowCount = Objects.requireNonNullElse(settings.footerRows(), 0);
+      stream =
+          footerRowCount == 0
+              ? content
+              : new BufferedInputStream(new FooterFilter(content, footerRowCount));
       head = peekBytes(stream, HEAD_BYTES);
     } catch (IOException e) {
       source.close();
@@ -49,14 +57,59 @@ public final class InputFile implements Closeable {
     }
   }
 
+  /** A byte order mark takes precedence over {@code encoding}, and is removed. */
+  private static InputStream convertToUtf8(InputStream content, @Nullable Charset encoding)
+      throws IOException {
+    ByteOrderMark mark =
+        BOMInputStream.builder()
+            .setByteArray(peekBytes(content, 4))
+            .setByteOrderMarks(
+                ByteOrderMark.UTF_8,
+                ByteOrderMark.UTF_16LE,
+                ByteOrderMark.UTF_16BE,
+                ByteOrderMark.UTF_32LE,
+                ByteOrderMark.UTF_32BE)
+            .get()
+            .getBOM();
+    content.skipNBytes(mark == null ? 0 : mark.length());
+    Charset charset = mark == null ? encoding : Charset.forName(mark.getCharsetName());
+    return charset == null || charset.equals(UTF_8)
+        ? content
+        : new BufferedInputStream(
+            ReaderInputStream.builder()
+                .setReader(new InputStreamReader(content, charset.newDecoder()))
+                .setCharset(UTF_8)
+                .get());
+  }
+
+  static String getName(Path path) {
+    return isStandardInput(path) ? "standard input" : path.toString();
+  }
+
+  boolean hasSpmfMetadata() {
+    String start = new String(head, 0, Math.min(head.length, 16), UTF_8);
+    return start.startsWith("@CONVERTED_FROM") || start.startsWith("@ITEM=");
+  }
+
+  /** Skips the lines that start with {@code @} in a file of SPMF, and returns their number. */
+  long skipSpmfMetadata() throws IOException {
+    long lineCount = 0;
+    for (;
+        hasSpmfMetadata() && Arrays.equals(peekBytes(stream, 1), new byte[] {'@'});
+        lineCount++) {
+      skipLines(1);
+    }
+    return lineCount;
+  }
+
   interface ContentReader {
     void readContent(InputFile file) throws IOException;
   }
 
   /** Opens {@code path} for {@code reader}, and adds the path to every error. */
-  static void readFile(Path path, ContentReader reader) {
-    String name = isStandardInput(path) ? "standard input" : path.toString();
-    try (InputFile file = new InputFile(path)) {
+  static void readFile(Path path, InputSettings settings, ContentReader reader) {
+    String name = getName(path);
+    try (InputFile file = new InputFile(path, settings)) {
       reader.readContent(file);
     } catch (FileNotFoundException e) {
       throw new InputException("cannot open " + e.getMessage());

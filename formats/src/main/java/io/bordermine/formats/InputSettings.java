@@ -1,5 +1,10 @@
 package io.bordermine.formats;
 
+import java.nio.charset.Charset;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -7,17 +12,35 @@ import org.jspecify.annotations.Nullable;
  * What the user has stated about a file. Every null or absent value is detected.
  *
  * @param headerRows the number of lines above the data
+ * @param footerRows the number of non-empty lines below the data
  * @param itemSeparator splits a cell of the item column into several items; never detected
+ * @param nullValue the text of a cell without an item
  */
 public record InputSettings(
     @Nullable InputFormat format,
+    @Nullable Charset encoding,
     @Nullable Character separator,
     @Nullable Integer headerRows,
-    Map<ColumnRole, String> columns,
+    @Nullable Integer footerRows,
+    Map<ColumnRole, List<String>> columns,
+    boolean oneHot,
     @Nullable Character itemSeparator,
-    @Nullable DateOrder dateOrder) {
+    @Nullable String nullValue,
+    boolean exponentsAllowed,
+    Dates dates) {
   public static final InputSettings DEFAULT =
-      new InputSettings(null, null, null, Map.of(), null, null);
+      new InputSettings(
+          null,
+          null,
+          null,
+          null,
+          null,
+          Map.of(),
+          false,
+          null,
+          null,
+          false,
+          new Dates(null, null, null, null));
 
   public InputSettings {
     if (separator != null && (separator > 127 || "\"\r\n".indexOf(separator) >= 0)) {
@@ -27,11 +50,28 @@ public record InputSettings(
     if (headerRows != null && headerRows < 0) {
       throw new InputException("--header-rows must be at least 0, but is " + headerRows);
     }
+    if (footerRows != null && footerRows < 0) {
+      throw new InputException("--footer-rows must be at least 0, but is " + footerRows);
+    }
   }
 
-  /** The order of day, month and year in a date such as 01/02/2024. */
+  /**
+   * How to read the date column.
+   *
+   * @param pattern a {@link DateTimeFormatter} pattern for the whole cell
+   * @param zone the zone to which times with an offset are converted
+   * @param dayStart an earlier time belongs to the previous date
+   */
+  public record Dates(
+      @Nullable DateOrder order,
+      @Nullable String pattern,
+      @Nullable ZoneId zone,
+      @Nullable LocalTime dayStart) {}
+
+  /** The order of day, month and year in a date such as 01/02/24. */
   public enum DateOrder {
     DMY,
-    MDY
+    MDY,
+    YMD
   }
 }

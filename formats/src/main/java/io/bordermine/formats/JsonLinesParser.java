@@ -22,11 +22,14 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 
 /** Parses JSON lines. Errors name the line and never quote it, because it holds a basket. */
 public final class JsonLinesParser {
   private static final String SYNTAX_ERROR = "the line is not valid JSON in UTF-8";
   private static final JsonFactory FACTORY = new JsonFactory();
+  private static final JsonFactory LITERAL_FACTORY =
+      JsonFactory.builder().enable(JsonReadFeature.ALLOW_SINGLE_QUOTES).build();
 
   private final JsonParser parser;
   private final boolean integersAllowed;
@@ -69,6 +72,16 @@ public final class JsonLinesParser {
         });
   }
 
+  /** Decodes a string literal with escapes, in single or double quotes. */
+  static String parseString(String literal) {
+    try (JsonParser parser = LITERAL_FACTORY.createParser(ObjectReadContext.empty(), literal)) {
+      parser.nextToken();
+      return parser.getString();
+    } catch (JacksonException e) {
+      throw new InputException("a list element has an unsupported escape sequence");
+    }
+  }
+
   /** Returns the field names of the first object in {@code head}, which may be truncated. */
   static List<String> readFieldNames(byte[] head) {
     List<String> names = new ArrayList<>();
@@ -94,7 +107,8 @@ public final class JsonLinesParser {
     for (int column : table.getUsedColumns()) {
       columns.put(header.get(column), column);
     }
-    readLines(input, true, line -> table.addRow(line.readObject(columns, header.size())));
+    readLines(
+        input, true, line -> table.addRow(line.readObject(columns, header, table.getItemColumn())));
   }
 
   private static void readLines(
@@ -128,17 +142,24 @@ public final class JsonLinesParser {
     }
   }
 
-  private List<Object> readObject(Map<String, Integer> columns, int columnCount) {
+  private List<Object> readObject(
+      Map<String, Integer> columns, List<String> header, int itemColumn) {
     if (!parser.hasToken(JsonToken.START_OBJECT)) {
       throw new InputException("expected a JSON object, as in the first line");
     }
-    List<Object> cells = new ArrayList<>(Collections.nCopies(columnCount, ""));
+    List<Object> cells = new ArrayList<>(Collections.nCopies(header.size(), ""));
     int fieldCount = 0;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       Integer column = columns.get(name);
       JsonToken token = parser.nextToken();
       fieldCount += column == null ? 0 : 1;
-      if (column == null || token == JsonToken.VALUE_NULL) {
+      int index = column == null ? header.indexOf(name) : column;
+      if (index >= 0
+          && token.isScalarValue()
+          && token != JsonToken.VALUE_NULL
+          && (column == null || (index != itemColumn && token != JsonToken.VALUE_STRING))) {
+        cells.set(index, parser.getString());
+      } else if (column == null || token == JsonToken.VALUE_NULL) {
         parser.skipChildren();
       } else if (token == JsonToken.START_ARRAY) {
         List<String> items = new ArrayList<>();

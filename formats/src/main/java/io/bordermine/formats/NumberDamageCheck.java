@@ -1,43 +1,55 @@
 package io.bordermine.formats;
 
-import io.bordermine.counting.BasketBatch;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Rejects codes that a spreadsheet or pandas has rewritten as floating-point numbers. */
+/** Rejects a column of codes that a program has rewritten as floating-point numbers. */
 final class NumberDamageCheck {
-  private static final Pattern EXPONENT_NOTATION = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+  private static final Pattern EXPONENT_NOTATION =
+      Pattern.compile("\\d(?:[.,]\\d+)?([eE])\\+(\\d{1,3})");
 
-  private NumberDamageCheck() {}
+  private final boolean exponentsAllowed;
+  private final BitSet integerLengths = new BitSet();
+  private final Map<Integer, String> exponentsByLength = new HashMap<>();
 
-  /** Spreadsheets round long numbers in this notation, which makes different codes equal. */
-  static void checkExponent(String value) {
-    if (value.indexOf('+') > 0 && EXPONENT_NOTATION.matcher(value).matches()) {
-      throw new InputException(
-          "'" + value + "' is in exponent notation and may have lost digits; export codes as text");
+  NumberDamageCheck(InputSettings settings) {
+    exponentsAllowed = settings.exponentsAllowed();
+  }
+
+  void addCode(String code) {
+    if (HeaderCheck.isNumber(code)) {
+      integerLengths.set(code.length());
+    } else if (!exponentsAllowed && code.indexOf('+') > 0) {
+      Matcher notation = EXPONENT_NOTATION.matcher(code);
+      if (notation.matches()) {
+        // Spreadsheets write a capital E, and round.
+        if (notation.group(1).equals("E")) {
+          throw createError(code);
+        }
+        exponentsByLength.putIfAbsent(Integer.parseInt(notation.group(2)) + 1, code);
+      }
     }
   }
 
-  /** Also rejects 4011 beside 4011.0, which pandas writes in a column that has an empty cell. */
-  static void checkItems(BasketBatch batch) {
-    if (!batch.packedNames().containsAny("+.")) {
-      return;
-    }
-    String[] names = batch.itemNames();
-    Set<String> integerParts = new HashSet<>();
-    for (String name : names) {
-      checkExponent(name);
-      if (name.endsWith(".0")
-          && name.chars().filter(Character::isDigit).count() == name.length() - 1) {
-        integerParts.add(name.substring(0, name.length() - 2));
+  /**
+   * A program that rounds rewrites every code of a length. R writes 9e+05 beside 900001, only where
+   * that is exact.
+   */
+  void checkExponents() {
+    exponentsByLength.forEach((length, code) -> {
+      if (!integerLengths.get(length)) {
+        throw createError(code);
       }
-    }
-    for (String name : names) {
-      if (integerParts.contains(name)) {
-        throw new InputException(
-            "the items '%1$s' and '%1$s.0' both occur; export codes as text".formatted(name));
-      }
-    }
+    });
+  }
+
+  private static InputException createError(String code) {
+    return new InputException(
+        "'"
+            + code
+            + "' is in exponent notation and may have lost digits; export codes as text, or pass --allow-exponents if they are exact");
   }
 }

@@ -2,6 +2,8 @@ package io.bordermine.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
@@ -66,22 +68,41 @@ final class ParquetTable implements Closeable {
 
   void readRows(TableReader table) throws IOException {
     List<String> header = getHeader();
-    int[] columns = table.getUsedColumns();
+    List<SchemaNode> nodes = reader.getFileSchema().getRootNode().children();
+    int[] usedColumns = table.getUsedColumns();
+    int[] columns =
+        IntStream.concat(
+                IntStream.of(usedColumns),
+                IntStream.of(table.getLayout().unusedColumns())
+                    .filter(index ->
+                        index < nodes.size()
+                            && nodes.get(index) instanceof SchemaNode.PrimitiveNode))
+            .toArray();
     String[] names = IntStream.of(columns).mapToObj(header::get).toArray(String[]::new);
+    // A projection takes a dot for the path of a nested field.
+    ColumnProjection projection =
+        String.join("", names).contains(".")
+            ? ColumnProjection.all()
+            : ColumnProjection.columns(names);
     List<Object> cells = new ArrayList<>(Collections.nCopies(header.size(), ""));
     long rowNumber = 1;
-    try (RowReader rows =
-        reader.buildRowReader().projection(ColumnProjection.columns(names)).build()) {
+    try (RowReader rows = reader.buildRowReader().projection(projection).build()) {
       for (; rows.hasNext(); rowNumber++) {
         rows.next();
-        for (int column : columns) {
-          String name = header.get(column);
-          Object value = rows.getValue(name);
+        for (int index = 0; index < columns.length; index++) {
+          SchemaNode node = nodes.get(columns[index]);
+          boolean isCode =
+              index < usedColumns.length && columns[index] != table.getLayout().quantityColumn();
+          Object value =
+              node instanceof SchemaNode.PrimitiveNode primitive
+                      && primitive.type() == PhysicalType.INT96
+                  ? rows.getTimestamp(node.name())
+                  : rows.getValue(node.name());
           cells.set(
-              column,
+              columns[index],
               value instanceof PqList list
-                  ? list.values().stream().map(item -> formatValue(item, name)).toList()
-                  : formatValue(value, name).trim());
+                  ? list.values().stream().map(item -> formatValue(item, node, isCode)).toList()
+                  : formatValue(value, node, isCode).trim());
         }
         table.addRow(cells);
       }
@@ -112,19 +133,37 @@ final class ParquetTable implements Closeable {
     return new InputException("cannot read the file as Parquet: " + cause.getMessage());
   }
 
-  private static String formatValue(@Nullable Object value, String column) {
+  private static boolean isUnsigned(SchemaNode node) {
+    return node instanceof SchemaNode.GroupNode group
+        ? group.isList() && isUnsigned(group.getListElement())
+        : ((SchemaNode.PrimitiveNode) node).logicalType() instanceof LogicalType.IntType type
+            && !type.isSigned();
+  }
+
+  /** Takes true for {@code isCode} to reject a value that has no exact text, such as a fraction. */
+  private static String formatValue(@Nullable Object value, SchemaNode column, boolean isCode) {
     return switch (value) {
       case null -> "";
-      case String _, Integer _, Long _, Short _, Byte _, Temporal _, UUID _ -> value.toString();
-      case BigDecimal number -> number.toPlainString();
+      case Integer number when isUnsigned(column) -> Integer.toUnsignedString(number);
+      case Long number when isUnsigned(column) -> Long.toUnsignedString(number);
+      case Short number when isUnsigned(column) -> Integer.toString(Short.toUnsignedInt(number));
+      case Byte number when isUnsigned(column) -> Integer.toString(Byte.toUnsignedInt(number));
+      case Float number when number.isNaN() || Math.abs(number) < 0x1p24 ->
+          formatValue(number.doubleValue(), column, isCode);
+      case String _, Boolean _, Integer _, Long _, Short _, Byte _, Temporal _, UUID _ ->
+          value.toString();
+      case BigDecimal number -> number.stripTrailingZeros().toPlainString();
       // pandas stores an integer column with missing values as doubles.
       case Double number when number.isNaN() -> "";
       case Double number when number == Math.rint(number) && Math.abs(number) < 0x1p53 ->
           Long.toString(number.longValue());
       case byte[] bytes when Arrays.equals(new String(bytes, UTF_8).getBytes(UTF_8), bytes) ->
           new String(bytes, UTF_8);
+      case Object _ when !isCode ->
+          value instanceof byte[] bytes ? Arrays.toString(bytes) : value.toString();
       default ->
-          throw new InputException("column '" + column + "' must hold text, integers or dates");
+          throw new InputException(
+              "column '" + column.name() + "' must hold text, integers or dates");
     };
   }
 }

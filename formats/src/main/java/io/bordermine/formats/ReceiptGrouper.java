@@ -2,6 +2,7 @@ package io.bordermine.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.Closeable;
@@ -29,7 +30,8 @@ final class ReceiptGrouper implements Closeable {
   /** The approximate heap size of a basket with its id and its map entry. */
   private static final int BASKET_BYTES = 200;
 
-  private final DateParser dateParser;
+  private final InputSettings.Dates dateSettings;
+  private final boolean datesUsed;
   private final long maxBufferBytes;
   private final Object2IntOpenHashMap<String> itemCodes = new Object2IntOpenHashMap<>();
   private final List<String> itemNames = new ArrayList<>();
@@ -40,24 +42,60 @@ final class ReceiptGrouper implements Closeable {
   /** In input order, which the sort exploits when it is nearly the output order. */
   private final Map<Key, Basket> buffer = new LinkedHashMap<>();
 
+  private @Nullable DateParser dateParser;
   private long bufferBytes;
   private @Nullable Basket current;
 
-  ReceiptGrouper(DateParser dateParser, long maxBufferBytes) {
-    this.dateParser = dateParser;
+  private final MidnightCheck midnightCheck = new MidnightCheck();
+  private long unnamedBasketCount;
+  private long cancelledItemCount;
+
+  /** Whether each item code is followed by the two halves of its quantity. */
+  private boolean hasQuantities;
+
+  ReceiptGrouper(InputSettings.Dates dateSettings, boolean datesUsed, long maxBufferBytes) {
+    this.dateSettings = dateSettings;
+    this.datesUsed = datesUsed;
     this.maxBufferBytes = maxBufferBytes;
   }
 
-  /** Selects the basket of the following items; {@code site} is empty if there is none. */
-  void selectBasket(int dateCode, String site, String basketId) {
-    Key key = new Key(dateCode, site, basketId);
+  /** Creates the parser on demand, because its formats load locale data. */
+  DateParser getDateParser() {
+    if (dateParser == null) {
+      dateParser = new DateParser(dateSettings, datesUsed);
+    }
+    return dateParser;
+  }
+
+  List<String> getItemNames() {
+    return itemNames;
+  }
+
+  /** Returns the number of items whose quantities in a basket had no positive sum. */
+  long getCancelledItemCount() {
+    return cancelledItemCount;
+  }
+
+  /**
+   * Selects the basket of the following items, and returns its key.
+   *
+   * @param site empty if there is none
+   * @param basketId null for a row that is a whole basket
+   */
+  Object selectBasket(int dateCode, String site, @Nullable String basketId) {
+    Key key =
+        new Key(dateCode, site, basketId == null ? Long.toString(++unnamedBasketCount) : basketId);
+    if (dateCode != DateParser.NO_DATE && basketId != null && dateSettings.dayStart() == null) {
+      midnightCheck.addRow(site, basketId, dateCode, getDateParser());
+    }
     if (bufferBytes >= maxBufferBytes) {
       spillBuffer();
     } else if (current != null && current.key.equals(key)) {
-      return;
+      return current.key;
     }
     current = buffer.computeIfAbsent(key, _ -> new Basket(key, new int[4], 0));
-    bufferBytes += current.itemCount == 0 ? BASKET_BYTES + basketId.length() : 0;
+    bufferBytes += current.itemCount == 0 ? BASKET_BYTES + key.id.length() : 0;
+    return current.key;
   }
 
   void addItem(String name) {
@@ -66,32 +104,82 @@ final class ReceiptGrouper implements Closeable {
       itemCodes.put(name, code);
       itemNames.add(name);
     }
+    appendValue(code);
+  }
+
+  /** Sets the quantity of the last item. Either all items have one, or none. */
+  void addQuantity(long quantity) {
+    hasQuantities = true;
+    appendValue((int) (quantity >> 32));
+    appendValue((int) quantity);
+  }
+
+  private void appendValue(int value) {
     Basket basket = Objects.requireNonNull(current);
     basket.items = IntArrays.grow(basket.items, basket.itemCount + 1);
-    basket.items[basket.itemCount++] = code;
+    basket.items[basket.itemCount++] = value;
     bufferBytes += 2 * Integer.BYTES;
   }
 
-  void emitBaskets(ChunkBuilder output, boolean hasIds) throws IOException {
+  void emitBaskets(ChunkBuilder output, @Nullable OverlapCheck overlapCheck) throws IOException {
     Iterator<Basket> buffered = sortBuffer().iterator();
     addRun(buffer.size(), buffered::next);
+    long[] quantities = new long[itemNames.size()];
+    boolean[] listed = new boolean[itemNames.size()];
+    IntArrayList codes = new IntArrayList();
+    List<String> items = new ArrayList<>();
     while (!runs.isEmpty()) {
       SortedRun run = runs.remove();
       Basket basket = run.current;
-      output.selectPartition(
-          basket.key.site.isEmpty() ? null : basket.key.site,
-          dateParser.resolveDate(basket.key.dateCode));
-      for (int index = 0; index < basket.itemCount; index++) {
-        output.addItem(itemNames.get(basket.items[index]));
+      for (int index = 0; index < basket.itemCount; index += hasQuantities ? 3 : 1) {
+        int code = basket.items[index];
+        if (!listed[code]) {
+          listed[code] = true;
+          codes.add(code);
+        }
+        quantities[code] +=
+            hasQuantities
+                ? ((long) basket.items[index + 1] << 32)
+                    | Integer.toUnsignedLong(basket.items[index + 2])
+                : 1;
       }
       addRun(run.remainingCount, run.source);
       if (runs.isEmpty() || compareBaskets(basket, runs.element().current) != 0) {
-        if (hasIds) {
-          output.endBasket(basket.key.id);
-        } else {
-          output.endBasket();
+        for (int index = 0; index < codes.size(); index++) {
+          int code = codes.getInt(index);
+          if (quantities[code] > 0) {
+            items.add(itemNames.get(code));
+          }
+          quantities[code] = 0;
+          listed[code] = false;
         }
+        cancelledItemCount += codes.size() - items.size();
+        emitBasket(basket.key, items, output, overlapCheck);
+        codes.clear();
+        items.clear();
       }
+    }
+  }
+
+  private void emitBasket(
+      Key key, List<String> items, ChunkBuilder output, @Nullable OverlapCheck overlapCheck) {
+    boolean hasIds = unnamedBasketCount == 0;
+    boolean dated = key.dateCode != DateParser.NO_DATE;
+    if ((hasIds
+            && overlapCheck != null
+            && !overlapCheck.addReceipt(
+                key.site, dated ? getDateParser().getSortKey(key.dateCode) : 0, key.id, items))
+        || items.isEmpty()) {
+      return;
+    }
+    output.selectPartition(
+        key.site.isEmpty() ? null : key.site,
+        dated ? getDateParser().resolveDate(key.dateCode) : null);
+    items.forEach(output::addItem);
+    if (hasIds && datesUsed) {
+      output.endBasket(key.id);
+    } else {
+      output.endBasket();
     }
   }
 
@@ -110,7 +198,11 @@ final class ReceiptGrouper implements Closeable {
 
   private List<Basket> sortBuffer() {
     List<Basket> baskets = new ArrayList<>(buffer.values());
-    baskets.forEach(basket -> basket.dateSortKey = dateParser.getSortKey(basket.key.dateCode));
+    baskets.forEach(basket ->
+        basket.dateSortKey =
+            basket.key.dateCode == DateParser.NO_DATE
+                ? 0
+                : getDateParser().getSortKey(basket.key.dateCode));
     baskets.sort(ReceiptGrouper::compareBaskets);
     return baskets;
   }

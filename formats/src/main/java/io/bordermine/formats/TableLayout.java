@@ -2,37 +2,143 @@ package io.bordermine.formats;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The column indexes of a table; -1 for an absent column. */
-record TableLayout(int basketColumn, int[] itemColumns, int siteColumn, int dateColumn) {
+/**
+ * The column indexes of a table; -1 for an absent column.
+ *
+ * @param unusedColumns those that have no role and that the user has not chosen to ignore
+ */
+record TableLayout(
+    List<String> header,
+    int[] basketColumns,
+    int[] itemColumns,
+    int siteColumn,
+    int dateColumn,
+    int quantityColumn,
+    int[] unusedColumns) {
   /** The option value that disables the detection of a column. */
   private static final String NO_COLUMN = "none";
 
   private static final List<String> LIST_NAMES =
       List.of("items", "products", "articles", "skus", "itemlist");
   private static final List<String> NUMBERED_PREFIXES =
-      List.of("item", "product", "article", "sku", "column", "col");
+      List.of("item", "product", "article", "sku", "column", "col", "");
+  private static final int MAX_LISTED_COUNT = 30;
   private static final List<String> OTHER_NAMES =
       List.of("id", "name", "description", "quantity", "qty", "price", "time", "customer");
 
   /** Assigns the columns that {@code settings} names, and the others by their usual names. */
   static TableLayout resolveColumns(List<String> header, InputSettings settings) {
-    int[] itemColumns = findNumberedColumns(header);
-    if (itemColumns.length < 2 || settings.columns().containsKey(ColumnRole.ITEM)) {
-      int itemColumn = resolveColumn(header, ColumnRole.ITEM, settings);
-      if (itemColumn < 0 && header.size() != 1) {
-        throw createMissingColumnError(header, ColumnRole.ITEM);
-      }
-      itemColumns = new int[] {Math.max(itemColumn, 0)};
+    int[] basketColumns = resolveRole(header, ColumnRole.BASKET, settings);
+    int[] itemColumns = resolveItemColumns(header, settings);
+    if (basketColumns.length == 0
+        && !settings.columns().containsKey(ColumnRole.BASKET)
+        && isListName(header.get(itemColumns[0]))) {
+      basketColumns =
+          IntStream.range(0, header.size())
+              .filter(index -> header.get(index).equalsIgnoreCase("id"))
+              .toArray();
     }
-    int basketColumn = resolveColumn(header, ColumnRole.BASKET, settings);
     return new TableLayout(
-        basketColumn == itemColumns[0] ? -1 : basketColumn,
+        header,
+        IntStream.of(basketColumns).filter(index -> index != itemColumns[0]).toArray(),
         itemColumns,
         resolveColumn(header, ColumnRole.SITE, settings),
-        resolveColumn(header, ColumnRole.DATE, settings));
+        resolveColumn(header, ColumnRole.DATE, settings),
+        resolveColumn(header, ColumnRole.QUANTITY, settings),
+        findUnassignedColumns(header, settings)
+            .filter(index -> Arrays.binarySearch(itemColumns, index) < 0)
+            .toArray());
+  }
+
+  private static int[] resolveItemColumns(List<String> header, InputSettings settings) {
+    if (settings.columns().containsKey(ColumnRole.ITEM)) {
+      int[] stated = resolveRole(header, ColumnRole.ITEM, settings);
+      if (stated.length > 0) {
+        return stated;
+      }
+    }
+    int[] columns = findNumberedColumns(header);
+    if (settings.oneHot() || Objects.equals(settings.headerRows(), 0)) {
+      columns =
+          findUnassignedColumns(header, settings)
+              .filter(index -> !header.get(index).isEmpty())
+              .toArray();
+    } else if (columns.length < 2
+        || (!findColumns(header, ColumnRole.ITEM, settings).isEmpty()
+            && !isColumnName(header.get(columns[0]).replaceAll("\\d", "")))) {
+      columns = header.size() == 1 ? new int[1] : resolveRole(header, ColumnRole.ITEM, settings);
+    } else if (findColumns(header, ColumnRole.ITEM, settings).stream()
+        .anyMatch(index -> !isListName(header.get(index)))) {
+      throw new InputException(
+          "the header has both an item column and numbered item columns; pass --item-column");
+    }
+    if (columns.length == 0) {
+      throw createMissingColumnError(header, ColumnRole.ITEM);
+    }
+    return columns;
+  }
+
+  /** Returns the columns that have no role, except that of items, and are not ignored. */
+  private static IntStream findUnassignedColumns(List<String> header, InputSettings settings) {
+    Set<Integer> assigned = new HashSet<>();
+    for (ColumnRole role : ColumnRole.values()) {
+      if (role != ColumnRole.ITEM) {
+        boolean disabled = List.of(NO_COLUMN).equals(settings.columns().get(role));
+        assigned.addAll(findColumns(header, role, disabled ? InputSettings.DEFAULT : settings));
+      }
+    }
+    return IntStream.range(0, header.size()).filter(index -> !assigned.contains(index));
+  }
+
+  /** Returns the columns that have a role, in ascending order. */
+  int[] getUsedColumns() {
+    return Stream.of(basketColumns, itemColumns, new int[] {siteColumn, dateColumn, quantityColumn})
+        .flatMapToInt(IntStream::of)
+        .filter(index -> index >= 0)
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
+  /** Returns text such as {@code basket: Receipt; item: Item; ignored: Price}. */
+  String describeColumns() {
+    int[] used = getUsedColumns();
+    int[] ignored =
+        IntStream.range(0, header.size())
+            .filter(index -> Arrays.binarySearch(used, index) < 0)
+            .toArray();
+    return describeRole("basket", basketColumns)
+        + describeRole("item", itemColumns)
+        + describeRole("site", siteColumn)
+        + describeRole("date", dateColumn)
+        + describeRole("quantity", quantityColumn)
+        + describeRole("ignored", ignored);
+  }
+
+  private String describeRole(String label, int... columns) {
+    List<String> names =
+        IntStream.of(columns)
+            .filter(index -> index >= 0)
+            .limit(MAX_LISTED_COUNT)
+            .mapToObj(
+                index -> header.get(index).isEmpty() ? "column " + (index + 1) : header.get(index))
+            .toList();
+    return names.isEmpty()
+        ? ""
+        : "; "
+            + label
+            + ": "
+            + String.join(", ", names)
+            + (columns.length > MAX_LISTED_COUNT
+                ? " and " + (columns.length - MAX_LISTED_COUNT) + " more"
+                : "");
   }
 
   static boolean isHeader(List<String> cells, InputSettings settings) {
@@ -59,7 +165,10 @@ record TableLayout(int basketColumn, int[] itemColumns, int siteColumn, int date
     for (String prefix : NUMBERED_PREFIXES) {
       int firstNumber = names.contains(prefix + 0) ? 0 : 1;
       int start = names.indexOf(prefix + firstNumber);
-      if (start >= 0) {
+      // Bare numbers are a header only after the unnamed index column of pandas.
+      if (prefix.isEmpty()
+          ? start == 1 && firstNumber == 0 && header.getFirst().isEmpty()
+          : start >= 0) {
         int end = start;
         while (end < names.size() && names.get(end).equals(prefix + (firstNumber + end - start))) {
           end++;
@@ -72,36 +181,68 @@ record TableLayout(int basketColumn, int[] itemColumns, int siteColumn, int date
 
   static InputException createMissingColumnError(List<String> header, ColumnRole role) {
     return new InputException(
-        "found no %s column among %s; pass %s"
-            .formatted(role.getLabel(), header, role.getOption()));
+        "found no %s column among %s; pass %s%s"
+            .formatted(
+                role.getLabel(),
+                header,
+                role.getOption(),
+                role == ColumnRole.ITEM ? ", or --one-hot for a column for each item" : ""));
   }
 
   private static int resolveColumn(List<String> header, ColumnRole role, InputSettings settings) {
+    int[] columns = resolveRole(header, role, settings);
+    if (columns.length > 1) {
+      throw new InputException(role.getOption() + " must name one column");
+    }
+    return columns.length == 0 ? -1 : columns[0];
+  }
+
+  private static int[] resolveRole(List<String> header, ColumnRole role, InputSettings settings) {
     List<Integer> matches = findColumns(header, role, settings);
-    String statedName = settings.columns().get(role);
-    if (matches.size() > 1) {
+    List<String> statedNames = getStatedNames(header, role, settings);
+    if (matches.size() > Math.max(1, statedNames.size()) && role != ColumnRole.IGNORE) {
       throw new InputException(
           "the %s column may be any of %s; pass %s with a unique name"
               .formatted(
                   role.getLabel(), matches.stream().map(header::get).toList(), role.getOption()));
     }
-    if (matches.isEmpty() && statedName != null && !statedName.equals(NO_COLUMN)) {
-      throw new InputException(
-          "%s is '%s', but the columns are %s".formatted(role.getOption(), statedName, header));
+    for (String name : statedNames) {
+      if (!name.equals(NO_COLUMN) && !containsName(header, name)) {
+        throw new InputException(
+            "%s is '%s', but the columns are %s".formatted(role.getOption(), name, header));
+      }
     }
-    return matches.isEmpty() ? -1 : matches.getFirst();
+    return matches.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** Splits each value of the role's option at commas, unless it is the name of a column. */
+  private static List<String> getStatedNames(
+      List<String> header, ColumnRole role, InputSettings settings) {
+    return settings.columns().getOrDefault(role, List.of()).stream()
+        .flatMap(
+            value -> header.contains(value) ? Stream.of(value) : Stream.of(value.split(",", -1)))
+        .toList();
+  }
+
+  private static boolean containsName(List<String> names, String name) {
+    return names.stream()
+        .map(ColumnRole::normalizeName)
+        .anyMatch(ColumnRole.normalizeName(name)::equals);
   }
 
   private static List<Integer> findColumns(
       List<String> header, ColumnRole role, InputSettings settings) {
-    String statedName = settings.columns().get(role);
+    boolean stated = settings.columns().containsKey(role);
     List<String> statedNames =
-        settings.columns().values().stream().map(ColumnRole::normalizeName).toList();
+        (stated ? Stream.of(role) : settings.columns().keySet().stream())
+            .flatMap(other -> getStatedNames(header, other, settings).stream())
+            .map(ColumnRole::normalizeName)
+            .toList();
     List<Integer> matches = new ArrayList<>();
     for (int index = 0; index < header.size(); index++) {
       String name = ColumnRole.normalizeName(header.get(index));
-      if (statedName != null
-          ? name.equals(ColumnRole.normalizeName(statedName))
+      if (stated
+          ? statedNames.contains(name)
           : !statedNames.contains(name)
               && (role.isUsualName(name)
                   || (role == ColumnRole.ITEM && LIST_NAMES.contains(name)))) {

@@ -1,195 +1,267 @@
 package io.bordermine.formats;
 
-import java.io.Closeable;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringTokenizer;
-import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Converts the rows of a CSV, JSON or Parquet table with named columns to baskets. */
-final class TableReader implements Closeable {
-  private static final Pattern MISSING_VALUE =
-      Pattern.compile("|nan|n/?a|null|none|\\\\N|#N/A|#[A-Z/0]+[!?]", Pattern.CASE_INSENSITIVE);
-  private static final Pattern TOTAL_LABEL =
-      Pattern.compile("((grand |sub)?totals?|sum):?", Pattern.CASE_INSENSITIVE);
+/** Converts the rows of one CSV, JSON or Parquet file with named columns to baskets. */
+final class TableReader {
+  private static final char ID_SEPARATOR = '\u001F';
 
-  private final List<String> header;
+  private final List<String> fileHeader;
+  private final List<String> partitionValues;
   private final InputSettings settings;
   private final TableLayout layout;
   private final ChunkBuilder output;
-  private final DateParser dateParser;
   private final ReceiptGrouper grouper;
+  private final UnusedColumnCheck unusedColumnCheck;
+  private final NumberDamageCheck keyCheck;
   private final boolean grouped;
   private final boolean expectsLists;
-  private final Consumer<String> itemConsumer;
-  private String basketId = "";
-  private String site = "";
+  private final boolean openEnded;
+
+  /** The last validated value of each key column. */
+  private final String[] keyValues;
+
   private String dateText = "";
   private int dateCode = DateParser.NO_DATE;
+  private long quantity;
   private long rowCount;
-  private boolean hasItems;
+  private long emptyRowCount;
+
+  /** Whether text cells are printed lists, which the first one decides. */
+  private @Nullable Boolean printedLists;
 
   /**
    * Creates a reader.
    *
-   * @param datesUsed false if dates only distinguish baskets, so that their order is irrelevant
+   * @param partition further columns that have one value in the whole file
+   * @param datesUsed false if dates only distinguish baskets
    */
-  TableReader(List<String> header, InputSettings settings, boolean datesUsed, ChunkBuilder output) {
-    this.header = header;
+  TableReader(
+      List<String> fileHeader,
+      Map<String, String> partition,
+      InputSettings settings,
+      boolean datesUsed,
+      ReceiptGrouper grouper,
+      ChunkBuilder output) {
+    this.fileHeader = fileHeader;
     this.settings = settings;
+    this.grouper = grouper;
     this.output = output;
+    List<String> header = new ArrayList<>(fileHeader);
+    partition.keySet().stream().filter(name -> !fileHeader.contains(name)).forEach(header::add);
+    partitionValues =
+        header.stream()
+            .skip(fileHeader.size())
+            .map(name -> partition.getOrDefault(name, ""))
+            .toList();
     layout = TableLayout.resolveColumns(header, settings);
-    dateParser = new DateParser(settings.dateOrder(), datesUsed);
-    grouper = new ReceiptGrouper(dateParser, ReceiptGrouper.DEFAULT_BUFFER_BYTES);
-    grouped = layout.basketColumn() >= 0 || layout.siteColumn() >= 0 || layout.dateColumn() >= 0;
-    itemConsumer = grouped ? grouper::addItem : output::addItem;
+    unusedColumnCheck = new UnusedColumnCheck(layout, settings, datesUsed);
+    keyCheck = new NumberDamageCheck(settings);
+    keyValues = new String[header.size()];
+    int[] itemColumns = layout.itemColumns();
+    grouped = layout.getUsedColumns().length > itemColumns.length;
     expectsLists =
         !settings.columns().containsKey(ColumnRole.ITEM)
-            && TableLayout.isListName(header.get(layout.itemColumns()[0]));
+            && TableLayout.isListName(header.get(itemColumns[0]));
+    openEnded =
+        !settings.oneHot()
+            && !settings.columns().containsKey(ColumnRole.ITEM)
+            && itemColumns.length > 1
+            && itemColumns[itemColumns.length - 1] == header.size() - 1;
   }
 
-  /** Returns the indexes of the cells that {@link #addRow} reads. */
+  TableLayout getLayout() {
+    return layout;
+  }
+
+  List<String> getFileHeader() {
+    return fileHeader;
+  }
+
+  /** Returns whether the cells beyond the header are items too. */
+  boolean isOpenEnded() {
+    return openEnded;
+  }
+
+  /** Returns the file's columns that have a role. */
   int[] getUsedColumns() {
-    return IntStream.concat(
-            IntStream.of(layout.basketColumn(), layout.siteColumn(), layout.dateColumn()),
-            IntStream.of(layout.itemColumns()))
-        .filter(index -> index >= 0)
-        .distinct()
+    return IntStream.of(layout.getUsedColumns())
+        .filter(index -> index < fileHeader.size())
         .toArray();
   }
 
-  /** Reads CSV rows, except repeated headers and totals. */
-  void readCsv(InputStream input, char separator, long firstLineNumber) throws IOException {
-    int requiredCellCount =
-        IntStream.of(getUsedColumns())
-                .filter(index ->
-                    layout.itemColumns().length == 1
-                        || Arrays.binarySearch(layout.itemColumns(), index) < 0)
-                .max()
-                .orElse(0)
-            + 1;
-    Matcher totalLabel = TOTAL_LABEL.matcher("");
-    CsvRows.readRows(
-        input,
-        separator,
-        firstLineNumber,
-        row -> {
-          List<String> cells = row.cells();
-          if (cells.equals(header)
-              || (layout.itemColumns()[0] > 0
-                  && startsWithLetter(cells.getFirst())
-                  && totalLabel.reset(cells.getFirst()).matches())) {
-            return;
-          }
-          row.checkWidth(requiredCellCount, header.size());
-          try {
-            addRow(cells);
-          } catch (InputException e) {
-            throw e.addLocation("line " + row.lineNumber());
-          }
-        });
+  /** Returns the first column with item codes, or -1 for a one-hot table. */
+  int getItemColumn() {
+    return settings.oneHot() ? -1 : layout.itemColumns()[0];
   }
 
   /** Adds a row whose cells are strings, empty if missing, or lists of strings. */
-  void addRow(List<?> cells) {
+  void addRow(List<?> fileCells) {
+    List<?> cells = partitionValues.isEmpty() ? fileCells : appendPartition(fileCells);
     rowCount++;
+    int[] itemColumns = layout.itemColumns();
+    int extraCount = openEnded ? Math.max(0, cells.size() - fileHeader.size()) : 0;
     boolean started = false;
-    for (int column : layout.itemColumns()) {
-      if (column < cells.size() && !cells.get(column).equals("")) {
-        if (grouped && !started) {
-          selectBasket(cells);
+    for (int index = 0; index < itemColumns.length + extraCount; index++) {
+      int column =
+          index < itemColumns.length
+              ? itemColumns[index]
+              : fileHeader.size() + index - itemColumns.length;
+      Object cell = column < cells.size() ? cells.get(column) : "";
+      if (!cell.equals("") && !cell.equals(settings.nullValue())) {
+        if (!started) {
+          unusedColumnCheck.addRow(
+              grouped ? selectBasket(cells) : Long.valueOf(rowCount), cell, cells);
         }
         started = true;
-        addItems(cells.get(column), column);
+        addItems(cell, column);
       }
     }
+    emptyRowCount += started ? 0 : 1;
     if (!grouped) {
       output.endBasket();
     }
   }
 
-  /** Emits the baskets that wait for the end of the table. */
-  void finishTable() throws IOException {
-    if (rowCount > 0 && !hasItems) {
+  /** Checks the evidence of all rows, and describes the reading. */
+  String finishRows() {
+    if (rowCount > 0 && emptyRowCount == rowCount) {
       throw new InputException(
           "the item column '%s' has no values; pass --item-column"
-              .formatted(header.get(layout.itemColumns()[0])));
+              .formatted(layout.header().get(layout.itemColumns()[0])));
     }
-    grouper.emitBaskets(output, layout.basketColumn() >= 0);
+    keyCheck.checkExponents();
+    unusedColumnCheck.checkColumns(
+        String.join(
+            ",", IntStream.of(layout.basketColumns()).mapToObj(layout.header()::get).toList()));
+    return "; rows: "
+        + rowCount
+        + layout.describeColumns()
+        + (emptyRowCount == 0 ? "" : "; rows without an item skipped: " + emptyRowCount);
   }
 
-  @Override
-  public void close() throws IOException {
-    grouper.close();
+  private List<Object> appendPartition(List<?> fileCells) {
+    List<Object> cells = new ArrayList<>(keyValues.length);
+    for (int index = 0; index < fileHeader.size(); index++) {
+      cells.add(index < fileCells.size() ? fileCells.get(index) : "");
+    }
+    cells.addAll(partitionValues);
+    return cells;
   }
 
   private void addItems(Object cell, int column) {
-    if (cell instanceof List<?> items) {
+    if (settings.oneHot()) {
+      String name = layout.header().get(column);
+      if (CellValues.isTrue(cell.toString())) {
+        addItem(name);
+      } else if (!CellValues.isFlag(cell.toString())) {
+        throw new InputException(
+            "the one-hot column '%s' has '%s', which is neither true nor false; pass --ignore-column '%1$s' if it is no item"
+                .formatted(name, cell));
+      }
+    } else if (cell instanceof List<?> items) {
       items.forEach(item -> addItem(item.toString()));
+    } else {
+      addText(cell.toString(), column);
+    }
+  }
+
+  private void addText(String cell, int column) {
+    if (printedLists == null) {
+      printedLists = layout.itemColumns().length == 1 && CellValues.parseList(cell) != null;
+    }
+    if (printedLists) {
+      List<String> items = CellValues.parseList(cell);
+      if (items == null) {
+        throw new InputException("expected a list of items, as in the first row");
+      }
+      items.forEach(this::addItem);
     } else if (settings.itemSeparator() != null) {
-      var tokens = new StringTokenizer(cell.toString(), settings.itemSeparator().toString());
+      var tokens = new StringTokenizer(cell, settings.itemSeparator().toString());
       while (tokens.hasMoreTokens()) {
         addItem(tokens.nextToken().trim());
       }
     } else if (expectsLists) {
       throw new InputException(
           "pass --item-separator if a cell of column '%s' has several items, or else --item-column"
-              .formatted(header.get(column)));
-    } else if (layout.basketColumn() < 0 && layout.itemColumns().length == 1) {
-      throw TableLayout.createMissingColumnError(header, ColumnRole.BASKET);
+              .formatted(layout.header().get(column)));
+    } else if (layout.basketColumns().length == 0 && layout.itemColumns().length == 1) {
+      throw TableLayout.createMissingColumnError(layout.header(), ColumnRole.BASKET);
     } else {
-      addItem(cell.toString());
+      addItem(cell);
     }
   }
 
   private void addItem(String item) {
-    if (!item.isEmpty()) {
-      itemConsumer.accept(item);
-      hasItems = true;
+    if (item.isEmpty() || item.equals(settings.nullValue())) {
+      return;
+    }
+    if (item.contains("E+")) {
+      // Fails here, where the line is known.
+      keyCheck.addCode(item);
+    }
+    if (grouped) {
+      grouper.addItem(item);
+      if (layout.quantityColumn() >= 0) {
+        grouper.addQuantity(quantity);
+      }
+    } else {
+      output.addItem(item);
     }
   }
 
-  private void selectBasket(List<?> cells) {
-    basketId =
-        layout.basketColumn() < 0
-            ? Long.toString(rowCount)
-            : readKey(cells, layout.basketColumn(), ColumnRole.BASKET, basketId);
-    site = readKey(cells, layout.siteColumn(), ColumnRole.SITE, site);
-    String nextDateText = readKey(cells, layout.dateColumn(), ColumnRole.DATE, dateText);
+  private Object selectBasket(List<?> cells) {
+    String basketId = null;
+    for (int column : layout.basketColumns()) {
+      String value = readKey(cells, column, ColumnRole.BASKET);
+      basketId = basketId == null ? value : basketId + ID_SEPARATOR + value;
+    }
+    String nextDateText = readKey(cells, layout.dateColumn(), ColumnRole.DATE);
     if (!nextDateText.equals(dateText)) {
       dateText = nextDateText;
-      dateCode = dateParser.parseDate(dateText);
+      dateCode = grouper.getDateParser().parseDate(dateText);
     }
-    grouper.selectBasket(dateCode, site, basketId);
+    if (layout.quantityColumn() >= 0) {
+      quantity = CellValues.parseQuantity(cells.get(layout.quantityColumn()).toString());
+    }
+    return grouper.selectBasket(
+        dateCode, readKey(cells, layout.siteColumn(), ColumnRole.SITE), basketId);
   }
 
-  /** Returns one part of a basket's key, which is validated unless it equals {@code previous}. */
-  private String readKey(List<?> cells, int column, ColumnRole role, String previous) {
-    if (column < 0 || (!previous.isEmpty() && previous.equals(cells.get(column)))) {
+  /** Returns one part of a basket's key, which is validated unless the previous row had it too. */
+  private String readKey(List<?> cells, int column, ColumnRole role) {
+    if (column < 0) {
+      return "";
+    }
+    String previous = keyValues[column];
+    if (cells.get(column).equals(previous)) {
       return previous;
     }
     if (!(cells.get(column) instanceof String value)
         || ((value.isEmpty() || !Character.isDigit(value.charAt(value.length() - 1)))
-            && MISSING_VALUE.matcher(value).matches())) {
+            && CellValues.MISSING_VALUE.matcher(value).matches())) {
       throw new InputException(
-          "the %s column '%s' has no value%s"
+          "the %s column '%s' has no value; pass --footer-rows N to skip the last N rows%s"
               .formatted(
                   role.getLabel(),
-                  header.get(column),
-                  role == ColumnRole.BASKET
-                      ? ""
-                      : "; to ignore it, pass " + role.getOption() + " none"));
+                  layout.header().get(column),
+                  role == ColumnRole.BASKET ? "" : ", or " + role.getOption() + " none"));
     }
-    NumberDamageCheck.checkExponent(value);
+    if (role != ColumnRole.DATE
+        && previous != null
+        && previous.endsWith(".0") != value.endsWith(".0")
+        && HeaderCheck.isNumber((previous + value).replace(".0", ""))) {
+      throw new InputException(
+          "the %s column has both '%s' and '%s'; export codes as text"
+              .formatted(role.getLabel(), previous, value));
+    }
+    keyCheck.addCode(value);
+    keyValues[column] = value;
     return value;
-  }
-
-  private static boolean startsWithLetter(String cell) {
-    return !cell.isEmpty() && Character.isLetter(cell.charAt(0));
   }
 }

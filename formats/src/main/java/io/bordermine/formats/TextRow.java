@@ -9,6 +9,11 @@ record TextRow(long lineNumber, List<String> cells) {
     return cells.contains("") ? cells.stream().filter(cell -> !cell.isEmpty()).toList() : cells;
   }
 
+  /** Returns the cell at {@code column}, which is empty if the row has none. */
+  String getCell(int column) {
+    return column < 0 || column >= cells.size() ? "" : cells.get(column);
+  }
+
   /** Rejects a table row that is too short, or that has a value beyond the header's columns. */
   void checkWidth(int minCellCount, int headerCellCount) {
     if (cells.size() < minCellCount
@@ -21,7 +26,7 @@ record TextRow(long lineNumber, List<String> cells) {
                   cells.size(),
                   headerCellCount,
                   cells.size() < minCellCount
-                      ? ""
+                      ? "; pass --footer-rows N to skip the last N rows"
                       : "; a cell that contains the separator needs quotes"));
     }
   }

@@ -1,5 +1,6 @@
 package io.bordermine.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -21,6 +22,15 @@ final class TextSample {
   private final List<String> lines;
 
   TextSample(InputFile file) {
+    String bytes = new String(file.getHead(), ISO_8859_1);
+    if (bytes.startsWith("PK\3\4") || bytes.startsWith("\u00D0\u00CF\u0011\u00E0")) {
+      throw new InputException(
+          "the file is an Excel workbook (xlsx, xls) or a ZIP archive; save the sheet as CSV, or extract the archive");
+    }
+    if (bytes.indexOf(0) >= 0) {
+      throw new InputException(
+          "the text has NUL bytes; if it is UTF-16, pass --encoding UTF-16LE or --encoding UTF-16BE");
+    }
     ByteBuffer head = ByteBuffer.wrap(file.getHead());
     boolean complete = head.limit() < InputFile.HEAD_BYTES;
     CharBuffer text = CharBuffer.allocate(head.limit());
@@ -28,7 +38,7 @@ final class TextSample {
     if (malformed) {
       throw new InputException(
           (text.flip() + ".").lines().count(),
-          "the text is not valid UTF-8; save the file as UTF-8 text (in a spreadsheet: CSV UTF-8)");
+          "the text is not valid UTF-8; pass --encoding, such as windows-1252");
     }
     List<String> allLines = text.flip().toString().lines().limit(MAX_LINE_COUNT).toList();
     lines = complete || allLines.size() == 1 ? allLines : allLines.subList(0, allLines.size() - 1);
@@ -42,6 +52,10 @@ final class TextSample {
       }
     }
     return "";
+  }
+
+  boolean hasLine(String text) {
+    return lines.stream().anyMatch(line -> line.strip().equalsIgnoreCase(text));
   }
 
   /** Returns the separator that a first line such as {@code sep=;} declares for Excel. */

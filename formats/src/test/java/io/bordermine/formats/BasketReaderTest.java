@@ -127,11 +127,11 @@ final class BasketReaderTest {
     assertEquals(
         "[[tea,jam]]", readBaskets(titled, createSettings(InputFormat.FIMI, 1)).toString());
     var numbered =
-        new InputSettings(
+        createSettings(
             null, null, 0, Map.of(ColumnRole.BASKET, "1", ColumnRole.ITEM, "2"), null, null);
     assertEquals(EXPECTED, readBaskets(writeFile("a.csv", RECEIPT_ROWS), numbered).toString());
     var named =
-        new InputSettings(
+        createSettings(
             null,
             null,
             null,
@@ -144,7 +144,7 @@ final class BasketReaderTest {
     assertRejected(
         "the columns are [Bon, Ware]",
         () -> readBaskets(writeFile("a.csv", "Bon,Ware\n" + RECEIPT_ROWS), named));
-    var lists = new InputSettings(null, null, null, Map.of(), ',', null);
+    var lists = createSettings(null, null, null, Map.of(), ',', null);
     assertEquals(
         "[[jam, tea]]",
         readBaskets(writeFile("a.csv", "tid,items\n1,\"tea, jam\"\n"), lists).toString());
@@ -188,7 +188,7 @@ final class BasketReaderTest {
         "a 2024-02-01: [[rye]]\nb 2024-02-01: [[oil, tea]]\na 2024-02-13: [[jam]]",
         formatChunks(file, InputSettings.DEFAULT));
     var ignored =
-        new InputSettings(
+        createSettings(
             null, null, null, Map.of(ColumnRole.SITE, "none", ColumnRole.DATE, "none"), null, null);
     assertEquals("null null: [[jam, oil, rye, tea]]", formatChunks(file, ignored));
   }
@@ -201,7 +201,7 @@ final class BasketReaderTest {
         "2024/3/14 9:05",
         "20240314",
         "14.03.2024",
-        "14/03/24",
+        "14.03.24",
         "3/14/2024 9:05 PM",
         "14-Mar-2024",
         "14 March 2024",
@@ -218,7 +218,7 @@ final class BasketReaderTest {
   void dateOrderIsNeededOnlyWhereDatesAreUsed() throws IOException {
     Path file = writeFile("a.csv", "tid,item,date\n1,tea,01/02/2024\n1,jam,02/01/2024\n");
     assertEquals(2, readBaskets(file, InputSettings.DEFAULT).size());
-    var settings = new InputSettings(null, null, null, Map.of(), null, InputSettings.DateOrder.MDY);
+    var settings = createSettings(null, null, null, Map.of(), null, InputSettings.DateOrder.MDY);
     assertEquals(
         "null 2024-01-02: [[tea]]\nnull 2024-02-01: [[jam]]", formatChunks(file, settings));
   }

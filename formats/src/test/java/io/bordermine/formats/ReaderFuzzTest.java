@@ -130,13 +130,13 @@ final class ReaderFuzzTest {
     Random random = new Random(bufferBytes);
     Map<Integer, Set<String>> expected = new TreeMap<>();
     List<Set<String>> actual = new ArrayList<>();
-    DateParser dates = new DateParser(null, true);
-    try (ReceiptGrouper grouper = new ReceiptGrouper(dates, bufferBytes)) {
+    try (ReceiptGrouper grouper =
+        new ReceiptGrouper(InputSettings.DEFAULT.dates(), true, bufferBytes)) {
       for (int line = 0; line < 3000; line++) {
         int key = random.nextInt(800);
         String item = ITEMS.get(random.nextInt(ITEMS.size()));
         grouper.selectBasket(
-            dates.parseDate("2024-03-0" + (1 + key / 400)),
+            grouper.getDateParser().parseDate("2024-03-0" + (1 + key / 400)),
             "site-" + key / 200 % 2,
             String.valueOf(key % 200));
         grouper.addItem(item);
@@ -144,7 +144,7 @@ final class ReaderFuzzTest {
       }
       ChunkBuilder output =
           new ChunkBuilder(chunk -> actual.addAll(decodeBaskets(chunk.baskets())));
-      grouper.emitBaskets(output, true);
+      grouper.emitBaskets(output, null);
       output.flush();
     }
     assertEquals(List.copyOf(expected.values()), actual);

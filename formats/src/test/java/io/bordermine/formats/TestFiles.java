@@ -29,7 +29,29 @@ final class TestFiles {
   private TestFiles() {}
 
   static InputSettings createSettings(@Nullable InputFormat format, @Nullable Integer headerRows) {
-    return new InputSettings(format, null, headerRows, Map.of(), null, null);
+    return createSettings(format, null, headerRows, Map.of(), null, null);
+  }
+
+  static InputSettings createSettings(
+      @Nullable InputFormat format,
+      @Nullable Character separator,
+      @Nullable Integer headerRows,
+      Map<ColumnRole, String> columns,
+      @Nullable Character itemSeparator,
+      InputSettings.@Nullable DateOrder dateOrder) {
+    return new InputSettings(
+        format,
+        null,
+        separator,
+        headerRows,
+        null,
+        columns.entrySet().stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, entry -> List.of(entry.getValue()))),
+        false,
+        itemSeparator,
+        null,
+        false,
+        new InputSettings.Dates(dateOrder, null, null, null));
   }
 
   static List<Set<String>> readBaskets(Path file, InputSettings settings) {

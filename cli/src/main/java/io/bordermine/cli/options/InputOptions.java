@@ -3,14 +3,18 @@ package io.bordermine.cli.options;
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
+import io.bordermine.formats.BasketReader.Grouping;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputFormat;
 import io.bordermine.formats.InputSettings;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -37,11 +41,11 @@ public final class InputOptions {
   @Option(
       names = "--basket-column",
       paramLabel = "NAME",
-      description = "Column with the basket id.")
-  private @Nullable String basketColumn;
+      description = "Columns that identify a basket, such as Till,Receipt.")
+  private @Nullable List<String> basketColumns;
 
-  @Option(names = "--item-column", paramLabel = "NAME", description = "Column with the item.")
-  private @Nullable String itemColumn;
+  @Option(names = "--item-column", paramLabel = "NAME", description = "Columns with items.")
+  private @Nullable List<String> itemColumns;
 
   @Option(
       names = "--site-column",
@@ -58,7 +62,7 @@ public final class InputOptions {
   @Option(
       names = "--date-order",
       paramLabel = "ORDER",
-      description = "dmy or mdy, for dates such as 01/02/2024.")
+      description = "dmy, mdy or ymd, for dates such as 01/02/2024.")
   private InputSettings.@Nullable DateOrder dateOrder;
 
   @Option(
@@ -67,27 +71,101 @@ public final class InputOptions {
       description = "Separates several items in one cell of the item column.")
   private @Nullable Character itemSeparator;
 
-  public void setFormat(InputFormat format) {
-    this.format = format;
-  }
+  @Option(
+      names = "--quantity-column",
+      paramLabel = "NAME",
+      description =
+          "Count an item only if its sum of this column in the basket is positive; or 'none'.")
+  private @Nullable String quantityColumn;
 
-  /** Creates one reader for each table among {@code paths}. */
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      description = "Columns that do not affect the baskets.")
+  private @Nullable List<String> ignoredColumns;
+
+  @Option(
+      names = "--one-hot",
+      description = "The table has a column of true and false values for each item.")
+  private boolean oneHot;
+
+  @Option(
+      names = "--footer-rows",
+      paramLabel = "N",
+      description = "Number of non-empty lines below the data.")
+  private @Nullable Integer footerRows;
+
+  @Option(
+      names = "--null-value",
+      paramLabel = "TEXT",
+      description = "Text that is no item, such as NA.")
+  private @Nullable String nullValue;
+
+  @Option(names = "--allow-exponents", description = "Take codes such as 4.01E+12 as text.")
+  private boolean exponentsAllowed;
+
+  @Option(
+      names = "--date-format",
+      paramLabel = "PATTERN",
+      description = "Pattern of the date column, such as 'dd.MM.yyyy HH:mm'.")
+  private @Nullable String datePattern;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "Zone that dates times with an offset or in UTC, such as America/Chicago.")
+  private @Nullable ZoneId timeZone;
+
+  @Option(
+      names = "--day-start",
+      paramLabel = "HH:MM",
+      description = "An earlier time belongs to the previous date.")
+  private @Nullable LocalTime dayStart;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Encoding of text without a byte order mark. Default: UTF-8.")
+  private @Nullable Charset encoding;
+
+  @Option(names = "--one-table", description = "The lines of a basket may be in several files.")
+  private boolean oneTable;
+
+  @Option(names = "--separate-tables", description = "Each file numbers its own baskets.")
+  private boolean separateTables;
+
+  /** Creates one reader for each table among {@code paths}; {@code -} is standard input. */
   public List<BasketReader> createReaders(List<Path> paths, ScanContext context) {
-    return paths.stream().map(path -> createReader(path, context)).toList();
+    Validation.checkArgument(
+        !oneTable || !separateTables, "pass only one of --one-table and --separate-tables");
+    Grouping grouping =
+        oneTable
+            ? Grouping.ONE_TABLE
+            : separateTables ? Grouping.SEPARATE_TABLES : Grouping.UNKNOWN;
+    return BasketReader.createReaders(paths, grouping, toSettings(), context);
   }
 
-  /** Creates a reader of {@code file}, which is {@code -} for standard input. */
-  public BasketReader createReader(Path file, ScanContext context) {
-    Map<ColumnRole, String> columns = new HashMap<>();
-    columns.put(ColumnRole.BASKET, basketColumn);
-    columns.put(ColumnRole.ITEM, itemColumn);
-    columns.put(ColumnRole.SITE, siteColumn);
-    columns.put(ColumnRole.DATE, dateColumn);
-    columns.values().removeIf(Objects::isNull);
-    return new BasketReader(
-        file,
-        new InputSettings(format, parseSeparator(), headerRows, columns, itemSeparator, dateOrder),
-        context);
+  private InputSettings toSettings() {
+    Map<ColumnRole, List<String>> columns = new HashMap<>();
+    columns.put(ColumnRole.BASKET, basketColumns);
+    columns.put(ColumnRole.ITEM, itemColumns);
+    columns.put(ColumnRole.IGNORE, ignoredColumns);
+    columns.put(ColumnRole.SITE, Stream.ofNullable(siteColumn).toList());
+    columns.put(ColumnRole.DATE, Stream.ofNullable(dateColumn).toList());
+    columns.put(ColumnRole.QUANTITY, Stream.ofNullable(quantityColumn).toList());
+    columns.values().removeIf(names -> names == null || names.isEmpty());
+    return new InputSettings(
+        format,
+        encoding,
+        parseSeparator(),
+        headerRows,
+        footerRows,
+        columns,
+        oneHot,
+        itemSeparator,
+        nullValue,
+        exponentsAllowed,
+        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart));
   }
 
   private @Nullable Character parseSeparator() {

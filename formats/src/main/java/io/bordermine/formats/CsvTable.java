@@ -1,0 +1,125 @@
+package io.bordermine.formats;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Passes the rows of a CSV table to a {@link TableReader}, except repeated headers and totals. */
+final class CsvTable {
+  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand |sub)?totals?|sum):?");
+  private static final Pattern TOTAL_WORD = Pattern.compile("(?i)\\b(sub)?totals?\\b");
+
+  private final TableReader table;
+  private final TableLayout layout;
+  private final InputSettings settings;
+  private final List<String> normalizedHeader;
+  private final int minCellCount;
+  private long headerCount;
+  private long totalCount;
+  private long numberedRowCount;
+
+  /** The rows since the last one whose basket id is written like that of the first row. */
+  private long trailingRowCount;
+
+  private long trailingLineNumber;
+  private boolean idsHaveSpaces;
+
+  CsvTable(TableReader table, InputSettings settings) {
+    this.table = table;
+    this.settings = settings;
+    layout = table.getLayout();
+    normalizedHeader = table.getFileHeader().stream().map(ColumnRole::normalizeName).toList();
+    minCellCount =
+        IntStream.of(table.getUsedColumns())
+                .filter(index ->
+                    layout.itemColumns().length == 1
+                        || Arrays.binarySearch(layout.itemColumns(), index) < 0)
+                .max()
+                .orElse(0)
+            + 1;
+  }
+
+  void addRow(TextRow row) {
+    List<String> cells = row.cells();
+    int[] basketColumns = layout.basketColumns();
+    String id = row.getCell(basketColumns.length == 0 ? 0 : basketColumns[0]);
+    boolean numeric = !id.isEmpty() && HeaderCheck.isNumber(id);
+    if (!numeric && isRepeatedHeader(row, id)) {
+      headerCount++;
+      return;
+    }
+    // A label in another column, such as the brand Total, does not keep the row from being a sale.
+    if (isTotalLabel(row.getCell(layout.dateColumn()))
+        || (basketColumns.length > 0
+            && isTotalLabel(id.isEmpty() ? row.getValues().getFirst() : id))) {
+      totalCount++;
+      return;
+    }
+    if (!numeric
+        && settings.footerRows() == null
+        && layout.itemColumns()[0] + basketColumns.length > 0
+        && TOTAL_WORD.matcher(id).find()) {
+      throw createFooterError(row.lineNumber(), "N to skip the last N rows");
+    }
+    idsHaveSpaces |= numberedRowCount + trailingRowCount == 0 && id.contains(" ");
+    if (numeric
+        || (id.chars().anyMatch(Character::isDigit) && (idsHaveSpaces || !id.contains(" ")))) {
+      numberedRowCount++;
+      trailingRowCount = 0;
+    } else if (trailingRowCount++ == 0) {
+      trailingLineNumber = row.lineNumber();
+    }
+    row.checkWidth(
+        minCellCount,
+        table.isOpenEnded()
+            ? Math.max(cells.size(), normalizedHeader.size())
+            : normalizedHeader.size());
+    try {
+      table.addRow(cells);
+    } catch (InputException e) {
+      throw e.addLocation("line " + row.lineNumber());
+    }
+  }
+
+  /** Rejects an unexplained footer, and describes the skipped rows. */
+  String finishRows() {
+    if (settings.footerRows() == null
+        && layout.basketColumns().length > 0
+        && trailingRowCount > 0
+        && numberedRowCount > trailingRowCount) {
+      throw createFooterError(trailingLineNumber, trailingRowCount + " to skip it");
+    }
+    return (headerCount == 0 ? "" : "; repeated headers skipped: " + headerCount)
+        + (totalCount == 0 ? "" : "; total rows skipped: " + totalCount);
+  }
+
+  private boolean isRepeatedHeader(TextRow row, String id) {
+    if (!normalizedHeader.contains(ColumnRole.normalizeName(id))) {
+      return false;
+    }
+    if (row.cells().stream().map(ColumnRole::normalizeName).toList().equals(normalizedHeader)) {
+      return true;
+    }
+    if (!Objects.equals(settings.headerRows(), 0) && TableLayout.isHeader(row.cells(), settings)) {
+      throw new InputException(
+          row.lineNumber(), "a second header has other columns; pass the tables as separate files");
+    }
+    return false;
+  }
+
+  private static boolean isTotalLabel(String cell) {
+    return !cell.isEmpty()
+        && !Character.isDigit(cell.charAt(cell.length() - 1))
+        && TOTAL_LABEL.matcher(cell).matches();
+  }
+
+  private static InputException createFooterError(long lineNumber, String advice) {
+    return new InputException(
+        lineNumber,
+        "the row may be a total or a footer; pass --footer-rows "
+            + advice
+            + ", or --footer-rows 0 if it is a sale");
+  }
+}

@@ -1,0 +1,172 @@
+package io.bordermine.formats;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Rejects a table in which a column without a role appears to change the meaning of the rows. */
+final class UnusedColumnCheck {
+  /** Bounds the memory for the values of earlier baskets and items. */
+  private static final int MAX_RETAINED_CELL_COUNT = 1 << 18;
+
+  private static final Pattern TILL_NAME =
+      Pattern.compile(
+          "(till|register|lane|terminal|pos|checkout)(id|no|nr|number)|till|register|lane|terminal");
+  private static final Pattern QUANTITY_NAME = Pattern.compile("quantity|qty");
+
+  private final List<Column> columns = new ArrayList<>();
+  private final Map<Object, int[]> valuesByBasket = new HashMap<>();
+  private final Map<Object, int[]> valuesByItem = new HashMap<>();
+  private final boolean dateMissing;
+  private final boolean datesUsed;
+  private final boolean quantityMissing;
+  private @Nullable Object currentKey;
+  private int[] firstValues = {};
+  private int[] previousValues = {};
+  private long basketCount;
+
+  /** The counts of one column. A pair is two consecutive rows of one basket. */
+  private static final class Column {
+    final int index;
+    final String name;
+    boolean hasDates;
+    long equalPairCount;
+    long differentPairCount;
+
+    /** Pairs that return to the value of the basket's first row. */
+    long revertingPairCount;
+
+    /** Baskets that continue with another value after the rows of other baskets. */
+    long differentResumptionCount;
+
+    long equalItemCount;
+    long differentItemCount;
+    long negativeCount;
+    long positiveCount;
+
+    Column(int index, String name) {
+      this.index = index;
+      this.name = name;
+    }
+  }
+
+  UnusedColumnCheck(TableLayout layout, InputSettings settings, boolean datesUsed) {
+    for (int index : layout.unusedColumns()) {
+      columns.add(new Column(index, layout.header().get(index)));
+    }
+    this.datesUsed = datesUsed;
+    dateMissing = layout.dateColumn() < 0 && !settings.columns().containsKey(ColumnRole.DATE);
+    quantityMissing = !settings.columns().containsKey(ColumnRole.QUANTITY);
+  }
+
+  void addRow(Object basketKey, Object item, List<?> cells) {
+    if (columns.isEmpty()) {
+      return;
+    }
+    int[] values = new int[columns.size()];
+    boolean sameBasket = basketKey.equals(currentKey);
+    int[] resumedValues = sameBasket ? null : retainValues(valuesByBasket, basketKey, values);
+    int[] itemValues = item instanceof String ? retainValues(valuesByItem, item, values) : null;
+    for (int index = 0; index < values.length; index++) {
+      Column column = columns.get(index);
+      String cell = column.index < cells.size() ? cells.get(column.index).toString() : "";
+      int value = cell.hashCode();
+      values[index] = value;
+      column.hasDates |=
+          basketCount == 0 && dateMissing && cell.length() >= 6 && DateParser.isDate(cell);
+      if (CellValues.isNegative(cell)) {
+        column.negativeCount++;
+      } else if (isPositive(cell)) {
+        column.positiveCount++;
+      }
+      if (sameBasket && value == previousValues[index]) {
+        column.equalPairCount++;
+      } else if (sameBasket) {
+        column.differentPairCount++;
+        column.revertingPairCount += value == firstValues[index] ? 1 : 0;
+      } else if (resumedValues != null && value != resumedValues[index]) {
+        column.differentResumptionCount++;
+      }
+      if (itemValues != null && value == itemValues[index]) {
+        column.equalItemCount++;
+      } else if (itemValues != null) {
+        column.differentItemCount++;
+      }
+      // The time of day advances in runs within a receipt.
+      column.revertingPairCount += basketCount == 0 && cell.contains(":") ? 1 : 0;
+    }
+    if (!sameBasket) {
+      basketCount++;
+      currentKey = basketKey;
+      firstValues = values;
+    }
+    previousValues = values;
+  }
+
+  void checkColumns(String basketColumnNames) {
+    for (Column column : columns) {
+      String name = ColumnRole.normalizeName(column.name);
+      boolean varies = column.differentPairCount + column.differentResumptionCount > 0;
+      if (column.hasDates && (datesUsed || varies)) {
+        throw createError(column, "has dates", "--date-column '" + column.name + "'");
+      }
+      if (quantityMissing
+          && column.negativeCount > 0
+          && (column.positiveCount >= column.negativeCount || QUANTITY_NAME.matcher(name).find())) {
+        throw new InputException(
+            ("the column '%s' has negative numbers, which may be returns; pass --quantity-column '%1$s'"
+                    + " to count only items with a positive sum in their basket, or --quantity-column none")
+                .formatted(column.name));
+      }
+      if (varies && (TILL_NAME.matcher(name).matches() || isKey(column))) {
+        throw createError(
+            column,
+            "separates rows that have the same basket id",
+            "--basket-column '"
+                + column.name
+                + ","
+                + basketColumnNames
+                + "' if they are different baskets");
+      }
+    }
+  }
+
+  /** A part of the key is constant in runs of rows, and is no attribute of the item. */
+  private boolean isKey(Column column) {
+    if (column.equalItemCount > 10 * column.differentItemCount) {
+      return false;
+    }
+    boolean idsRestart =
+        column.differentResumptionCount > 10 * column.differentPairCount
+            && column.equalPairCount > 10 * column.differentPairCount;
+    boolean sortedById =
+        column.revertingPairCount == 0
+            && column.equalPairCount > column.differentPairCount
+            && 2 * column.differentPairCount > basketCount;
+    return idsRestart || sortedById;
+  }
+
+  private int @Nullable [] retainValues(Map<Object, int[]> retained, Object key, int[] values) {
+    return retained.size() < MAX_RETAINED_CELL_COUNT / (values.length + 3)
+        ? retained.putIfAbsent(key, values)
+        : retained.get(key);
+  }
+
+  private static boolean isPositive(String cell) {
+    for (int index = 0; index < cell.length(); index++) {
+      if ("0.,".indexOf(cell.charAt(index)) < 0) {
+        return Character.isDigit(cell.charAt(index));
+      }
+    }
+    return false;
+  }
+
+  private static InputException createError(Column column, String evidence, String option) {
+    return new InputException(
+        "the column '%s' %s; pass %s, or --ignore-column '%1$s'"
+            .formatted(column.name, evidence, option));
+  }
+}
