@@ -1,8 +1,11 @@
 """Writes the Parquet fixtures of this directory with pandas, as users write theirs."""
 
 import datetime
+import decimal
 
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 receipts = pd.DataFrame(
     {
@@ -18,3 +21,23 @@ receipts.assign(date=datetime.date(2024, 3, 1)).to_parquet(
     "receipts-zstd.parquet", compression="zstd", row_group_size=2
 )
 pd.DataFrame({"purchases": [["tea", "jam", None], [], None, ["tea"]]}).to_parquet("lists.parquet")
+
+lines = pd.DataFrame({"bill": [1, 1, 2, 2], "sku": ["egg", "ham", "fig", "nut"]})
+for codec in ("lz4", "brotli", "gzip"):
+    lines.to_parquet(f"{codec}.parquet", compression=codec)
+lines.assign(date=["2025-06-01"] * 2 + ["2025-06-02"] * 2).to_parquet(
+    "partitioned", partition_cols=["date"], basename_template="part-{i}.parquet"
+)
+times = pd.to_datetime(["2025-06-01 17:59", "2025-06-01 18:01"]).tz_localize("America/Denver")
+zoned = lines.head(2).assign(timestamp=times)
+zoned.to_parquet("zoned.parquet")
+zoned.to_parquet("int96.parquet", use_deprecated_int96_timestamps=True)
+columns = {
+    "bill.id": [1],
+    "u8": pa.array([200], pa.uint8()),
+    "u32": pa.array([4 * 10**9], pa.uint32()),
+    "u64": pa.array([18 * 10**18], pa.uint64()),
+    "decimal": pa.array([decimal.Decimal(4000)], pa.decimal128(38, 10)),
+    "list": pa.array([[4 * 10**9]], pa.list_(pa.uint32())),
+}
+pq.write_table(pa.table(columns), "types.parquet")

@@ -1,6 +1,5 @@
 package io.bordermine.cli;
 
-import io.bordermine.cli.mine.MineCommand;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import java.io.IOException;
@@ -31,16 +30,7 @@ public final class Main {
                     .formatted(argument, System.getProperty("native.encoding"))));
       }
     }
-    MineCommand command = MineCommand.parseCommonArguments(arguments);
-    if (command == null) {
-      return RootCommand.runCommand(arguments);
-    }
-    try {
-      command.run();
-      return ExitCode.OK;
-    } catch (RuntimeException e) {
-      return reportFailure(e);
-    }
+    return RootCommand.runCommand(arguments);
   }
 
   /** Prints {@code failure} and returns the exit status. */

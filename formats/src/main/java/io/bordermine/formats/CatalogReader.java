@@ -2,56 +2,175 @@ package io.bordermine.formats;
 
 import io.bordermine.core.analysis.ItemCatalog;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads an item catalog from CSV with the column {@code code}, and {@code name} or {@code
- * category}.
- */
+/** Reads an item catalog from CSV. Each column beside the code, name and category is a level. */
 public final class CatalogReader {
-  private CatalogReader() {}
+  private static final String PREFIX = "(item|product|article|sku)?";
 
-  public static List<ItemCatalog.Item> readItems(Path path) {
-    List<ItemCatalog.Item> items = new ArrayList<>();
-    InputFile.readFile(path, InputSettings.DEFAULT, file -> readTable(file, items));
+  private final Map<Field, String> statedColumns;
+  private final List<String> ignoredColumns;
+  private final InputSettings settings;
+  private final List<ItemCatalog.Item> items = new ArrayList<>();
+  private final Map<Field, Integer> fieldColumns = new EnumMap<>(Field.class);
+  private final Map<String, Integer> levelColumns = new LinkedHashMap<>();
+  private final StringJoiner report = new StringJoiner("; ");
+
+  /** A field of an item, with the column names that usually denote it. */
+  public enum Field {
+    CODE(
+        PREFIX
+            + "(id|no|nr|number|code)|item|product|article|sku|stockcode|barcode|ean|upc|gtin|plu"),
+    NAME(PREFIX + "(name|description)"),
+    CATEGORY(PREFIX + "category(name)?");
+
+    private final Pattern usualNames;
+
+    Field(String usualNames) {
+      this.usualNames = Pattern.compile(usualNames);
+    }
+
+    private String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Creates a reader for one file. */
+  public CatalogReader(
+      Map<Field, String> statedColumns,
+      List<String> ignoredColumns,
+      @Nullable Charset encoding,
+      boolean exponentsAllowed) {
+    this.statedColumns = statedColumns;
+    this.ignoredColumns = ignoredColumns.stream().map(ColumnRole::normalizeName).toList();
+    settings =
+        new InputSettings(
+            null,
+            encoding,
+            null,
+            null,
+            null,
+            Map.of(),
+            false,
+            null,
+            null,
+            exponentsAllowed,
+            InputSettings.DEFAULT.dates());
+  }
+
+  public List<ItemCatalog.Item> readItems(Path path) {
+    report.add(InputFile.getName(path) + ": CSV");
+    InputFile.readFile(path, settings, this::readTable);
     return items;
   }
 
-  private static void readTable(InputFile file, List<ItemCatalog.Item> items) throws IOException {
+  /** Describes the columns that have been read. */
+  public String getReport() {
+    return report.toString();
+  }
+
+  private void readTable(InputFile file) throws IOException {
     TextSample sample = new TextSample(file);
     for (char separator : sample.findSeparators()) {
       for (TextRow candidate : sample.splitCsv(separator)) {
-        List<String> header = candidate.cells().stream().map(ColumnRole::normalizeName).toList();
-        if (header.contains("code") && (header.contains("name") || header.contains("category"))) {
+        List<String> header = normalizeCells(candidate);
+        if (candidate.getValues().size() > 1 && !findColumns(header, Field.CODE).isEmpty()) {
+          assignColumns(candidate.cells(), header);
           file.skipLines(candidate.lineNumber());
           CsvRows.readRows(
-              file.getStream(),
-              separator,
-              candidate.lineNumber() + 1,
-              row -> items.add(parseItem(header, row)));
+              file.getStream(), separator, candidate.lineNumber() + 1, row -> addItem(header, row));
+          checkCodes();
           return;
         }
       }
     }
-    throw new InputException("found no header with the columns code, and name or category");
+    throw new InputException("found no header with a column of item codes; pass --code-column");
   }
 
-  private static ItemCatalog.Item parseItem(List<String> header, TextRow row) {
-    row.checkWidth(1, header.size());
-    String code = getCell(row, header.indexOf("code"));
-    if (code == null) {
-      throw new InputException(row.lineNumber(), "the column 'code' has no value");
+  private void checkCodes() {
+    NumberDamageCheck check = new NumberDamageCheck(settings);
+    items.forEach(item -> check.addCode(item.code()));
+    check.checkExponents();
+  }
+
+  private List<Integer> findColumns(List<String> header, Field field) {
+    String preferred =
+        ColumnRole.normalizeName(statedColumns.getOrDefault(field, field.getLabel()));
+    boolean exact = statedColumns.containsKey(field) || header.contains(preferred);
+    List<String> reserved =
+        Stream.concat(
+                statedColumns.values().stream().map(ColumnRole::normalizeName),
+                ignoredColumns.stream())
+            .toList();
+    return IntStream.range(0, header.size())
+        .filter(index ->
+            exact
+                ? header.get(index).equals(preferred)
+                : field.usualNames.matcher(header.get(index)).matches()
+                    && !reserved.contains(header.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  private void assignColumns(List<String> names, List<String> header) {
+    for (Field field : Field.values()) {
+      List<Integer> matches = findColumns(header, field);
+      if (matches.size() > 1 || (matches.isEmpty() && statedColumns.containsKey(field))) {
+        throw new InputException(
+            "pass --%s-column with one of the columns %s".formatted(field.getLabel(), names));
+      }
+      for (int column : matches) {
+        fieldColumns.put(field, column);
+        report.add(field.getLabel() + ": " + names.get(column));
+      }
     }
-    return new ItemCatalog.Item(
-        code, getCell(row, header.indexOf("name")), getCell(row, header.indexOf("category")));
+    for (int column = 0; column < names.size(); column++) {
+      if (fieldColumns.containsValue(column)) {
+        continue;
+      }
+      boolean ignored = header.get(column).isEmpty() || ignoredColumns.contains(header.get(column));
+      if (!ignored && levelColumns.put(names.get(column), column) != null) {
+        throw new InputException("two columns are named '" + names.get(column) + "'");
+      }
+      report.add((ignored ? "ignored: " : "level: ") + names.get(column));
+    }
   }
 
-  private static @Nullable String getCell(TextRow row, int column) {
-    return column < 0 || column >= row.cells().size() || row.cells().get(column).isEmpty()
-        ? null
-        : row.cells().get(column);
+  private void addItem(List<String> header, TextRow row) {
+    row.checkWidth(1, header.size());
+    String code = getField(row, Field.CODE);
+    if (code == null) {
+      throw new InputException(row.lineNumber(), "the code column has no value");
+    }
+    if (header.contains(ColumnRole.normalizeName(code)) && normalizeCells(row).equals(header)) {
+      return;
+    }
+    Map<String, String> levels = new LinkedHashMap<>();
+    levelColumns.forEach((name, column) -> levels.put(name, row.getCell(column)));
+    levels.values().removeIf(String::isEmpty);
+    items.add(
+        new ItemCatalog.Item(
+            code, getField(row, Field.NAME), getField(row, Field.CATEGORY), levels));
+  }
+
+  private @Nullable String getField(TextRow row, Field field) {
+    String cell = row.getCell(fieldColumns.getOrDefault(field, -1));
+    return cell.isEmpty() ? null : cell;
+  }
+
+  private static List<String> normalizeCells(TextRow row) {
+    return row.cells().stream().map(ColumnRole::normalizeName).toList();
   }
 }

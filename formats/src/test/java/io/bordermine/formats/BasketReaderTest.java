@@ -286,9 +286,39 @@ final class BasketReaderTest {
         List.of(
             new ItemCatalog.Item("04011", "Bananas, ripe", "Fruit"),
             new ItemCatalog.Item("7", null, null)),
-        CatalogReader.readItems(file));
+        readCatalog(file));
+    assertRejected("no header", () -> readCatalog(writeFile("a.csv", "4011,Bananas\n")));
+  }
+
+  @Test
+  void readsCatalogWithOwnColumnNamesAndLevels() throws IOException {
+    assertEquals(
+        List.of(
+            new ItemCatalog.Item("700001", null, "Tea", Map.of("aisle", "Drinks")),
+            new ItemCatalog.Item("7e+05", null, "Jam")),
+        readCatalog(
+            writeFile(
+                "a.csv", "product_id,aisle,product_category\n700001,Drinks,Tea\n7e+05,,Jam\n")));
+    assertRejected("exponent", () -> readCatalog(writeFile("a.csv", "code,name\n7.6E+12,Oil\n")));
     assertRejected(
-        "no header", () -> CatalogReader.readItems(writeFile("a.csv", "4011,Bananas\n")));
+        "--code-column", () -> readCatalog(writeFile("a.csv", "sku,ean,name\n1,2,Oil\n")));
+  }
+
+  @Test
+  void rejectsGzipFileTruncatedWithinAnyMember() throws IOException {
+    for (String text : List.of("tea jam\n", "tid,item\n1,tea\n", "[\"tea\"]\n")) {
+      String member = new String(compressBytes(text.repeat(10_000).getBytes(UTF_8)), ISO_8859_1);
+      for (int length : List.of(1, 2, 9, 10, 30, member.length() - 8, member.length() - 1)) {
+        Path file =
+            Files.writeString(
+                directory.resolve("a.gz"), member + member.substring(0, length), ISO_8859_1);
+        assertRejected("a.gz", () -> readBaskets(file, InputSettings.DEFAULT));
+      }
+    }
+  }
+
+  private static List<ItemCatalog.Item> readCatalog(Path file) {
+    return new CatalogReader(Map.of(), List.of(), null, false).readItems(file);
   }
 
   private Path writeFile(String name, String text) throws IOException {

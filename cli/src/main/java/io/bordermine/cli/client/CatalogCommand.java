@@ -3,12 +3,19 @@ package io.bordermine.cli.client;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.RequestBody;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.formats.CatalogReader;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -21,10 +28,44 @@ public final class CatalogCommand implements Runnable {
   @Parameters(
       paramLabel = "FILE",
       arity = "0..1",
-      description = "CSV file with the columns code, name and category.")
+      description = "CSV file with item codes, and their names, categories or further levels.")
   private @Nullable Path file;
 
+  @Option(names = "--code-column", paramLabel = "NAME", description = "Default: detected.")
+  private @Nullable String codeColumn;
+
+  @Option(names = "--name-column", paramLabel = "NAME", description = "Default: detected.")
+  private @Nullable String nameColumn;
+
+  @Option(names = "--category-column", paramLabel = "NAME", description = "Default: detected.")
+  private @Nullable String categoryColumn;
+
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Columns that are no level.")
+  private List<String> ignoredColumns = new ArrayList<>();
+
+  @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.")
+  private @Nullable Charset encoding;
+
+  @Option(names = "--allow-exponents", description = "Take codes such as 4.01E+12 as text.")
+  private boolean exponentsAllowed;
+
   @Mixin private ConnectionOptions connection;
+
+  private List<ItemCatalog.Item> readItems(Path path) {
+    Map<CatalogReader.Field, String> columns = new HashMap<>();
+    columns.put(CatalogReader.Field.CODE, codeColumn);
+    columns.put(CatalogReader.Field.NAME, nameColumn);
+    columns.put(CatalogReader.Field.CATEGORY, categoryColumn);
+    columns.values().removeIf(Objects::isNull);
+    var reader = new CatalogReader(columns, ignoredColumns, encoding, exponentsAllowed);
+    List<ItemCatalog.Item> items = reader.readItems(path);
+    System.err.println(reader.getReport());
+    return items;
+  }
 
   @Override
   public void run() {
@@ -32,7 +73,7 @@ public final class CatalogCommand implements Runnable {
       OutputOptions.printText(
           connection.callCoordinator(ApiRequest.createGet("/v1/catalog")) + "\n");
     } else {
-      RequestBody body = RequestBody.ofJson(Map.of("items", CatalogReader.readItems(file)));
+      RequestBody body = RequestBody.ofJson(Map.of("items", readItems(file)));
       JsonNode reply = connection.callCoordinator(new ApiRequest("PUT", "/v1/catalog", body));
       OutputOptions.printText("the catalog has " + reply.path("itemCount") + " items\n");
     }

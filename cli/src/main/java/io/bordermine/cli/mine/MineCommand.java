@@ -16,15 +16,11 @@ import io.bordermine.core.analysis.RuleGenerator;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.counting.ScanContext;
-import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
-import io.bordermine.formats.InputFormat;
+import io.bordermine.formats.BasketReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -72,62 +68,14 @@ public final class MineCommand implements Runnable {
       description = "Refuse a result with more itemsets. Default: ${DEFAULT-VALUE}.")
   private int maxItemsets = 5_000_000;
 
-  /**
-   * Parses a valid {@code mine} command line that has only the most common options, and returns
-   * null for any other. Starting picocli takes longer than mining most files; see
-   * journal/mine-command.md.
-   */
-  public static @Nullable MineCommand parseCommonArguments(String... arguments) {
-    if (arguments.length == 0 || !arguments[0].equals("mine")) {
-      return null;
-    }
-    MineCommand command = new MineCommand();
-    Set<String> names = new HashSet<>();
-    try {
-      for (int index = 1; index < arguments.length; index++) {
-        if (arguments[index].equals("-") || isLiteralValue(arguments[index])) {
-          command.files.add(Path.of(arguments[index]));
-          continue;
-        }
-        String[] parts = arguments[index].split("=", 2);
-        String name = parts[0].equals("-o") ? "--output" : parts[0];
-        String value =
-            parts.length == 2 ? parts[1] : ++index < arguments.length ? arguments[index] : "";
-        if (!isLiteralValue(value) || !names.add(name)) {
-          return null;
-        }
-        command.setOption(name, value);
-      }
-    } catch (IllegalArgumentException e) {
-      return null;
-    }
-    return command.files.isEmpty() ? null : command;
-  }
-
-  /** Returns whether {@code argument} can be neither an option nor an argument file. */
-  private static boolean isLiteralValue(String argument) {
-    return !argument.isEmpty() && !argument.startsWith("-") && !argument.startsWith("@");
-  }
-
-  private void setOption(String name, String value) {
-    String constantName = value.toUpperCase(Locale.ROOT);
-    switch (name) {
-      case "--min-support" -> thresholdOptions.setMinSupport(value);
-      case "--min-count" -> thresholdOptions.setMinCount(Long.parseLong(value));
-      case "--kind" -> filterOptions.setKind(ItemsetKind.valueOf(constantName));
-      case "--input-format" ->
-          inputOptions.setFormat(InputFormat.valueOf(constantName.replace('-', '_')));
-      case "--format" -> outputOptions.setFormat(OutputFormat.valueOf(constantName));
-      case "--output" -> outputOptions.setFile(Path.of(value));
-      case "--threads" -> threadCount = Integer.parseInt(value);
-      default -> throw new IllegalArgumentException("option " + name + " requires picocli");
-    }
-  }
+  @Option(names = "--limit", paramLabel = "N", description = "Rows to print. Default: all.")
+  private int limit = Integer.MAX_VALUE;
 
   @Override
   public void run() {
     checkRange("--threads", threadCount, 1, MAX_THREAD_COUNT);
     checkRange("--max-itemsets", maxItemsets, 1, MAX_ITEMSET_LIMIT);
+    checkRange("--limit", limit, 0, Integer.MAX_VALUE);
     if (topK != null) {
       checkRange("--top-k", topK, 1, maxItemsets);
     }
@@ -146,11 +94,12 @@ public final class MineCommand implements Runnable {
     boolean thresholdRequired = topK == null || filter.kind() == ItemsetKind.MAXIMAL;
     Threshold threshold =
         thresholdRequired || thresholdOptions.isPresent() ? thresholdOptions.getThreshold() : null;
-    RuleQuery ruleQuery = rules ? ruleOptions.toQuery(Integer.MAX_VALUE) : null;
+    RuleQuery ruleQuery = rules ? ruleOptions.toQuery(limit) : null;
     long startTime = System.nanoTime();
     LocalMiner miner = new LocalMiner(maxItemsets, context);
-    for (Path file : files) {
-      inputOptions.createReader(file, context).readBaskets(miner::addBatch);
+    for (BasketReader reader : inputOptions.createReaders(files, context)) {
+      reader.readBaskets(miner::addBatch);
+      reader.getReport().forEach(System.err::println);
     }
     long readTime = System.nanoTime();
     ItemsetSelection selection = selectItemsets(miner, threshold, filter);
@@ -159,7 +108,10 @@ public final class MineCommand implements Runnable {
         ruleQuery != null
             ? ResultColumns.ofRules(
                 RuleGenerator.generateRules(selection, ruleQuery, _ -> {}), null)
-            : ResultColumns.ofItemsets(selection.toTable(), source.getBasketCount(), null);
+            : ResultColumns.ofItemsets(
+                selection.keepTop(Math.max(1, limit)).getPage(0, limit).toTable(),
+                source.getBasketCount(),
+                null);
     long minedTime = System.nanoTime();
     outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, output));
     System.err.println(

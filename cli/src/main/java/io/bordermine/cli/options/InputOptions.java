@@ -29,7 +29,7 @@ public final class InputOptions {
   @Option(
       names = "--separator",
       paramLabel = "CHAR",
-      description = "CSV separator, or 'tab'. Default: detected.")
+      description = "CSV separator, 'tab' or 'space'. Default: detected.")
   private @Nullable String separator;
 
   @Option(
@@ -145,6 +145,10 @@ public final class InputOptions {
     return BasketReader.createReaders(paths, grouping, toSettings(), context);
   }
 
+  public BasketReader createReader(Path path, ScanContext context) {
+    return new BasketReader(path, toSettings(), context);
+  }
+
   private InputSettings toSettings() {
     Map<ColumnRole, List<String>> columns = new HashMap<>();
     columns.put(ColumnRole.BASKET, basketColumns);
@@ -174,6 +178,9 @@ public final class InputOptions {
     }
     if (separator.equalsIgnoreCase("tab") || separator.equals("\\t")) {
       return '\t';
+    }
+    if (separator.equalsIgnoreCase("space")) {
+      return ' ';
     }
     if (separator.length() != 1) {
       throw Validation.createError(

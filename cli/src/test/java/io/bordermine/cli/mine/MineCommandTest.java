@@ -3,7 +3,6 @@ package io.bordermine.cli.mine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -16,10 +15,8 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,46 +77,17 @@ class MineCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INPUT --min-count 2 -o OUTPUT",
-        "--min-support=30% --output=OUTPUT INPUT --kind Maximal --format csv INPUT",
-        "INPUT --threads=3 --input-format basket-csv --min-count=1 --format=NDJSON -o=OUTPUT"
-      })
-  void parsesCommonArgumentsLikePicocli(String line) throws IOException {
-    Path input = Files.writeString(directory.resolve("baskets"), "tea jam\ntea jam\ntea rye\n");
-    Path output = directory.resolve("result");
-    String[] arguments =
-        Stream.of(("mine " + line).split(" "))
-            .map(word ->
-                word.replace("INPUT", input.toString()).replace("OUTPUT", output.toString()))
-            .toArray(String[]::new);
+  @ValueSource(ints = {0, 2, 4, 100})
+  void limitsRowsInOrderOfCountLengthAndItems(int limit) throws IOException {
+    Path input = Files.writeString(directory.resolve("baskets"), "tea rye\ntea jam\ntea\n");
+    Path output = directory.resolve("result.ndjson");
     new CommandLine(new MineCommand())
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .execute(Arrays.copyOfRange(arguments, 1, arguments.length));
-    String expected = Files.readString(output);
-    Files.delete(output);
-    Objects.requireNonNull(MineCommand.parseCommonArguments(arguments)).run();
-    assertEquals(expected, Files.readString(output));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "query a --min-count 2",
-        "mine --min-count 2",
-        "mine a --help",
-        "mine a --rules b",
-        "mine a --min-count",
-        "mine a --min-count two",
-        "mine a --kind open",
-        "mine a -o b --output c",
-        "mine a -o --rules",
-        "mine @arguments",
-        "mine a -- b"
-      })
-  void leavesOtherArgumentsToPicocli(String line) {
-    assertNull(MineCommand.parseCommonArguments(line.split(" ")));
+        .execute(input.toString(), "--min-count=1", "--limit=" + limit, "-o=" + output);
+    assertEquals(
+        Stream.of("tea", "jam", "rye", "jam,tea", "rye,tea").limit(limit).toList(),
+        Files.readAllLines(output).stream()
+            .map(line -> line.replaceAll(".*\\[|].*|\"", ""))
+            .toList());
   }
 
   @Test

@@ -1,0 +1,185 @@
+package io.bordermine.cli.options;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.formats.BasketReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Exported files are read correctly, or refused with an option that reads them correctly. */
+final class InputOptionsTest {
+  private static final String BASKETS = "egg ham + fig nut";
+  private static final Path FIXTURES = Path.of("../formats/src/test/resources");
+
+  @TempDir Path directory;
+  private final List<String> report = new ArrayList<>();
+
+  /** A case has the file's lines, the options that it needs, and baskets other than the usual. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          Lane,Bill,SKU~1,4,egg~1,4,ham~2,4,fig~2,4,nut | --basket-column Lane,Bill |
+          Kasse,Bill,SKU~1,4,egg~1,4,ham~2,4,fig~2,4,nut | --basket-column Kasse --basket-column Bill |
+          Ort,Bill,SKU~a,1,egg~a,1,ham~a,2,fig~b,1,nut | --basket-column Ort,Bill | egg ham + fig + nut
+          Shop #,Bill,SKU~1,4,egg~1,4,ham~2,4,fig~2,4,nut | |
+          Bill Date,Bill,SKU~2025-06-01,4,egg~2025-06-02,4,fig | | 2025-06-01 egg + 2025-06-02 fig
+          Tag,Bill,SKU~2025-06-01,4,egg | --date-column Tag | 2025-06-01 egg
+          Bill,SKU,Col1,Col2~1,egg,,~1,ham,a,~2,fig,,b~2,nut,, | |
+          Maker,Bill,SKU~Total,1,egg~Sum,1,ham~Ace,2,fig~Total,2,nut~Total,,4 | |
+          Bill,SKU~1,egg~1,ham~2,fig~2,nut~Total units,4 | --footer-rows 1 |
+          Bill,SKU~1,egg~1,ham~2,fig~2,nut~Summe,4~~Seite 1,1~, | --footer-rows 2 |
+          Bill,SKU~1,egg~1,ham~\uFEFF"Bill","SKU"~2,fig~2,nut | |
+          @CONVERTED_FROM_TEXT~@ITEM=1=egg, large~1 2~2 | | 1 2 + 2
+          Bill,SKU,Menge~1,egg,2~1,ham,0.4~1,egg,-1~2,egg,-1~3,fig,1~3,nut,1~3,ham,1~3,ham,1- | --quantity-column Menge |
+          Date,Bill,SKU~2025-06-01 23:58,4,egg~2025-06-02 00:01,4,ham | --day-start 04:00 | 2025-06-01 egg ham
+          Date,Bill,SKU~2025-06-02T03:00:00Z,4,egg | --time-zone America/Denver | 2025-06-01 egg
+          Date,Bill,SKU~25/06/01,4,egg~25/06/19,4,ham | --date-order ymd | 2025-06-01 egg + 2025-06-19 ham
+          Date,Bill,SKU~01062025,4,egg | --date-format ddMMyyyy | 2025-06-01 egg
+          {"bill":1,"sku":"egg","date":1748736000000} | | 2025-06-01 egg
+          item1,item2,item3~1,1,0~0,0,1 | --one-hot | item1 item2 + item3
+          ,egg,ham,fig,nut~0,True,True,False,False~1,False,False,True,True | --one-hot |
+          {"egg":true,"ham":false}~{"egg":1,"ham":1} | --one-hot | egg + egg ham
+          Bill,SKU~1,"['egg', 'ham']"~2,"{'fig', 'nut'}" | |
+          Item1,Item2,Item3~"egg","ham",NA~"fig","nut",NA | --null-value NA |
+          ,0,1,2~0,egg,ham,~1,fig,nut, | |
+          1\tegg~1\tham~2\tfig~2\tnut | --separator tab --header-rows 0 --basket-column 1 --item-column 2 |
+          T1 egg ham~T2 fig~T3 nut | --basket-column 1 --header-rows 0 --separator space | egg ham + fig + nut
+          7.6E+12\t5~5 | --allow-exponents | 5 7.6E+12 + 5
+          Bill,SKU~1,7.6e+12 | --allow-exponents | 7.6e+12
+          Bill,SKU~2e+05,7e+05~200001,700001 | | 7e+05 + 700001
+          """)
+  void readsExport(String lines, @Nullable String options, @Nullable String expected)
+      throws IOException {
+    Path file = writeFile("export", lines);
+    if (options != null) {
+      assertRefused(options.split(" ", -1)[0], file);
+    }
+    assertEquals(expected == null ? BASKETS : expected, readBaskets(options, file));
+  }
+
+  @Test
+  void decodesTextByMarkOrOption() throws IOException {
+    String text = "egg ham\r\nfig nut\r\n";
+    Path file = directory.resolve("export");
+    assertEquals(BASKETS, readBaskets(null, Files.writeString(file, "\uFEFF" + text, UTF_16LE)));
+    assertRefused("--encoding UTF-16LE", Files.writeString(file, text, UTF_16LE));
+    assertEquals(BASKETS, readBaskets("--encoding UTF-16LE", file));
+    assertRefused("--encoding", Files.writeString(file, "pâté\n", ISO_8859_1));
+    assertEquals("pâté", readBaskets("--encoding windows-1252", file));
+  }
+
+  @Test
+  void namesUnsupportedFormats() throws IOException {
+    assertRefused("workbook", writeFile("export", "PK\3\4"));
+    assertRefused("ARFF", writeFile("export", "% sales~@RELATION r~@ATTRIBUTE egg {t}~@DATA~t"));
+  }
+
+  @Test
+  void asksWhetherFilesWithCommonIdsAreOneTable() throws IOException {
+    Path[] files = {writeFile("a", "Bill,SKU~1,egg~2,fig"), writeFile("b", "SKU,Bill~ham,1~nut,2")};
+    assertRefused("--one-table", files);
+    assertEquals(BASKETS, readBaskets("--one-table", files));
+    assertEquals(BASKETS, readBaskets(null, directory));
+    assertEquals("egg + fig + ham + nut", readBaskets("--separate-tables", files));
+  }
+
+  @Test
+  void reportsColumnsAndSkippedRows() throws IOException {
+    Path file = writeFile("a", "Bill,SKU,Price~1,egg,2~2,,3~Bill,SKU,Price~Total,,5");
+    readBaskets(null, file);
+    assertEquals(
+        List.of(
+            file
+                + ": receipt-csv; rows: 2; basket: Bill; item: SKU; ignored: Price; rows without an item skipped: 1; repeated headers skipped: 1; total rows skipped: 1; header lines: 1"),
+        report);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lz4", "brotli", "gzip"})
+  void readsParquetCodec(String codec) {
+    assertEquals(BASKETS, readBaskets(null, FIXTURES.resolve(codec + ".parquet")));
+  }
+
+  @Test
+  void readsParquetTypesAndPartitions() {
+    Path types = FIXTURES.resolve("types.parquet");
+    Map.of(
+            "u8",
+            "200",
+            "u32",
+            "4000000000",
+            "u64",
+            "18000000000000000000",
+            "decimal",
+            "4000",
+            "list",
+            "4000000000")
+        .forEach(
+            (column, item) -> assertEquals(item, readBaskets("--item-column " + column, types)));
+    for (String name : List.of("zoned.parquet", "int96.parquet")) {
+      assertRefused("--time-zone", FIXTURES.resolve(name));
+      assertEquals(
+          "2025-06-01 egg ham", readBaskets("--time-zone America/Denver", FIXTURES.resolve(name)));
+    }
+    assertEquals(
+        "2025-06-01 egg ham + 2025-06-02 fig nut",
+        readBaskets(null, FIXTURES.resolve("partitioned")));
+  }
+
+  private Path writeFile(String name, String lines) throws IOException {
+    return Files.writeString(directory.resolve(name), lines.replace('~', '\n'));
+  }
+
+  private void assertRefused(String expectedText, Path... paths) {
+    String message =
+        String.valueOf(
+            assertThrows(BordermineException.class, () -> readBaskets(null, paths)).getMessage());
+    assertTrue(message.contains(expectedText), message);
+  }
+
+  private String readBaskets(@Nullable String arguments, Path... paths) {
+    InputOptions options = new InputOptions();
+    new CommandLine(options)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(arguments == null ? new String[0] : arguments.split(" ", -1));
+    StringJoiner baskets = new StringJoiner(" + ");
+    for (BasketReader reader : options.createReaders(List.of(paths), ScanContext.SEQUENTIAL)) {
+      reader.readChunks(chunk -> {
+        BasketBatch batch = chunk.baskets();
+        for (int index = 0; index < batch.getBasketCount(); index++) {
+          List<String> items =
+              Arrays.stream(batch.items(), batch.offsets()[index], batch.offsets()[index + 1])
+                  .mapToObj(code -> batch.itemNames()[code])
+                  .sorted()
+                  .toList();
+          baskets.add((chunk.date() == null ? "" : chunk.date() + " ") + String.join(" ", items));
+        }
+      });
+      report.addAll(reader.getReport());
+    }
+    return baskets.toString();
+  }
+}
