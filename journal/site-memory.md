@@ -121,3 +121,19 @@ collections, and the acknowledgement p99 of the last sixth was 140 ms.
 The checkpoints take 0.5 MB at 0.05% and 6.8 MB at 0.005%; the whole data directory takes 129 MB. After a restart of all
 processes, the cluster was ready in 8.5 s, and the `query` commands at the two thresholds took 2.4 s and 3.2 s. Neither copy
 scanned its window. A recount of the two plans takes about 4 s and 7 s on one core, after the window has been loaded.
+
+## Three tiers, without the monitor
+
+The target became 2 GiB resident with tiers of 35,000, 1.5M and 7M itemsets. `HeapGrowthMonitor` polled ten times a second
+and called `System.gc()`, so it was removed. `TierBenchmark` with `-Xmx2g` and one processor, one run each; it has no HTTP
+server or log on disk, and runs one scan at a time. The live heap is 600 to 700 MB, of which the counts are 90 MB.
+
+| Configuration | Peak resident MiB | Longest pause ms |
+|---|---|---|
+| G1's defaults, with a profiler; a scan returns its tracked counts as one list | 2,134 | |
+| Tracked counts in chunks; young generation 64 MB, adaptive marking | 1,973 | 54 |
+| The same; marking from 85%, default maximum free ratio | 2,157 | 45 |
+| The same; the options of a one-site node | 1,778 | 35 |
+| Those options; a large update collects its counts in pages instead of sorting them (chosen) | 1,526 | |
+
+Wrong guess: that building the largest tier is the peak. It is the nightly expiry, whose 83,000 baskets change most counts.
