@@ -14,7 +14,6 @@ import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +73,7 @@ public final class BorderService {
     metrics.registerCounter("bordermine.cross.site.sent.bytes", uplink, Uplink::getSentBytes);
     metrics.registerCounter(
         "bordermine.cross.site.heartbeat.bytes", uplink, Uplink::getHeartbeatBytes);
-    // One meter for the process: the other copies register the same one again.
-    FunctionCounter.builder(
-            "bordermine.window.scan.preemptions",
-            settings.shared(),
-            SharedResources::getPreemptionCount)
-        .register(meters);
+    settings.shared().registerMeters(meters);
     metrics.registerGauge("bordermine.window.memory.bytes", () -> runner.window.getByteSize());
     metrics.registerGauge("bordermine.border.memory.bytes", () -> runner.budget.getUsedBytes());
   }

@@ -27,6 +27,9 @@ final class PlanMaintenance {
   /** A checkpoint is replaced once the baskets changed since are this fraction of the window. */
   private static final double MAX_CHECKPOINT_LAG = 0.004;
 
+  /** The steps of one query follow each other within this time. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
+
   private final CopyContext copy;
   private final BorderTuning tuning;
   private final PlanRegistry registry;
@@ -34,18 +37,21 @@ final class PlanMaintenance {
   private final Map<PlanSlot, SlotMaintenance> slots = new LinkedHashMap<>();
   private CompletableFuture<?> windowUpdate = completedFuture(true);
   private long cachedSequence;
+  private long lastQuietNanos;
 
   PlanMaintenance(CopyContext copy, PlanRegistry registry, PlanOperations operations) {
     this.copy = copy;
     this.tuning = copy.getTuning();
     this.registry = registry;
     this.operations = operations;
+    this.lastQuietNanos = copy.getLoop().nanoTime();
   }
 
   /** Starts the work that is due. Returns false if the window has yet to follow the commit. */
   boolean runMaintenance(SitePosition committed) {
     updateWindow(committed.sequence());
     forgetDroppedSlots();
+    boolean mayScan = mayStartScan();
     for (PlanSlot slot : registry.listSlots()) {
       // A site can be ahead of its tier's active version for as long as a slow site needs.
       if ((slot.usage.isActive()
@@ -54,10 +60,23 @@ final class PlanMaintenance {
                   && slot.usage.wasAnsweredWithin(tuning.gracePeriod())))
           && !slot.usage.isInUse()
           && !registry.isSuperseded(slot)) {
-        slots.computeIfAbsent(slot, SlotMaintenance::new).startDueJob(committed);
+        slots.computeIfAbsent(slot, SlotMaintenance::new).startDueJob(committed, mayScan);
       }
     }
     return cachedSequence == committed.sequence();
+  }
+
+  /**
+   * A scan between a query's steps would slow them down, and serve a version that is soon replaced.
+   * Under continuous load, scans may start in every second standby interval.
+   */
+  private boolean mayStartScan() {
+    long now = copy.getLoop().nanoTime();
+    if (!copy.shared().scans.hasRunForegroundSince(now - QUIET_PERIOD.toNanos())) {
+      lastQuietNanos = now;
+      return true;
+    }
+    return (now - lastQuietNanos) / tuning.standbyInterval().toNanos() % 2 == 1;
   }
 
   void forgetDroppedSlots() {
@@ -92,16 +111,17 @@ final class PlanMaintenance {
       this.slot = slot;
     }
 
-    void startDueJob(SitePosition committed) {
+    void startDueJob(SitePosition committed, boolean mayScan) {
       LocalCounts counts = slot.findIdleCounts();
-      if (runningJob != null || (counts == null && (slot.isCounted() || isAnySlotCounting()))) {
+      if (runningJob != null
+          || (counts == null && (!mayScan || slot.isCounted() || isAnySlotCounting()))) {
         return;
       }
       long now = copy.getLoop().nanoTime();
       boolean held =
           now - nextAdvanceNanos < 0
               || (counts != null && slot.usage.wasAnsweredWithin(HOLD_AFTER_REQUEST));
-      if (counts != null && counts.hasLooseBounds()) {
+      if (mayScan && counts != null && counts.hasLooseBounds()) {
         SitePosition target = held ? counts.getPosition() : committed;
         startJob(job -> tightenBounds(target, job));
       } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,6 +44,8 @@ final class ScanScheduler {
 
   private final AtomicLong preemptionCount = new AtomicLong();
   private final Map<String, List<Task<?>>> runningTasksBySite = new HashMap<>();
+  private final List<Task<?>> foregroundTasks = new ArrayList<>();
+  private OptionalLong lastForegroundNanos = OptionalLong.empty();
   private long entryCount;
   private int busyThreadCount;
 
@@ -74,6 +77,12 @@ final class ScanScheduler {
 
   long getPreemptionCount() {
     return preemptionCount.get();
+  }
+
+  /** Returns whether a task that a query waited for has run since {@code startNanos}. */
+  synchronized boolean hasRunForegroundSince(long startNanos) {
+    return !foregroundTasks.isEmpty()
+        || (lastForegroundNanos.isPresent() && lastForegroundNanos.getAsLong() - startNanos > 0);
   }
 
   /** Applies a change of the job's class. */
@@ -113,6 +122,9 @@ final class ScanScheduler {
     if (!entry.task.started) {
       entry.task.started = true;
       listRunningTasks(entry.task).add(entry.task);
+      if (entry.workClass != WorkClass.BACKGROUND) {
+        foregroundTasks.add(entry.task);
+      }
     }
     removeEntry(entry);
     return true;
@@ -120,6 +132,9 @@ final class ScanScheduler {
 
   private synchronized void endTask(Task<?> task) {
     listRunningTasks(task).remove(task);
+    if (foregroundTasks.remove(task)) {
+      lastForegroundNanos = OptionalLong.of(task.readClock());
+    }
     dispatchEntries(task.job.runtime);
   }
 

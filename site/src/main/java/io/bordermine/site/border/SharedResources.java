@@ -2,6 +2,9 @@ package io.bordermine.site.border;
 
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.runtime.NodeRuntime;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What all site copies of one process share: item names, decoded plans and the task queues. */
@@ -19,6 +22,7 @@ public final class SharedResources {
   final ScanScheduler scans;
   final ScanScheduler updates;
 
+  private final AtomicBoolean metersRegistered = new AtomicBoolean();
   private final AtomicLong jobCount = new AtomicLong();
 
   public SharedResources() {
@@ -31,8 +35,15 @@ public final class SharedResources {
     updates = new ScanScheduler(NodeRuntime::workers, false, tuning);
   }
 
-  long getPreemptionCount() {
-    return scans.getPreemptionCount() + updates.getPreemptionCount();
+  /** Has an effect only for the first copy. */
+  void registerMeters(MeterRegistry meters) {
+    if (!metersRegistered.getAndSet(true)) {
+      FunctionCounter.builder(
+              "bordermine.window.scan.preemptions",
+              this,
+              _ -> scans.getPreemptionCount() + updates.getPreemptionCount())
+          .register(meters);
+    }
   }
 
   Job createJob(NodeRuntime runtime, String site, WorkClass workClass) {

@@ -94,6 +94,17 @@ class TierLifecycleTest {
   }
 
   @Test
+  void standbyScanWaitsForQueriesOnlyForALimitedTime() {
+    for (int second = 1; second <= 15; second++) {
+      coordinator.requestReply(createLookup("i0", "i1"));
+      coordinator.sendActivePlans(List.of(items));
+      coordinator.simulation.runFor(Duration.ofSeconds(1));
+      assertTrue(second > 7 || coordinator.getScannedBaskets("recount") == 0);
+    }
+    assertEquals(log.getHead().getBasketCount(), coordinator.getScannedBaskets("recount"));
+  }
+
+  @Test
   void dateScopeReadsOnlyItsDates() {
     LocalDate day = LocalDate.ofEpochDay(4);
     PlanScope scope = new PlanScope(day, day, null, List.of());
