@@ -1,10 +1,7 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Some itemsets, and the joins with an operand that a base plan does not expand. */
 final class IncrementalScope implements ScanScope {
@@ -19,9 +16,6 @@ final class IncrementalScope implements ScanScope {
   private final Plan plan;
   private final long[] candidateKeys;
 
-  /** Each reported itemset includes one with a key in this set, and has the same highest item. */
-  private final LongOpenHashSet filterKeys = new LongOpenHashSet();
-
   private final byte[] flags;
   private final byte[] minDepths;
 
@@ -35,13 +29,11 @@ final class IncrementalScope implements ScanScope {
     flags[Plan.ROOT] = OPERAND;
     for (int index : trackedIndexes) {
       flags[index] |= REPORTED;
-      acceptSupersets(plan.getParent(index), plan.getItem(index));
       markReportedRow(plan.getParent(index));
       markOperandsOf(plan.getParent(index), plan.getItem(index));
     }
     for (long key : candidateKeys) {
       flags[Plan.getKeyParent(key)] |= HAS_LISTED_CANDIDATES;
-      acceptSupersets(Plan.getKeyParent(key), Plan.getKeyItem(key));
       markReportedRow(Plan.getKeyParent(key));
       markOperandsOf(Plan.getKeyParent(key), Plan.getKeyItem(key));
     }
@@ -56,47 +48,24 @@ final class IncrementalScope implements ScanScope {
   private void markNewJoins(int parent) {
     flags[parent] |= CHILDREN_MARKED;
     int firstChild = Plan.ABSENT;
-    IntArrayList newItems = new IntArrayList();
+    boolean hasNewOperand = false;
     for (int offset = plan.getChildStart(parent); offset < plan.getChildEnd(parent); offset++) {
       int child = plan.getChild(offset);
       if (!plan.isExpanded(child)) {
         continue;
       }
-      if (!base.isExpanded(child)) {
-        newItems.add(plan.getItem(child));
-        addFilterKey(parent, plan.getItem(child));
-      } else if (parent == Plan.ROOT) {
-        for (int index = 0; index < newItems.size() && isFiltered(); index++) {
-          addFilterKey(child, newItems.getInt(index));
-        }
-      }
+      hasNewOperand |= !base.isExpanded(child);
       if (firstChild == Plan.ABSENT) {
         firstChild = child;
         continue;
       }
       markOperand(firstChild);
       markOperand(child);
-      if (!newItems.isEmpty()) {
+      if (hasNewOperand) {
         flags[child] |= VISITED | HAS_NEW_JOINS;
         markReportedRow(child);
       }
     }
-  }
-
-  private void acceptSupersets(int parent, int item) {
-    if (parent > Plan.ROOT) {
-      addFilterKey(parent, item);
-    }
-  }
-
-  private void addFilterKey(int parent, int item) {
-    if (isFiltered()) {
-      filterKeys.add(Plan.createKey(parent, item));
-    }
-  }
-
-  private boolean isFiltered() {
-    return filterKeys.size() <= PrefixFilter.MAX_CONDITION_COUNT;
   }
 
   private void markReportedRow(int index) {
@@ -132,11 +101,6 @@ final class IncrementalScope implements ScanScope {
 
   private boolean hasFlag(int index, byte flag) {
     return (flags[index] & flag) != 0;
-  }
-
-  @Override
-  public @Nullable PrefixFilter getPrefixFilter() {
-    return isFiltered() ? new PrefixFilter(plan, filterKeys.toLongArray()) : null;
   }
 
   @Override

@@ -45,10 +45,7 @@ public final class ItemsetMiner {
     }
     List<ThresholdGuide> guides =
         scan.searchItemsets(
-            items,
-            codes,
-            null,
-            () -> new ThresholdGuide(codes.length, (int) minCount, maxLength, limit));
+            items, codes, () -> new ThresholdGuide(codes.length, (int) minCount, maxLength, limit));
 
     int size = codes.length;
     for (ThresholdGuide guide : guides) {

@@ -14,7 +14,7 @@ public final class PlanCounter {
   private final ItemDictionary dictionary;
 
   /** The dictionary code of each rank. */
-  private final int[] codes;
+  final int[] codes;
 
   public PlanCounter(Plan plan, ItemDictionary dictionary) {
     this.plan = plan;
@@ -52,18 +52,15 @@ public final class PlanCounter {
       List<Segment> segments,
       CandidateSink sink,
       ScanContext context) {
-    return countScope(
-        new Scan(segments, dictionary, context),
-        new IncrementalScope(base, plan, trackedIndexes, new long[0]),
-        sink);
+    return countStep(
+        base, trackedIndexes, new long[0], new Scan(segments, dictionary, context), sink);
   }
 
   /** Returns the non-zero counts of the candidates with {@code candidateKeys}, which ascend. */
   public CountList countCandidates(
       long[] candidateKeys, List<Segment> segments, ScanContext context) {
-    ScanScope scope = new IncrementalScope(plan, plan, new int[0], candidateKeys);
     CandidateCollector collector = new CandidateCollector(0);
-    countScope(new Scan(segments, dictionary, context), scope, collector);
+    countStep(plan, new int[0], candidateKeys, new Scan(segments, dictionary, context), collector);
     return collector.getCandidates();
   }
 
@@ -82,7 +79,16 @@ public final class PlanCounter {
     return Arrays.stream(codes, 1, codes.length).map(code -> itemCounts[code]).toArray();
   }
 
-  private PlanCounts countScope(Scan scan, ScanScope scope, CandidateSink sink) {
+  private PlanCounts countStep(
+      Plan base, int[] trackedIndexes, long[] candidateKeys, Scan scan, CandidateSink sink) {
+    SmallStep step = SmallStep.create(base, plan, codes, trackedIndexes, candidateKeys);
+    PlanCounts counts = step == null ? null : step.count(scan, sink);
+    return counts != null
+        ? counts
+        : countScope(scan, new IncrementalScope(base, plan, trackedIndexes, candidateKeys), sink);
+  }
+
+  PlanCounts countScope(Scan scan, ScanScope scope, CandidateSink sink) {
     PlanGuide total = new PlanGuide(plan, scope, sink);
     total.reportCount(Plan.ROOT, scan.getBasketCount());
     Extensions items = new Extensions();
@@ -102,8 +108,7 @@ public final class PlanCounter {
       total.addOperand(index, rank, items);
     }
     for (PlanGuide guide :
-        scan.searchItemsets(
-            items, codes, scope.getPrefixFilter(), () -> new PlanGuide(plan, scope, sink))) {
+        scan.searchItemsets(items, codes, () -> new PlanGuide(plan, scope, sink))) {
       total.tracked.addAll(guide.tracked);
       guide.flushCandidates();
     }

@@ -6,18 +6,14 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** Follows a plan. A node is a plan index, and a rank is a plan item id plus 1. */
 final class PlanGuide implements SearchGuide {
-  /** A chunk of candidates can be sorted within the L2 cache. */
-  private static final int CHUNK_SIZE = 1 << 15;
-
   final CountList tracked = new CountList();
 
   private final Plan plan;
   private final ScanScope scope;
   private final CandidateSink sink;
-  private final CountList candidates = new CountList();
+  private final CandidateBuffer candidates;
   private final RowExtractor extractor = new RowExtractor();
   private final IntArrayList exemptItems = new IntArrayList();
-  private int watermark;
   private int[] childOffsets = new int[0];
 
   /** Keeps the compiler from removing the reads of {@link #prefetchChildren}. */
@@ -27,7 +23,7 @@ final class PlanGuide implements SearchGuide {
     this.plan = plan;
     this.scope = scope;
     this.sink = sink;
-    this.watermark = sink.getWatermark();
+    this.candidates = new CandidateBuffer(sink);
   }
 
   @Override
@@ -42,7 +38,7 @@ final class PlanGuide implements SearchGuide {
       addOperand(child, rank, extensions);
       row[rank] = 0;
     }
-    int rowWatermark = sink.isRowOmitted(node) ? Integer.MAX_VALUE : watermark;
+    int rowWatermark = sink.isRowOmitted(node) ? Integer.MAX_VALUE : candidates.getWatermark();
     if (rowWatermark > 0 && rankCount > 0) {
       extractExemptCandidates(node, row);
     }
@@ -54,10 +50,8 @@ final class PlanGuide implements SearchGuide {
         candidates.add(Plan.createKey(node, item), extractor.getCount(index));
       }
     }
-    if (candidates.size() >= CHUNK_SIZE) {
-      flushCandidates();
-    }
-    if (tracked.size() >= CHUNK_SIZE && sink.acceptTracked(tracked)) {
+    candidates.flushIfFull();
+    if (tracked.size() >= CandidateBuffer.CHUNK_SIZE && sink.acceptTracked(tracked)) {
       tracked.clear();
     }
   }
@@ -98,9 +92,7 @@ final class PlanGuide implements SearchGuide {
   }
 
   void flushCandidates() {
-    sink.acceptCandidates(candidates);
-    candidates.clear();
-    watermark = sink.getWatermark();
+    candidates.flush();
   }
 
   @Override

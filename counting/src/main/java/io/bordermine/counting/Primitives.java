@@ -1,6 +1,6 @@
 package io.bordermine.counting;
 
-import static io.bordermine.counting.BitmapWriter.TILE_WORD_COUNT;
+import static io.bordermine.counting.MatchConditions.FILTER_LENGTH;
 import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
 
 import java.util.Arrays;
@@ -140,24 +140,30 @@ sealed class Primitives permits VectorPrimitives {
   }
 
   /**
-   * Intersects the bitmaps of each {@link PrefixFilter} condition in a {@link BitmapWriter}'s tile.
-   * Writes each non-empty intersection and its condition's first rank, and returns their number.
+   * Intersects the columns of one filter of {@link MatchConditions} for each element of {@code
+   * target}. Writes the index of each filter that some basket passes, above a bit for each non-zero
+   * word, and returns their number.
    */
-  int findIntersections(long[] tile, int[] conditions, int[] firstRanks, long[] target) {
+  int findIntersections(long[] tile, int[] filters, long[] target) {
     int count = 0;
-    for (int start = 0; start < conditions.length; start += PrefixFilter.CONDITION_LENGTH) {
-      long union = 0;
-      for (int offset = 0; offset < TILE_WORD_COUNT; offset++) {
-        long word = -1;
-        for (int index = 0; index < PrefixFilter.CONDITION_LENGTH; index++) {
-          word &= tile[conditions[start + index] * TILE_WORD_COUNT + offset];
+    for (int index = 0; index < target.length; index++) {
+      int first = filters[index * FILTER_LENGTH];
+      int second = filters[index * FILTER_LENGTH + 1];
+      int third = filters[index * FILTER_LENGTH + 2];
+      int fourth = filters[index * FILTER_LENGTH + 3];
+      long words = 0;
+      for (int offset = 0; offset < ItemsetMatcher.WORD_COUNT; offset++) {
+        long word =
+            tile[first + offset]
+                & tile[second + offset]
+                & tile[third + offset]
+                & tile[fourth + offset];
+        if (word != 0) {
+          words |= 1L << offset;
         }
-        target[count * TILE_WORD_COUNT + offset] = word;
-        union |= word;
       }
-      if (union != 0) {
-        firstRanks[count++] = conditions[start];
-      }
+      target[count] = (long) index << 32 | words;
+      count += (int) (-words >>> 63);
     }
     return count;
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that few buckets receive writes and their chunks can be large. There, each record is followed by
  * its rank. See journal/counting-kernel.md.
  */
-final class ProjectionStore implements PrefixSink {
+final class ProjectionStore {
   /** The largest item count of a record. Larger values are ranks. */
   static final int RANK_BIAS = 255;
 
@@ -33,7 +33,8 @@ final class ProjectionStore implements PrefixSink {
   /** The number of groups from one power of two to the next, which makes their sizes similar. */
   private static final int GROUPS_PER_DOUBLING = 256;
 
-  private final boolean forwarding;
+  /** The bucket of the added baskets. No item has this rank. */
+  private static final int WHOLE_BASKET = 0;
 
   /** The bucket that receives each rank's records: the rank itself, or a group after the ranks. */
   private final int[] targetBuckets;
@@ -57,13 +58,8 @@ final class ProjectionStore implements PrefixSink {
 
   private final Queue<Integer> finishedRanks = new ConcurrentLinkedQueue<>();
 
-  /**
-   * Creates an empty store, which grows beyond {@code expectedEntryCount} if it must.
-   *
-   * @param forwarding true if it receives whole baskets, false if it receives each prefix
-   */
-  ProjectionStore(int rankCount, int expectedEntryCount, boolean forwarding) {
-    this.forwarding = forwarding;
+  /** Creates an empty store, which grows beyond {@code expectedEntryCount} if it must. */
+  ProjectionStore(int rankCount, int expectedEntryCount) {
     completedRank = rankCount;
     overflowRanges = new LongArrayList[rankCount];
     targetBuckets = new int[rankCount];
@@ -82,12 +78,12 @@ final class ProjectionStore implements PrefixSink {
             expectedEntryCount);
   }
 
-  @Override
-  public void addPrefix(int rank, int[] entries, int start, int length) {
-    if (fitsRecord(Math.max(rank, entries[start + length - 1]), length)) {
-      addRecord(rank, entries, start, length);
+  /** Adds the {@code length} entries of a sorted basket, of which the first is its separator. */
+  void addBasket(int[] entries, int start, int length) {
+    if (fitsRecord(entries[start + length - 1], length)) {
+      addRecord(WHOLE_BASKET, entries, start, length);
     } else {
-      addOverflowRange(rank, overflow.size, length);
+      addOverflowRange(WHOLE_BASKET, overflow.size, length);
       overflow.appendEntries(entries, start, length);
     }
   }
@@ -163,11 +159,9 @@ final class ProjectionStore implements PrefixSink {
         if (targetBuckets[rank] != rank) {
           splitGroup(rank);
         }
-        if (forwarding) {
-          prefetchSum += buckets.prefetchBucket(rank);
-          forwardRecords(rank);
-          forwardOverflow(rank);
-        }
+        prefetchSum += buckets.prefetchBucket(rank);
+        forwardRecords(rank);
+        forwardOverflow(rank);
         completedRank = rank;
       }
     } finally {

@@ -3,6 +3,7 @@ package io.bordermine.counting;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -17,9 +18,17 @@ final class Scan {
   private int @Nullable [] itemCounts;
 
   Scan(List<Segment> segments, ItemDictionary dictionary, ScanContext context) {
-    this.pages = Segment.listPages(segments);
-    this.basketCount = Segment.countBaskets(segments);
-    this.codeCount = dictionary.size() + 1;
+    this(
+        Segment.listPages(segments),
+        Segment.countBaskets(segments),
+        dictionary.size() + 1,
+        context);
+  }
+
+  private Scan(List<Segment.Page> pages, long basketCount, int codeCount, ScanContext context) {
+    this.pages = pages;
+    this.basketCount = basketCount;
+    this.codeCount = codeCount;
     this.context = context;
     if (basketCount > Integer.MAX_VALUE) {
       throw new BordermineException(
@@ -30,6 +39,34 @@ final class Scan {
 
   int getBasketCount() {
     return (int) basketCount;
+  }
+
+  /** Returns the length of an array with an element for each code in the baskets. */
+  int getCodeCount() {
+    return codeCount;
+  }
+
+  /** Returns a scan of the {@linkplain Segment#samplePages sampled pages}. */
+  Scan samplePages() {
+    List<Segment.Page> sample = Segment.samplePages(pages);
+    return new Scan(
+        sample, sample.stream().mapToLong(Segment.Page::basketCount).sum(), codeCount, context);
+  }
+
+  /** Returns the count of each itemset of {@code conditions}. */
+  int[] matchItemsets(MatchConditions conditions, Supplier<@Nullable MatchBuffer> bufferFactory) {
+    int[] counts = new int[conditions.size()];
+    List<ItemsetMatcher> matchers =
+        context.runLoop(
+            counts.length == 0 ? 0 : pages.size(),
+            () -> new ItemsetMatcher(conditions, bufferFactory.get()),
+            (matcher, index) -> matcher.addPage(pages.get(index)));
+    context.runLoop(
+        matchers.size(), () -> matchers, (_, index) -> matchers.get(index).finishPages());
+    for (ItemsetMatcher matcher : matchers) {
+      Arrays.setAll(counts, index -> counts[index] + matcher.counts[index]);
+    }
+    return counts;
   }
 
   /** Returns the count of each dictionary code. Only the first call reads the baskets. */
@@ -61,7 +98,7 @@ final class Scan {
    * @param codes the dictionary code of each rank
    */
   <G extends SearchGuide> List<G> searchItemsets(
-      Extensions items, int[] codes, @Nullable PrefixFilter filter, Supplier<G> guideFactory) {
+      Extensions items, int[] codes, Supplier<G> guideFactory) {
     List<G> guides = new ArrayList<>();
     if (items.size < 2 || pages.isEmpty()) {
       return guides;
@@ -71,7 +108,7 @@ final class Scan {
       ranks[codes[items.ranks[index]]] = items.ranks[index];
     }
     ProjectionStore[] stores =
-        new StoreLoader(pages, ranks, items.getRankLimit(), context).loadStores(filter);
+        new StoreLoader(pages, ranks, items.getRankLimit(), context).loadStores();
     AtomicInteger threadCount = new AtomicInteger();
     try {
       for (ProjectionSearch<G> search :

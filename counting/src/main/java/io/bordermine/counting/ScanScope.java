@@ -2,7 +2,6 @@ package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** The part of a plan that one scan counts. Arguments are plan indexes. */
 interface ScanScope {
@@ -21,16 +20,8 @@ interface ScanScope {
   /** See {@link SearchGuide#getMinDepth}. */
   int getMinDepth(int index);
 
-  /** Returns null if the scan needs all prefixes. */
-  @Nullable PrefixFilter getPrefixFilter();
-
   /** All items, and all extensions of the {@code visited} itemsets. */
   record Complete(Plan plan, IntPredicate visited) implements ScanScope {
-    @Override
-    public @Nullable PrefixFilter getPrefixFilter() {
-      return null;
-    }
-
     @Override
     public int getMinDepth(int index) {
       return 1;

@@ -35,6 +35,8 @@ public final class Segment {
    */
   private static final int MIN_SHARED_ARENA_ITEMS = 1 << 15;
 
+  private static final int PAGE_SAMPLE_INTERVAL = 61;
+
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Arena arena;
@@ -211,6 +213,17 @@ public final class Segment {
       pages.addAll(segment.pages);
     }
     return pages;
+  }
+
+  /** Returns one in {@link #PAGE_SAMPLE_INTERVAL} pages, and at least one of several. */
+  static List<Page> samplePages(List<Page> pages) {
+    List<Page> sample = new ArrayList<>();
+    for (int index = Math.min(PAGE_SAMPLE_INTERVAL, pages.size() + 1) / 2;
+        index < pages.size();
+        index += PAGE_SAMPLE_INTERVAL) {
+      sample.add(pages.get(index));
+    }
+    return sample;
   }
 
   public int getBasketCount() {

@@ -1,6 +1,6 @@
 package io.bordermine.counting;
 
-import static io.bordermine.counting.BitmapWriter.TILE_WORD_COUNT;
+import static io.bordermine.counting.MatchConditions.FILTER_LENGTH;
 import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
 
 import jdk.incubator.vector.IntVector;
@@ -259,27 +259,26 @@ final class VectorPrimitives extends Primitives {
   }
 
   @Override
-  int findIntersections(long[] tile, int[] conditions, int[] firstRanks, long[] target) {
+  int findIntersections(long[] tile, int[] filters, long[] target) {
     int count = 0;
-    for (int start = 0; isBelow(start, conditions.length); start += PrefixFilter.CONDITION_LENGTH) {
-      int nonZeroCount = 0;
-      for (int offset = 0; offset < TILE_WORD_COUNT; offset += LONGS.length()) {
-        LongVector intersection =
-            LongVector.fromArray(LONGS, tile, conditions[start] * TILE_WORD_COUNT + offset)
-                .and(
-                    LongVector.fromArray(
-                        LONGS, tile, conditions[start + 1] * TILE_WORD_COUNT + offset))
-                .and(
-                    LongVector.fromArray(
-                        LONGS, tile, conditions[start + 2] * TILE_WORD_COUNT + offset))
-                .and(
-                    LongVector.fromArray(
-                        LONGS, tile, conditions[start + 3] * TILE_WORD_COUNT + offset));
-        intersection.intoArray(target, count * TILE_WORD_COUNT + offset);
-        nonZeroCount += intersection.compare(VectorOperators.NE, 0).trueCount();
+    for (int index = 0; isBelow(index, target.length); index++) {
+      int first = filters[index * FILTER_LENGTH];
+      int second = filters[index * FILTER_LENGTH + 1];
+      int third = filters[index * FILTER_LENGTH + 2];
+      int fourth = filters[index * FILTER_LENGTH + 3];
+      long words = 0;
+      for (int offset = 0; offset < ItemsetMatcher.WORD_COUNT; offset += LONGS.length()) {
+        words |=
+            LongVector.fromArray(LONGS, tile, first + offset)
+                    .and(LongVector.fromArray(LONGS, tile, second + offset))
+                    .and(LongVector.fromArray(LONGS, tile, third + offset))
+                    .and(LongVector.fromArray(LONGS, tile, fourth + offset))
+                    .compare(VectorOperators.NE, 0)
+                    .toLong()
+                << offset;
       }
-      firstRanks[count] = conditions[start];
-      count += -nonZeroCount >>> 31;
+      target[count] = (long) index << 32 | words;
+      count += (int) (-words >>> 63);
     }
     return count;
   }

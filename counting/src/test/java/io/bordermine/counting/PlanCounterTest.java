@@ -1,6 +1,8 @@
 package io.bordermine.counting;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.plan.Plan;
@@ -54,25 +56,86 @@ class PlanCounterTest {
       long[] keyArray = keys.stream().mapToLong(key -> key).toArray();
       assertCandidates(
           baskets, plan, keys, 0, counter.countCandidates(keyArray, baskets.segments, context));
+      collector = new CandidateCollector(0);
+      counter.countScope(
+          new Scan(baskets.segments, baskets.dictionary, context),
+          new IncrementalScope(plan, plan, new int[0], keyArray),
+          collector);
+      assertCandidates(baskets, plan, keys, 0, collector.getCandidates());
 
       int[] indexes =
           random.ints(random.nextInt(1 << random.nextInt(9)), 0, plan.size()).distinct().toArray();
-      collector = new CandidateCollector(watermark);
-      PlanCounts added = counter.countAdded(base, indexes, baskets.segments, collector, context);
+      assertStep(baskets, base, plan, indexes, watermark, context);
+    }
+  }
+
+  /** Checks the method that {@link PlanCounter#countAdded} selects, and the search. */
+  private static void assertStep(
+      TestBaskets baskets,
+      Plan base,
+      Plan plan,
+      int[] indexes,
+      int watermark,
+      ScanContext context) {
+    PlanCounter counter = new PlanCounter(plan, baskets.dictionary);
+    for (boolean search : new boolean[] {false, true}) {
+      CandidateCollector collector = new CandidateCollector(watermark);
+      PlanCounts added =
+          search
+              ? counter.countScope(
+                  new Scan(baskets.segments, baskets.dictionary, context),
+                  new IncrementalScope(base, plan, indexes, new long[0]),
+                  collector)
+              : counter.countAdded(base, indexes, baskets.segments, collector, context);
       assertTracked(baskets, plan, indexes, added);
       assertCandidates(
           baskets, plan, listCandidates(base, plan), watermark, collector.getCandidates());
     }
   }
 
-  /** The sizes give a filter, a filter that accepts too many prefixes, and no filter. */
+  /** The window fills each thread's match buffer several times, and has a tile of long baskets. */
   @ParameterizedTest
-  @ValueSource(ints = {30, PrefixFilter.MAX_CONDITION_COUNT, 2 * PrefixFilter.MAX_CONDITION_COUNT})
+  @ValueSource(ints = {1, 3})
+  void smallStepMatchesReferenceOnLargeWindow(int threadCount) {
+    Random random = new Random(threadCount);
+    TestBaskets baskets = new TestBaskets();
+    baskets.addBatch(
+        IntStream.range(0, 2500)
+            .mapToObj(_ -> random.ints(random.nextInt(30), 0, 40).mapToObj(x -> "i" + x).toList())
+            .toList());
+    baskets.addBatch(
+        Collections.nCopies(5, IntStream.range(0, 70_000).mapToObj(x -> "i" + x).toList()));
+    List<String> names = IntStream.range(0, 40).mapToObj(x -> "i" + x).toList();
+    int[] oldIndexes = IntStream.rangeClosed(1, 40).filter(index -> index % 15 != 0).toArray();
+    Plan base = Plan.EMPTY.extend(new PlanDelta(0, names, new long[0], oldIndexes));
+    long[] keys = IntStream.range(0, 6).mapToLong(item -> Plan.createKey(9, item)).toArray();
+    int[] indexes = {15, 30, 41, 42, 44, 46};
+    Plan plan = base.extend(new PlanDelta(0, List.of(), keys, indexes));
+    int copyCount = 25;
+    Scan scan =
+        new Scan(
+            Collections.nCopies(copyCount, baskets.segments).stream()
+                .flatMap(List::stream)
+                .toList(),
+            baskets.dictionary,
+            new ScanContext(ForkJoinPool.commonPool(), threadCount, () -> false));
+    int[] codes = new PlanCounter(plan, baskets.dictionary).codes;
+    CandidateCollector collector = new CandidateCollector(0);
+    assertNotNull(
+        requireNonNull(SmallStep.create(base, plan, codes, indexes, new long[0]))
+            .count(scan, collector));
+    SortedMap<Long, Long> expected = countKeys(baskets, plan, listCandidates(base, plan));
+    expected.replaceAll((_, count) -> copyCount * count);
+    assertCountsAbove(0, expected, collector.getCandidates());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 8000, 40_000})
   void countsListedItemsetsInSeveralPartitions(int itemsetCount) {
     Random random = new Random(itemsetCount);
     TestBaskets baskets = new TestBaskets();
     baskets.addBatch(
-        IntStream.range(0, 2000)
+        IntStream.range(0, 4000)
             .mapToObj(_ ->
                 random
                     .doubles(1 + random.nextInt(20))
@@ -153,13 +216,17 @@ class PlanCounterTest {
 
   private static void assertCandidates(
       TestBaskets baskets, Plan plan, List<Long> keys, int watermark, CountList actual) {
+    assertCountsAbove(watermark, countKeys(baskets, plan, keys), actual);
+  }
+
+  private static SortedMap<Long, Long> countKeys(TestBaskets baskets, Plan plan, List<Long> keys) {
     TreeMap<Long, Long> expected = new TreeMap<>();
     for (long key : keys) {
       Set<String> itemset = TestBaskets.getItemset(plan, Plan.getKeyParent(key));
       itemset.add(plan.getItemNames().get(Plan.getKeyItem(key)));
       expected.put(key, baskets.countItemset(itemset));
     }
-    assertCountsAbove(watermark, expected, actual);
+    return expected;
   }
 
   private static void assertCountsAbove(

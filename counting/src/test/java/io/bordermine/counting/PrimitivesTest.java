@@ -116,22 +116,27 @@ class PrimitivesTest {
       int first = bitmaps.getOffset(random.nextInt(7));
       int second = bitmaps.getOffset(random.nextInt(5));
       int row = random.nextInt(7);
-      int[] indexes = random.ints(40, 0, length).toArray();
       assertSameResult(primitives -> {
         long[] intersection = new long[length + 1];
         primitives.intersectBitmaps(bitmaps.words, first, second, intersection, 1, length);
         long[] counts = new long[12];
         primitives.countIntersections(bitmaps, row, counts);
         counts[row] >>= Integer.SIZE;
-        int[] firstRanks = new int[10];
-        long[] words = new long[10 * length];
-        int count = primitives.findIntersections(bitmaps.words, indexes, firstRanks, words);
-        return new Object[] {
-          intersection,
-          Arrays.copyOf(counts, row + 1),
-          Arrays.copyOf(firstRanks, count),
-          Arrays.copyOf(words, count * BitmapWriter.TILE_WORD_COUNT)
-        };
+        return new Object[] {intersection, Arrays.copyOf(counts, row + 1)};
+      });
+    }
+  }
+
+  @Test
+  void vectorFiltersMatchScalar() {
+    for (int trial = 0; trial < 30; trial++) {
+      int density = trial;
+      long[] tile =
+          random.longs(500).map(word -> random.nextInt(30) < density ? word : 0).toArray();
+      int[] filters = random.ints(10 * MatchConditions.FILTER_LENGTH, 0, 400).toArray();
+      assertSameResult(primitives -> {
+        long[] target = new long[10];
+        return Arrays.copyOf(target, primitives.findIntersections(tile, filters, target));
       });
     }
   }

@@ -19,18 +19,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProjectionStoreTest {
   /** An expected size of 0 gives the smallest chunks, and arrays that grow while threads read. */
   @ParameterizedTest
-  @CsvSource({
-    "40, 0, true",
-    "3000, 0, true",
-    "3000, 2000000, true",
-    "3000, 0, false",
-    "70000, 0, true",
-    "70000, 2000000, true",
-    "70000, 2000000, false"
-  })
-  void completedBucketsHoldEveryPrefix(int rankCount, int expectedSize, boolean forwarding) {
+  @CsvSource({"40, 0", "3000, 0", "3000, 2000000", "70000, 0", "70000, 2000000"})
+  void completedBucketsHoldEveryPrefix(int rankCount, int expectedSize) {
     Random random = new Random(rankCount);
-    ProjectionStore store = new ProjectionStore(rankCount, expectedSize, forwarding);
+    ProjectionStore store = new ProjectionStore(rankCount, expectedSize);
     Map<Integer, List<IntArrayList>> expected = new HashMap<>();
     for (int basket = 0; basket < 1500; basket++) {
       IntStream ranks = random.ints(1 + random.nextInt(basket % 30 == 0 ? 300 : 40), 1, rankCount);
@@ -41,14 +33,9 @@ class ProjectionStoreTest {
         expected
             .computeIfAbsent(entries[length], _ -> new ArrayList<>())
             .add(IntArrayList.wrap(entries, length));
-        if (!forwarding) {
-          store.addPrefix(entries[length], padded, 0, length);
-        }
       }
-      if (forwarding) {
-        store.addPrefix(PrefixSink.WHOLE_BASKET, padded, 0, entries.length);
-        store.distributeBaskets();
-      }
+      store.addBasket(padded, 0, entries.length);
+      store.distributeBaskets();
     }
     record Worker(ProjectionReader reader, StoreCursor cursor) {}
     ProjectionStore[] stores = {store};
