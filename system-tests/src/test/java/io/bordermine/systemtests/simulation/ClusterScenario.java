@@ -1,7 +1,13 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;
 import java.time.Duration;
@@ -12,6 +18,10 @@ import java.util.stream.IntStream;
 /** One run whose cluster shape, baskets, queries and faults all derive from a seed. */
 final class ClusterScenario {
   private static final int STEP_COUNT = 150;
+
+  /** No result at 50% is larger, because a basket has at most 127 subsets. */
+  private static final int LOW_RESULT_LIMIT = 254;
+
   private static final Duration QUIESCENCE_TIME = Duration.ofSeconds(30);
 
   final SimulatedCluster cluster;
@@ -19,15 +29,17 @@ final class ClusterScenario {
   private final FaultInjector faults;
   private final RandomWorkload workload;
   private final RandomGenerator random;
+  private final int maxResultItemsets;
 
   /** Odd seeds use scopes. */
   ClusterScenario(long seed, boolean administered) {
     SplittableRandom draw = new SplittableRandom(~seed);
     int siteCount = administered ? draw.nextInt(2, 4) : draw.nextInt(1, 6);
+    maxResultItemsets = draw.nextInt(4) == 0 ? LOW_RESULT_LIMIT : 100_000;
     cluster =
         new SimulatedCluster(
             seed,
-            SimulatedCluster.Shape.drawRandom(draw, siteCount),
+            SimulatedCluster.Shape.drawRandom(draw, siteCount, maxResultItemsets),
             administered && draw.nextInt(3) > 0);
     client = new RecordingClient(cluster);
     faults = new FaultInjector(cluster);
@@ -108,7 +120,15 @@ final class ClusterScenario {
     cluster.simulation.runFor(Duration.ofSeconds(30));
     IntStream.range(0, cluster.sites.size()).forEach(site -> client.insertBatch(site, "tea jam"));
     checkQuiescentSets();
-    client.queryCounts("0.1");
+    AnswerStream stream = client.runQuery("0.1", AllowLag.NONE);
+    if (stream.error != null) {
+      assertEquals(ErrorCode.RESULT_TOO_LARGE, stream.error.getCode(), stream.error::toString);
+      assertTrue(
+          new FrequentSetChecker(cluster, client).countFrequentItemsets(stream.request)
+              > maxResultItemsets,
+          stream.error::toString);
+      client.queryCounts("0.5");
+    }
   }
 
   /** Does the same with watches alone, and a window large enough for drift steps above 1. */

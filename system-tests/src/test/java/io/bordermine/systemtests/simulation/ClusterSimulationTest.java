@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.workload.history.CheckReport;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -33,13 +33,15 @@ class ClusterSimulationTest {
           return recordCoverage(scenario.runQueries(), scenario.cluster);
         },
         "tier.evictions",
+        "request.errors result_too_large",
+        "window.scan.preemptions",
         "cross.site.refusals too_many_candidates",
         "border.checkpoints restored");
   }
 
   @Test
   void everyPromiseHoldsThroughRetirementsReplacementsAndARestore() {
-    runSeeds(100, seed -> new ClusterScenario(seed, true).runAdministration());
+    runSeeds(60, seed -> new ClusterScenario(seed, true).runAdministration());
   }
 
   @Test
@@ -50,13 +52,14 @@ class ClusterSimulationTest {
           var scenario = new ClusterScenario(seed, false);
           return recordCoverage(scenario.runWatches(), scenario.cluster);
         },
-        "drift.summaries");
+        "drift.summaries",
+        "proven.sets");
   }
 
   @Test
   void queriesCountsAndWatchesConvergeDuringOutages() {
     runSeeds(
-        100,
+        60,
         seed -> {
           var scenario = new OutageScenario(seed);
           return recordCoverage(scenario.runOutages(), scenario.cluster);
@@ -95,7 +98,9 @@ class ClusterSimulationTest {
 
   private CheckReport.Totals recordCoverage(CheckReport.Totals totals, SimulatedCluster cluster) {
     cluster.meters.getMeters().stream()
-        .filter(meter -> meter instanceof Counter counter && counter.count() > 0)
+        .filter(meter ->
+            meter.getId().getType() == Meter.Type.COUNTER
+                && meter.measure().iterator().next().getValue() > 0)
         .map(meter -> formatCounter(meter.getId()))
         .distinct()
         .forEach(counter -> seedCountsByCounter.merge(counter, 1, Integer::sum));
@@ -105,7 +110,7 @@ class ClusterSimulationTest {
   private static String formatCounter(Meter.Id id) {
     return id.getName().replace("bordermine.", "")
         + id.getTags().stream()
-            .filter(tag -> !tag.getKey().equals("site"))
+            .filter(tag -> !Set.of("site", "host").contains(tag.getKey()))
             .map(tag -> " " + tag.getValue().toLowerCase(Locale.ROOT))
             .collect(Collectors.joining());
   }

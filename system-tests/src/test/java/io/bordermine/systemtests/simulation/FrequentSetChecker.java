@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.LogEntry;
@@ -48,9 +49,13 @@ record FrequentSetChecker(SimulatedCluster cluster, RecordingClient client) {
       }
     }
     for (AnswerStream watch : client.listLiveWatches()) {
+      assertFalse(
+          watch.answers.isEmpty() || watch.answers.getLast().converged(), watch.request::toString);
       assertEquals(
           mineLatestSet(watch.request, cluster.sites, watch.request.threshold()),
-          listItemsets(watch.getExactAnswer().itemsets()),
+          listItemsets(
+              (watch.acceptsProvenSets ? watch.answers.getLast() : watch.getExactAnswer())
+                  .itemsets()),
           watch.request::toString);
     }
   }
@@ -71,6 +76,10 @@ record FrequentSetChecker(SimulatedCluster cluster, RecordingClient client) {
                 .formatted(stream.request, answer.minCount(), missing));
   }
 
+  int countFrequentItemsets(QueryEngine.Query query) {
+    return mineLatestSet(query, cluster.sites, query.threshold()).size();
+  }
+
   private static Set<Set<String>> listItemsets(ItemsetTable table) {
     return IntStream.range(0, table.getRowCount())
         .mapToObj(row -> Set.copyOf(table.getItems(row)))
@@ -89,15 +98,8 @@ record FrequentSetChecker(SimulatedCluster cluster, RecordingClient client) {
             mapping == null ? Map.of() : mapping.getValuesByItem());
     Map<String, List<LogEntry>> logs = client.history.readLogs(sites);
     Map<String, Long> cut = new TreeMap<>();
-    long basketCount = 0;
-    for (Map.Entry<String, List<LogEntry>> log : logs.entrySet()) {
-      cut.put(log.getKey(), (long) log.getValue().size());
-      for (LogEntry entry : log.getValue()) {
-        if (recorded.scope().includesBatch(source, log.getKey(), entry.batchId())) {
-          basketCount += entry.isInsert() ? entry.basketCount() : -entry.basketCount();
-        }
-      }
-    }
+    logs.forEach((site, log) -> cut.put(site, (long) log.size()));
+    long basketCount = client.history.countBaskets(logs, cut, recorded.scope());
     return new Oracle(logs, source)
         .mineSuperset(cut, cut, threshold.getMinCount(basketCount)).stream()
             .filter(source::matchesItemset)

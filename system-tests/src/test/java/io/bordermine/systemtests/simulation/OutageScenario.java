@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +46,8 @@ final class OutageScenario {
   OutageScenario(long seed) {
     var draw = new SplittableRandom(~seed);
     cluster =
-        new SimulatedCluster(seed, Shape.drawRandom(draw, draw.nextInt(2, 7)), draw.nextBoolean());
+        new SimulatedCluster(
+            seed, Shape.drawRandom(draw, draw.nextInt(2, 7), 100_000), draw.nextBoolean());
     simulation = cluster.simulation;
     client = new RecordingClient(cluster);
     faults = new FaultInjector(cluster);
@@ -106,7 +109,7 @@ final class OutageScenario {
   private void cutUplink(Site site) {
     if (random.nextInt(3) == 0) {
       // The site returns without the batches that its vectors include, on disk or in memory.
-      workload.expireAllBatches(site);
+      workload.expireBatches(site, _ -> true);
       simulation.schedule(DETECTION_TIME, () -> site.nodes().forEach(node -> node.machine.crash()));
     }
     for (SimulatedNode other : simulation.getNodes()) {
@@ -154,16 +157,18 @@ final class OutageScenario {
   }
 
   private void checkConvergence(AnswerStream stream) {
-    simulation.runUntil(stream::hasEnded, MAX_ANSWER_TIME.plusSeconds(1));
+    BooleanSupplier hasAnswered =
+        () -> stream.hasEnded() || (stream.acceptsProvenSets && !stream.answers.isEmpty());
+    simulation.runUntil(hasAnswered, MAX_ANSWER_TIME.plusSeconds(1));
     assertTrue(
-        stream.hasEnded() && stream.error == null,
+        hasAnswered.getAsBoolean() && stream.error == null,
         () ->
             "%s after %d answers to %s"
                 .formatted(stream.error, stream.answers.size(), stream.request));
     Set<String> scopeSites = stream.request.scope().sites();
     if (!scopeSites.isEmpty()
         && reachableSites.stream().map(Site::id).toList().containsAll(scopeSites)) {
-      assertTrue(stream.answers.getLast().isExact(), stream.request::toString);
+      assertFalse(stream.answers.getLast().converged(), stream.request::toString);
     }
     sets.checkConvergence(stream, reachableSites);
   }

@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,6 +64,16 @@ final class RandomWorkload {
     }
   }
 
+  /** Inserts ten baskets for each of {@code dayCount} dates before those of all other batches. */
+  void loadOldDates(Site site, int dayCount) {
+    for (int day = DAY_COUNT; day < DAY_COUNT + dayCount; day++) {
+      String batchId =
+          client.createBatch(site, Stream.generate(this::drawBasket).limit(10).toList());
+      client.history.datesByBatchId.put(batchId, SimulatedHistory.START_DATE.minusDays(day));
+      cluster.simulation.waitFor(sendInsert(site, batchId), SimulatedCluster.TIMEOUT);
+    }
+  }
+
   void insertBatch() {
     Site site = chooseElement(cluster.sites);
     firstItem += random.nextInt(8) == 0 ? 1 : 0;
@@ -98,9 +110,23 @@ final class RandomWorkload {
     }
   }
 
-  void expireAllBatches(Site site) {
+  /** This is the expiry that a site forecasts. */
+  void expireOldestDate(Site site) {
+    liveBatches.stream()
+        .filter(batch -> batch.getKey().equals(site))
+        .map(batch -> getDate(batch.getValue()))
+        .min(Comparator.naturalOrder())
+        .ifPresent(oldest -> expireBatches(site, batchId -> getDate(batchId).equals(oldest)));
+  }
+
+  private LocalDate getDate(String batchId) {
+    return client.history.datesByBatchId.getOrDefault(batchId, SimulatedHistory.START_DATE);
+  }
+
+  void expireBatches(Site site, Predicate<String> filter) {
     for (Map.Entry<Site, String> batch : List.copyOf(liveBatches)) {
-      if (batch.getKey().equals(site)) {
+      if (batch.getKey().equals(site) && filter.test(batch.getValue())) {
+        liveBatches.remove(batch);
         var _ = client.sendWrite(site, batch.getValue(), false);
       }
     }
@@ -143,6 +169,7 @@ final class RandomWorkload {
 
   AnswerStream startWatch(QueryEngine engine, Threshold threshold) {
     streams.add(client.startWatch(engine, threshold, drawAllowLag(), drawScope()));
+    streams.getLast().acceptsProvenSets = random.nextBoolean();
     return streams.getLast();
   }
 
@@ -162,7 +189,10 @@ final class RandomWorkload {
             lookups.stream()
                 .filter(CompletableFuture::isCompletedExceptionally)
                 .map(lookup -> ErrorResponses.toPublicError(lookup.exceptionNow())))
-        .forEach(error -> assertNotEquals(ErrorCode.INTERNAL, error.getCode(), error::toString));
+        .forEach(error -> {
+          assertNotEquals(ErrorCode.INTERNAL, error.getCode(), error::toString);
+          cluster.meters.counter("request.errors", "code", error.getCode().name()).increment();
+        });
   }
 
   Threshold drawThreshold() {

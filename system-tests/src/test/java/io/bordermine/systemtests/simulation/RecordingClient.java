@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -215,6 +216,7 @@ final class RecordingClient {
     final List<Answer> answers = new ArrayList<>();
     @Nullable BordermineException error;
     Cancellable subscription = () -> {};
+    boolean acceptsProvenSets;
     private Query query;
 
     private AnswerStream(QueryEngine.Query request) {
@@ -251,14 +253,28 @@ final class RecordingClient {
           query,
           HistoryForms.convertAnswer(
               request, answer, "result-" + answerCount++, simulation.getNanoTime()),
-          answer.membership());
+          answer.membership(),
+          answer.getBasketCountBounds(request.scope()));
       LOGGER.debug("{} for {}", query.answers().getLast(), request);
       answers.add(answer);
-      if (request.endsWith(answer)) {
+      if (acceptsProvenSets && !request.endsWith(answer)) {
+        // The history check verifies these bounds, so the listed set is the frequent one.
+        assertTrue(answer.unlistedUpperBound() < answer.minCount());
+        assertTrue(
+            LongStream.of(requireNonNull(answer.itemsets().bounds()).lower())
+                .allMatch(lower -> lower >= answer.minCount()));
+        cluster.meters.counter("proven.sets").increment();
+      }
+      if (acceptsProvenSets || request.endsWith(answer)) {
         // Each later answer of a watch is checked as a query that was sent after this one.
         query = HistoryForms.convertQuery(request, simulation.getNanoTime() + 1);
         history.queries.add(query);
       }
+    }
+
+    @Override
+    public boolean acceptsProvenSets() {
+      return acceptsProvenSets;
     }
 
     @Override

@@ -27,6 +27,7 @@ import io.bordermine.simulation.Simulation;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.ingestion.IngestionService;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -94,13 +95,13 @@ final class SimulatedCluster {
      * No batch is old enough for the automatic window, so the history check rejects any expiry by
      * it.
      */
-    static Shape drawRandom(RandomGenerator random, int siteCount) {
+    static Shape drawRandom(RandomGenerator random, int siteCount, int maxResultItemsets) {
       return new Shape(
           siteCount,
           random.nextInt(3),
           random.nextBoolean() ? 1 : 3,
           random.nextBoolean() ? null : 90,
-          SimulatedTuning.drawRandom(random));
+          SimulatedTuning.drawRandom(random, maxResultItemsets));
     }
 
     Shape withAggregators(int count) {
@@ -285,12 +286,20 @@ final class SimulatedCluster {
           var platform = new SimulatedPlatform(machine, machine.start(), raft);
           try {
             starter.startRole(
-                new NodeContext(getConfiguration(), host, platform, shape.tuning(), meters));
+                new NodeContext(
+                    getConfiguration(), host, platform, shape.tuning(), createRegistry(host)));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         });
     return machine;
+  }
+
+  /** Without a tag, the shared registry would keep the function counters of only one node. */
+  private MeterRegistry createRegistry(String host) {
+    var registry = new CompositeMeterRegistry().add(meters);
+    registry.config().commonTags("host", host);
+    return registry;
   }
 
   private ClusterConfiguration getConfiguration() {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.LogEntry;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Membership;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.simulation.SimulatedNode;
@@ -20,6 +21,7 @@ import io.bordermine.workload.history.Query;
 import io.bordermine.workload.history.ReceivedAnswer;
 import io.bordermine.workload.history.Write;
 import io.bordermine.workload.oracle.RecordedBatches;
+import io.bordermine.workload.oracle.Scope;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -53,6 +55,7 @@ final class SimulatedHistory {
   private final List<Consumer<History>> declarations = new ArrayList<>();
   private final Map<String, Long> absenceStartNanos = new HashMap<>();
   private final Set<String> resultIdsAfterRestore = new HashSet<>();
+  private final Map<String, CountInterval> basketBoundsByResultId = new HashMap<>();
   private @Nullable Restore restore;
   private long restoreAcceptedNanos = Long.MAX_VALUE;
 
@@ -102,7 +105,9 @@ final class SimulatedHistory {
     }
   }
 
-  void addAnswer(Query query, ReceivedAnswer answer, Membership membership) {
+  void addAnswer(
+      Query query, ReceivedAnswer answer, Membership membership, CountInterval basketCountBounds) {
+    basketBoundsByResultId.put(answer.line().resultId(), basketCountBounds);
     query.answers().add(answer);
     if (followsRestore(query.sentNanos(), membership)) {
       resultIdsAfterRestore.add(answer.line().resultId());
@@ -175,7 +180,26 @@ final class SimulatedHistory {
     }
     CheckReport report = HistoryChecker.checkHistory(history, logs, batches);
     assertEquals(List.of(), report.getViolations());
+    for (Query query : history.getQueries()) {
+      for (ReceivedAnswer answer : query.answers()) {
+        long expected = countBaskets(logs, answer.line().cut(), query.scope());
+        CountInterval bounds = requireNonNull(basketBoundsByResultId.get(answer.line().resultId()));
+        assertTrue(
+            bounds.lowerBound() <= expected && expected <= bounds.upperBound(),
+            () -> "%s of %s excludes %d".formatted(bounds, answer.line(), expected));
+      }
+    }
     return report.getTotals();
+  }
+
+  long countBaskets(Map<String, List<LogEntry>> logs, Map<String, Long> cut, Scope scope) {
+    return cut.entrySet().stream()
+        .flatMap(position ->
+            requireNonNull(logs.get(position.getKey())).stream()
+                .limit(position.getValue())
+                .filter(entry -> scope.includesBatch(batches, position.getKey(), entry.batchId())))
+        .mapToLong(entry -> entry.isInsert() ? entry.basketCount() : -entry.basketCount())
+        .sum();
   }
 
   Map<String, List<LogEntry>> readLogs(List<Site> sites) {

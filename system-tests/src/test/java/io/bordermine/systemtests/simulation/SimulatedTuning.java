@@ -21,20 +21,20 @@ final class SimulatedTuning {
   }
 
   /** Draws thresholds that a few hundred baskets and a few minutes reach. */
-  static NodeTuning drawRandom(RandomGenerator random) {
+  static NodeTuning drawRandom(RandomGenerator random, int maxResultItemsets) {
     return new NodeTuning(
-        drawEngineSettings(random),
+        drawEngineSettings(random, maxResultItemsets),
         new LogSettings(
             1 << random.nextInt(9, 15), 1 << random.nextInt(7, 13), 1 << random.nextInt(4, 16)),
         random.nextInt(4) == 0 ? BorderTuning.DEFAULT : BorderTuning.drawRandom(random),
         random.nextBoolean() ? 1 << 24 : 1L << random.nextInt(8, 20));
   }
 
-  private static EngineSettings drawEngineSettings(RandomGenerator random) {
+  private static EngineSettings drawEngineSettings(RandomGenerator random, int maxResultItemsets) {
     var settings =
         new EngineSettings(
             random.nextBoolean(),
-            100_000,
+            maxResultItemsets,
             400_000,
             random.nextInt(4) == 0 ? 100 : 100_000,
             random.nextDouble(0.3, 0.9));
