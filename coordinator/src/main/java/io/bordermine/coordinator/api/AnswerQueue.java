@@ -20,6 +20,21 @@ final class AnswerQueue implements QueryEngine.Listener {
   private final AtomicReference<@Nullable Answer> pendingAnswer = new AtomicReference<>();
   private volatile @Nullable BordermineException failure;
 
+  private final boolean acceptsProvenSets;
+
+  AnswerQueue() {
+    this(false);
+  }
+
+  AnswerQueue(boolean acceptsProvenSets) {
+    this.acceptsProvenSets = acceptsProvenSets;
+  }
+
+  @Override
+  public boolean acceptsProvenSets() {
+    return acceptsProvenSets;
+  }
+
   @Override
   public void onAnswer(Answer answer) {
     pendingAnswer.set(answer);

@@ -9,12 +9,14 @@ import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetDifference;
+import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -70,6 +72,7 @@ record WatchEndpoint(ApiServices services) {
     private @Nullable List<String> lastUnreachableSites;
 
     private boolean lastExact;
+    private boolean needsExactAnswer;
 
     Subscription(Context context, WatchRequest request, JsonLineStream stream) {
       this.request = request;
@@ -85,9 +88,14 @@ record WatchEndpoint(ApiServices services) {
       return token + "/" + disclosure.minDisclosedCount();
     }
 
-    /** Returns when the catalog or the site group of {@code scope} changes. */
+    /**
+     * Returns when the catalog or the site group of {@code scope} changes, or the next line needs
+     * the exact counts with which each watch of the engine starts.
+     */
     void streamChanges(ResolvedScope scope) {
-      AnswerQueue answers = new AnswerQueue();
+      needsExactAnswer = false;
+      // Whether an itemset is closed depends on the counts, not only on the set.
+      AnswerQueue answers = new AnswerQueue(request.filter().kind() != ItemsetKind.CLOSED);
       Cancellable watch =
           services
               .engine()
@@ -95,7 +103,7 @@ record WatchEndpoint(ApiServices services) {
                   request.threshold(), request.allowLag(), scope.engineScope(), answers);
       BooleanSupplier isOutdated = () -> services.scopes().isOutdated(scope);
       try {
-        while (!isOutdated.getAsBoolean()) {
+        while (!needsExactAnswer && !isOutdated.getAsBoolean()) {
           try (var session = services.workspace().openSession(connection)) {
             prepareOutput(answers.awaitAnswer(stream, isOutdated), scope, session).run();
           }
@@ -112,15 +120,30 @@ record WatchEndpoint(ApiServices services) {
         return () -> {};
       }
       List<String> unreachableSites = answer.unreachableSites();
-      if (!answer.isExact() && request.allowLag() != QueryEngine.AllowLag.UNREACHABLE) {
+      // An answer that is neither exact nor converged is a proven set.
+      boolean exact = answer.isExact() || !answer.converged();
+      if (!exact && request.allowLag() != QueryEngine.AllowLag.UNREACHABLE) {
         return () -> stream.reportAwaitedSites(unreachableSites);
       }
       Comparison comparison = compareAnswer(answer, scope, session);
       ItemsetDifference difference = comparison.difference();
       if (difference == null
           && unreachableSites.equals(lastUnreachableSites)
-          && answer.isExact() == lastExact) {
+          && exact == lastExact) {
         return () -> stream.reportAwaitedSites(List.of());
+      }
+      if (exact && difference != null && difference.added().bounds() != null) {
+        ItemsetTable added = difference.added();
+        needsExactAnswer =
+            !Arrays.equals(added.getIntervals().lower(), added.getIntervals().upper());
+        if (needsExactAnswer) {
+          return () -> {};
+        }
+        difference =
+            new ItemsetDifference(
+                new ItemsetTable(
+                    added.itemNames(), added.offsets(), added.items(), added.counts(), null),
+                difference.removed());
       }
       Map<String, Object> line =
           ReplyFields.createLine(difference != null && clientSet == null ? "snapshot" : "change");
@@ -133,11 +156,13 @@ record WatchEndpoint(ApiServices services) {
       clientSet = currentSet;
       resumeToken = comparison.fingerprint();
       lastUnreachableSites = unreachableSites;
-      lastExact = answer.isExact();
+      lastExact = exact;
 
       line.put("resumeToken", resumeToken);
       line.putAll(ReplyFields.describeAnswer(answer, scope));
-      if (!lastExact) {
+      if (lastExact) {
+        line.remove("converged");
+      } else {
         line.put("unlistedUpperBound", disclosure.maskUpperBound(answer.unlistedUpperBound()));
       }
       session.reserveReply(

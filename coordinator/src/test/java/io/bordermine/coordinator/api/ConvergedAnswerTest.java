@@ -4,6 +4,7 @@ import static io.bordermine.coordinator.api.ApiFixture.assertJson;
 import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -142,6 +144,45 @@ class ConvergedAnswerTest {
     assertJson(
         "{'status': 'change', 'unreachableSites': [], 'added': []}",
         ((ObjectNode) lines.next()).retain(fields));
+  }
+
+  @Test
+  void watchWritesAProvenSetOnlyIfItsAddedCountsAreExact() throws Exception {
+    LongFunction<Answer> createProvenSet =
+        width -> {
+          long[] counts = {100, 50, 25, 11};
+          return createAnswer(
+              new ItemsetListing(
+                  new CountSnapshot(PLAN, counts, counts, new long[] {100, 59, 29, 11 + width}),
+                  10,
+                  new int[0],
+                  false),
+              100,
+              false);
+        };
+    Answer withoutPair =
+        createAnswer(
+            ItemsetListing.ofExact(new CountSnapshot(PLAN, new long[] {100, 50, 25, 9}), 10),
+            100,
+            false);
+    api.onSubmit = listener -> listener.onAnswer(withoutPair);
+    Iterator<JsonNode> lines = api.openStream("/v1/watch", "{'minCount': 10}");
+    assertEquals(2, lines.next().get("added").size());
+    QueryEngine.Listener first = api.listeners.getFirst();
+    assertTrue(first.acceptsProvenSets());
+    first.onAnswer(createProvenSet.apply(0));
+    assertJson(
+        "{'added': [{'items': ['a', 'b'], 'count': 11}]}",
+        ((ObjectNode) lines.next()).retain("added", "converged", "unlistedUpperBound"));
+
+    first.onAnswer(withoutPair);
+    assertEquals(1, lines.next().get("removed").size());
+    api.onSubmit = listener -> listener.onAnswer(EXACT);
+    first.onAnswer(createProvenSet.apply(1));
+    assertJson("[{'items': ['a', 'b'], 'count': 20}]", lines.next().get("added"));
+
+    api.openStream("/v1/watch", "{'minCount': 10, 'kind': 'closed'}").next();
+    assertFalse(api.listeners.getLast().acceptsProvenSets());
   }
 
   @Test

@@ -1,0 +1,74 @@
+package io.bordermine.systemtests;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.RequestBody;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(180)
+final class WatchTest {
+  @Test
+  void changeFromDriftSummariesHasTheExactCount(@TempDir Path directory) throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
+        BordermineClient client = cluster.createClient()) {
+      var request =
+          new ApiRequest("POST", "/v1/watch", RequestBody.ofJson(Map.of("minCount", 1000)));
+      insertBaskets(client, 10_000, 999);
+      JsonNode change =
+          client.callCoordinator(
+              request,
+              body -> {
+                Iterator<JsonNode> events =
+                    new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8))
+                        .lines()
+                        .map(JsonMapper.shared()::readTree)
+                        .filter(line -> line.has("added"))
+                        .iterator();
+                assertEquals(1, events.next().get("added").size());
+                String refreshes = readRefreshMetric(cluster);
+                insertBaskets(client, 60, 1);
+                JsonNode line = events.next();
+                assertEquals(refreshes, readRefreshMetric(cluster));
+                return line;
+              });
+      assertEquals("[{\"items\":[\"tea\"],\"count\":1000}]", change.get("added").toString());
+      assertEquals(11_060, change.get("basketCount").asInt());
+      assertFalse(change.has("converged"));
+    }
+  }
+
+  private static void insertBaskets(BordermineClient client, int ryeCount, int teaCount) {
+    String text = "rye\n".repeat(ryeCount) + "tea\n".repeat(teaCount);
+    client.insertBatch(
+        "site-000",
+        "b" + ryeCount,
+        null,
+        RequestBody.ofText(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static String readRefreshMetric(ClusterFixture cluster) throws IOException {
+    try (InputStream metrics =
+        cluster.getUrl("coordinator-0").resolve("/metrics").toURL().openStream()) {
+      return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("bordermine_site_refreshes"))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+}
