@@ -13,24 +13,28 @@ import io.bordermine.formats.SpillFile;
 import io.bordermine.site.log.BasketHashes;
 import io.bordermine.site.log.BatchCodec;
 import io.bordermine.site.log.BatchContent;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** Writes a whole input to temporary files, so that a bad row is found before anything is sent. */
 final class InputSpool implements Closeable {
   private static final int MAX_BASKET_COUNT = 2_000_000_000;
-  private static final byte[] ID_FIELD = "{\"id\":".getBytes(UTF_8);
+  private static final byte[] ID_FIELD = "{\"id\"".getBytes(UTF_8);
   private static final byte[] ITEMS_FIELD = ",\"items\":".getBytes(UTF_8);
+  private static final byte[] ARRAY_END = "]\n".getBytes(UTF_8);
+  private static final byte[] OBJECT_END = "]}\n".getBytes(UTF_8);
+  private static final byte BYTE_ORDER_MARK_START = (byte) 0xEF;
+  private static final int BUFFER_BYTES = 1 << 18;
 
   private final SpillFile lines = new SpillFile();
   private final SpillFile rows = new SpillFile();
@@ -40,6 +44,8 @@ final class InputSpool implements Closeable {
   /** The running sums that form a row of {@link SpooledInput}. */
   private final long[] sums = new long[SpooledInput.COLUMN_COUNT];
 
+  private byte[] buffer = new byte[0];
+  private int bufferSize;
   private int basketCount;
   private boolean hasIds;
   private boolean needsJson;
@@ -106,54 +112,85 @@ final class InputSpool implements Closeable {
 
   private void writeBaskets(BatchContent content) throws IOException {
     BasketBatch batch = content.baskets();
-    byte[][] names = Arrays.stream(batch.itemNames()).map(this::quoteText).toArray(byte[][]::new);
-    for (String name : batch.itemNames()) {
-      BatchLimits.INGESTION.checkNewItem(name.getBytes(UTF_8).length, 1);
-    }
+    BatchLimits.INGESTION.checkNewItem(findMaxLength(batch.packedNames()), 1);
+    BatchCodec.checkIdSize(content.ids() == null ? 0 : findMaxLength(content.ids()));
+    PackedNames names = escapeNames(batch.packedNames());
+    PackedNames ids = content.ids() == null ? null : escapeNames(content.ids());
     BasketHashes hashes = BasketHashes.of(content);
     ByteBuffer newRows = ByteBuffer.allocate(Long.BYTES * sums.length * batch.getBasketCount());
-    var line = new FastByteArrayOutputStream();
     for (int basket = 0; basket < batch.getBasketCount(); basket++) {
-      line.reset();
-      writeLine(content, names, basket, line);
-      lines.getOutput().write(line.array, 0, line.length);
-      sums[SpooledInput.LINE_BYTES] += line.length;
+      int lineStart = bufferSize;
+      appendLine(batch, names, ids, basket);
+      sums[SpooledInput.LINE_BYTES] += bufferSize - lineStart;
       sums[SpooledInput.CONTENT_HASH] += hashes.itemHashes()[basket];
       sums[SpooledInput.RECEIPT_HASH] += hashes.getReceiptHash(basket);
-      sums[SpooledInput.ID_HASH] += content.ids() == null ? 0 : hashes.idHashes()[basket];
+      sums[SpooledInput.ID_HASH] += ids == null ? 0 : hashes.idHashes()[basket];
       for (long sum : sums) {
         newRows.putLong(sum);
+      }
+      if (bufferSize >= BUFFER_BYTES || basket == batch.getBasketCount() - 1) {
+        lines.getOutput().write(buffer, 0, bufferSize);
+        bufferSize = 0;
       }
     }
     rows.getOutput().write(newRows.array());
   }
 
-  private void writeLine(BatchContent content, byte[][] names, int basket, OutputStream line)
-      throws IOException {
-    PackedNames ids = content.ids();
+  private void appendLine(
+      BasketBatch batch, PackedNames names, @Nullable PackedNames ids, int basket) {
     if (ids != null) {
-      BatchCodec.checkIdSize(ids.getOffsets()[basket + 1] - ids.getOffsets()[basket]);
-      line.write(ID_FIELD);
-      line.write(quoteText(ids.getStrings()[basket]));
-      line.write(ITEMS_FIELD);
+      appendBytes(ID_FIELD);
+      appendString(':', ids, basket);
+      appendBytes(ITEMS_FIELD);
     }
-    int[] offsets = content.baskets().offsets();
-    for (int index = offsets[basket]; index < offsets[basket + 1]; index++) {
-      line.write(index == offsets[basket] ? '[' : ',');
-      line.write(names[content.baskets().items()[index]]);
+    int start = batch.offsets()[basket];
+    for (int index = start; index < batch.offsets()[basket + 1]; index++) {
+      appendString(index == start ? '[' : ',', names, batch.items()[index]);
     }
-    line.write(']');
-    if (ids != null) {
-      line.write('}');
-    }
-    line.write('\n');
+    appendBytes(ids == null ? ARRAY_END : OBJECT_END);
   }
 
-  private byte[] quoteText(String text) {
-    StringBuilder quoted = new StringBuilder("\"");
-    JsonStringEncoder.getInstance().quoteAsString(text, quoted);
-    needsJson |=
-        quoted.length() > text.length() + 1 || text.contains(" ") || text.startsWith("\uFEFF");
-    return quoted.append('"').toString().getBytes(UTF_8);
+  private void appendString(char separator, PackedNames names, int index) {
+    int start = names.getOffsets()[index];
+    int length = names.getOffsets()[index + 1] - start;
+    buffer = ByteArrays.grow(buffer, bufferSize + length + 3);
+    buffer[bufferSize++] = (byte) separator;
+    buffer[bufferSize++] = '"';
+    System.arraycopy(names.getBytes(), start, buffer, bufferSize, length);
+    bufferSize += length;
+    buffer[bufferSize++] = '"';
+  }
+
+  private void appendBytes(byte[] bytes) {
+    buffer = ByteArrays.grow(buffer, bufferSize + bytes.length);
+    System.arraycopy(bytes, 0, buffer, bufferSize, bytes.length);
+    bufferSize += bytes.length;
+  }
+
+  /** Returns {@code names} with JSON escapes, and notes whether plain text could hold them. */
+  private PackedNames escapeNames(PackedNames names) {
+    for (byte value : names.getBytes()) {
+      needsJson |= value == ' ' || value == BYTE_ORDER_MARK_START;
+      if (value == '"' || value == '\\' || (value >= 0 && value < ' ')) {
+        needsJson = true;
+        return PackedNames.of(
+            Arrays.stream(names.getStrings()).map(InputSpool::escapeText).toArray(String[]::new));
+      }
+    }
+    return names;
+  }
+
+  private static String escapeText(String text) {
+    StringBuilder escaped = new StringBuilder();
+    JsonStringEncoder.getInstance().quoteAsString(text, escaped);
+    return escaped.toString();
+  }
+
+  private static int findMaxLength(PackedNames names) {
+    int[] offsets = names.getOffsets();
+    return IntStream.range(0, names.size())
+        .map(index -> offsets[index + 1] - offsets[index])
+        .max()
+        .orElse(0);
   }
 }

@@ -4,7 +4,9 @@ import io.bordermine.client.RequestBody;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -31,6 +33,17 @@ record SpooledInput(
   private static final ValueLayout.OfLong CELL =
       ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
+  /** The text form of each byte outside a string, then inside one; 0 if it is dropped. */
+  private static final byte[] TEXT_BYTES = new byte[512];
+
+  static {
+    TEXT_BYTES[','] = ' ';
+    TEXT_BYTES['\n'] = '\n';
+    for (int value = 0; value < 256; value++) {
+      TEXT_BYTES[256 + value] = (byte) value;
+    }
+  }
+
   int getBasketCount() {
     return partitions.isEmpty() ? 0 : partitions.getLast().end();
   }
@@ -49,32 +62,34 @@ record SpooledInput(
 
   /** Encodes {@code baskets} as text, which sites parse faster, unless the input needs JSON. */
   RequestBody encodeBody(IntList baskets) {
-    byte[] body =
-        new byte
-            [Math.toIntExact(
-                baskets.intStream().mapToLong(basket -> getCell(LINE_BYTES, basket)).sum())];
-    for (int index = 0, size = 0; index < baskets.size(); index++) {
-      int basket = baskets.getInt(index);
-      int length = (int) getCell(LINE_BYTES, basket);
-      MemorySegment.copy(
-          lines, ValueLayout.JAVA_BYTE, sumColumn(LINE_BYTES, 0, basket), body, size, length);
-      size += length;
+    List<MemorySegment> runs = new ArrayList<>();
+    for (int start = 0, end = 1; start < baskets.size(); end++) {
+      if (end == baskets.size() || baskets.getInt(end) != baskets.getInt(end - 1) + 1) {
+        long first = baskets.getInt(start);
+        runs.add(
+            lines.asSlice(
+                sumColumn(LINE_BYTES, 0, first),
+                sumColumn(LINE_BYTES, first, first + end - start)));
+        start = end;
+      }
     }
+    byte[] body = new byte[Math.toIntExact(runs.stream().mapToLong(MemorySegment::byteSize).sum())];
+    ByteBuffer output = ByteBuffer.wrap(body);
+    runs.forEach(run -> output.put(run.asByteBuffer()));
     return needsJson ? RequestBody.ofNdjson(body) : RequestBody.ofText(convertToText(body));
   }
 
   /** Overwrites {@code json}, which holds arrays of strings without escapes or spaces. */
   private static byte[] convertToText(byte[] json) {
     int size = 0;
-    boolean quoted = false;
+    int quoted = 0;
+    // Branch-free, because item lengths are unpredictable.
     for (byte value : json) {
-      if (value == '"') {
-        quoted = !quoted;
-      } else if (quoted || value == '\n') {
-        json[size++] = value;
-      } else if (value == ',') {
-        json[size++] = ' ';
-      }
+      int isQuote = (((value & 0xFF) ^ '"') - 1) >>> 31;
+      quoted ^= isQuote;
+      byte replacement = TEXT_BYTES[(quoted & ~isQuote) << Byte.SIZE | (value & 0xFF)];
+      json[size] = replacement;
+      size += -(replacement & 0xFF) >>> 31;
     }
     return Arrays.copyOf(json, size);
   }
