@@ -62,3 +62,14 @@ less than guessed. **Ten-minute batches miss the target**, as they did without i
 the samples and the rest is flat. A request with several batches remains the untried option.
 
 Eleven-digit ids with random gaps add 1.3 bytes a receipt on disk (164 MB against 154 MB).
+
+Side by side with 0.1.0, unpinned, on the same busy machine, one run each:
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Acknowledgement p99 at 20 writes a second, during cold queries at 0.05% and 0.005% | 108 and 45 ms | 54 and 45 ms, with ids |
+| `ingest` of 2M FIMI baskets: wall and client CPU seconds | 8.5, 9.8 | 9.2, 9.3 |
+| `ingest` of 1M receipts in CSV | 13.1, 21.1 | 15.9, 23.8 |
+
+Reading no longer overlaps sending, which is the price of inserting nothing from a bad file. The first spool quoted every name
+as a string, and took 21% more client CPU time than 0.1.0 for the FIMI file.
