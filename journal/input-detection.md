@@ -64,3 +64,28 @@ Measured on 32 shared cores at a load average of 30 to 45, so only ratios are me
 Basket CSV uses the FIMI tokenizer up to the first quote and trims the dictionary instead of each cell, so it costs the
 same. Fully shuffled lines are the slowest case: nearly every line is its own object in the sort and the merge. Garbage
 collection is only 3.6 s of that. A columnar buffer with a radix sort is the next step, and has not been tried.
+
+## Evidence that a reading does not explain
+
+**Problem.** The first readers took the columns that they knew and ignored the rest. An unknown till, date or quantity column
+then merged receipts or counted returns, without a message.
+
+| Option | Result |
+|---|---|
+| Longer lists of column names | Not built: it fails for each new language. Only tills and quantities have a short list, for files too small to show structure |
+| Refuse every unused column | Not built: it refuses bread_basket and complete_journey |
+| Refuse a column that varies within a basket | Not built: so do prices |
+| Refuse a column that is constant in runs of a basket's rows, unless the item determines it | Chosen. It accepts those two files; its rate of false alarms is not measured |
+
+The check misses a key column with an unknown name if the rows are shuffled. It remembers a bounded number of baskets, so it
+also misses ids that first repeat late in a large file.
+
+- **Quantities** are never applied by name. complete_journey has 8,869 lines with quantity 0; dropping them leaves 155,518 of
+  155,848 baskets, which would silently differ from other tools. Only negative numbers ask for the option.
+- **Exponents.** Refusing all of them refused complete_journey for two exact values. A program that rounds rewrites every code
+  of a length, so a code of that length in full shows that the others are exact.
+- **Several files.** Merging them joins Monday's receipt 1 with Tuesday's; separating them splits the receipts of a partitioned
+  table. So a key in two files asks. That keeps two 64-bit hashes for each receipt, only if there are several files.
+- **Time zones.** Parquet stores an instant; pandas keeps the zone only in its own metadata. We ask in place of parsing that.
+
+The detection code grew, although it was meant to shrink: the checks for titles above baskets have no structural replacement.
