@@ -95,9 +95,9 @@ final class CountUpdate {
       return 0;
     }
     long margin = Math.max(0, target.getQuota() - target.getImplicitBounds().getCommonBound());
-    return (int)
-        Math.min(
-            Math.ceilDiv(prepared.plan().getQuota(2 * basketCount), 2), margin / MARGIN_DIVISOR);
+    // The plan's minimum quota applies to the window; for each batch it would use up the margin.
+    long doubleQuota = (long) (prepared.plan().getQuotaSupport() * 2 * basketCount);
+    return (int) Math.min(Math.ceilDiv(doubleQuota, 2), margin / MARGIN_DIVISOR);
   }
 
   private final class Sink implements CandidateSink {

@@ -27,7 +27,7 @@ final class ImplicitBounds {
   /** Bounds every implicit candidate that is not a suspect. */
   private int commonBound;
 
-  /** 0 until the first update, when the plan has reached its size. */
+  /** 0 until the first update. */
   private int cellCount;
 
   private PagedCounters sketch = new PagedCounters();
@@ -36,6 +36,9 @@ final class ImplicitBounds {
 
   /** How many candidates have become suspects that an empty sketch would have absorbed. */
   private long overflowCount;
+
+  /** The part of the watermark that updates have added since the last recount or restart. */
+  private int omittedIncrease;
 
   /** Returns the watermark. While it is 0, every implicit candidate has a count of 0. */
   int getWatermark() {
@@ -48,9 +51,26 @@ final class ImplicitBounds {
     commonBound = Math.max(commonBound, watermark);
   }
 
-  /** Sets the size of the sketch, unless it has been set. */
-  void initializeSketch(int newCellCount) {
-    cellCount = cellCount == 0 ? newCellCount : cellCount;
+  /** Sets the size of the sketch, or multiplies it if {@code minCellCount} is twice as large. */
+  void reserveCells(int minCellCount) {
+    if (cellCount == 0) {
+      cellCount = minCellCount;
+    }
+    int factor = minCellCount / cellCount;
+    if (factor > 1) {
+      // A key's new cell, divided by the factor, is its old one.
+      PagedCounters split = new PagedCounters();
+      sketch.visitCountsAbove(
+          0,
+          0,
+          (cell, count) -> {
+            for (int part = 0; part < factor; part++) {
+              split.add((int) cell * factor + part, count);
+            }
+          });
+      sketch = split;
+      cellCount *= factor;
+    }
   }
 
   /** Records a change of the count of an implicit candidate. */
@@ -76,6 +96,7 @@ final class ImplicitBounds {
   /** Records that the count of any implicit candidate may have risen by up to {@code increase}. */
   void raiseAllBounds(int increase) {
     if (increase > 0 && commonBound != Integer.MAX_VALUE) {
+      omittedIncrease += increase;
       watermark += increase;
       commonBound += increase;
       suspects.long2IntEntrySet().forEach(entry -> entry.setValue(entry.getIntValue() + increase));
@@ -104,6 +125,10 @@ final class ImplicitBounds {
       cachedMaxSuspectBound = suspects.values().intStream().max().orElse(0);
     }
     return cachedMaxSuspectBound;
+  }
+
+  int getOmittedIncrease() {
+    return omittedIncrease;
   }
 
   long getOverflowCount() {
@@ -169,6 +194,7 @@ final class ImplicitBounds {
   ImplicitBounds copy() {
     ImplicitBounds copy = new ImplicitBounds();
     copy.watermark = watermark;
+    copy.omittedIncrease = omittedIncrease;
     copy.commonBound = commonBound;
     copy.cellCount = cellCount;
     copy.sketch = sketch.copy();

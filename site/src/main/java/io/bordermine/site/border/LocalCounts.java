@@ -210,7 +210,7 @@ final class LocalCounts {
     if (counts.getImplicitBounds().getCommonBound() > targetQuota) {
       return false;
     }
-    counts.getImplicitBounds().initializeSketch(computeSketchSize(basketCount));
+    counts.getImplicitBounds().reserveCells(computeSketchSize(basketCount));
     updateCounts(added, removed, target, targetQuota, context);
     position = target;
     peakQuota = Math.max(peakQuota, targetQuota);
@@ -332,6 +332,7 @@ final class LocalCounts {
   private boolean isRecountDue() {
     ImplicitBounds implicit = counts.getImplicitBounds();
     return implicit.getOverflowCount() > budget.getSuspectLimit() / 8
+        || implicit.getOmittedIncrease() > counts.getQuota() / 4
         || (implicit.getWatermark() > 0 && counts.getQuota() < peakQuota - peakQuota / 8);
   }
 

@@ -64,8 +64,7 @@ final class Lookups {
         task.getItemsetsList().stream()
             .map(itemset -> itemset.getNamesList().stream().distinct().sorted().toList())
             .toList();
-    ScopeFilter filter =
-        new ScopeFilter(ScopeCodec.decode(task.getScope()), copy.window().getDictionary());
+    ScopeFilter filter = copy.shared().filters.getFilter(ScopeCodec.decode(task.getScope()));
     for (PlanSlot slot :
         slots.stream()
             .filter(slot -> slot.getPlan().getScope().equals(filter.getScope()))

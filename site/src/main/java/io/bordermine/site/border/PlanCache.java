@@ -1,12 +1,12 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
-import io.bordermine.counting.ItemDictionary;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The plans that any copy in the process uses, each fetched and decoded once. Thread-safe. */
@@ -15,10 +15,10 @@ final class PlanCache {
   private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
   private final Map<Long, Reference> references = new HashMap<>();
-  private final ItemDictionary dictionary;
+  private final Function<Plan, PreparedPlan> preparer;
 
-  PlanCache(ItemDictionary dictionary) {
-    this.dictionary = dictionary;
+  PlanCache(Function<Plan, PreparedPlan> preparer) {
+    this.preparer = preparer;
   }
 
   /** Returns the shared reference to {@code version}, which the caller must release once. */
@@ -46,7 +46,7 @@ final class PlanCache {
     private Reference(long version) {
       this.version = version;
       if (version == Plan.EMPTY.getVersion()) {
-        plan.complete(PreparedPlan.create(Plan.EMPTY, dictionary));
+        plan.complete(preparer.apply(Plan.EMPTY));
       }
     }
 
@@ -84,7 +84,7 @@ final class PlanCache {
           throw new IllegalArgumentException(
               "the plan has version %x, expected %x".formatted(decoded.getVersion(), version));
         }
-        attempt.complete(PreparedPlan.create(decoded, dictionary));
+        attempt.complete(preparer.apply(decoded));
       } catch (RuntimeException e) {
         startAttempt();
         attempt.completeExceptionally(e);

@@ -191,8 +191,23 @@ final class PlanMaintenance {
 
     private CompletableFuture<Boolean> tightenBounds(SitePosition target, Job job) {
       return runOnFork(job, (fork, context) -> fork.tightenBounds(target, context))
+          .thenComposeAsync(fork -> repeatRefreshes(fork, job), copy.getLoop())
           .thenComposeAsync(counts -> slot.replaceCounts(job, counts), copy.getLoop())
           .thenApply(_ -> true);
+    }
+
+    /** Repeats the refreshes that the fork has missed, so that the next one need not. */
+    private CompletableFuture<LocalCounts> repeatRefreshes(LocalCounts fork, Job job) {
+      return slot.useCounts(
+              job,
+              counts -> completedFuture(SitePosition.max(counts.getPosition(), fork.getPosition())))
+          .thenCompose(position ->
+              job.submitScan(
+                  fork.getPlan().size(),
+                  context -> {
+                    fork.moveTo(position, true, context);
+                    return fork;
+                  }));
     }
 
     /** Applies {@code action} to a fork, so that refreshes continue on the slot's counts. */

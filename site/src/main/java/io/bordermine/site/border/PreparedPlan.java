@@ -10,7 +10,7 @@ record PreparedPlan(Plan plan, PlanCounter counter, ScopeFilter filter, long joi
   /** {@link #joinCount} is only compared with lower limits, so counting may stop here. */
   private static final long MAX_JOIN_COUNT = 1 << 26;
 
-  static PreparedPlan create(Plan plan, ItemDictionary dictionary) {
+  static PreparedPlan create(Plan plan, ItemDictionary dictionary, ScopeFilter filter) {
     long joinCount = 0;
     for (int index = 0; index < plan.size() && joinCount < MAX_JOIN_COUNT; index++) {
       int operandCount = 0;
@@ -18,10 +18,6 @@ record PreparedPlan(Plan plan, PlanCounter counter, ScopeFilter filter, long joi
         joinCount += plan.isExpanded(plan.getChild(offset)) ? operandCount++ : 0;
       }
     }
-    return new PreparedPlan(
-        plan,
-        new PlanCounter(plan, dictionary),
-        new ScopeFilter(plan.getScope(), dictionary),
-        joinCount);
+    return new PreparedPlan(plan, new PlanCounter(plan, dictionary), filter, joinCount);
   }
 }

@@ -27,11 +27,13 @@ final class Sampler {
   private static final int SKETCH_SCALE = 4096;
 
   private final Window window;
+  private final ScopeFilters filters;
   private final SampleTask task;
   private final SiteRange range;
 
-  Sampler(Window window, SampleTask task, SiteRange range) {
+  Sampler(Window window, ScopeFilters filters, SampleTask task, SiteRange range) {
     this.window = window;
+    this.filters = filters;
     this.task = task;
     this.range = range;
   }
@@ -45,12 +47,12 @@ final class Sampler {
   private Reply.Builder createReply(ScanContext context) {
     int maxBaskets = Math.clamp(Integer.toUnsignedLong(task.getMaxBaskets()), 0, Integer.MAX_VALUE);
     PlanScope scope = ScopeCodec.decode(task.getScope());
-    ScopeFilter filter = new ScopeFilter(scope, window.getDictionary());
+    ScopeFilter filter = filters.getFilter(scope);
     // The items are filtered after sampling, so that the sample counts the emptied baskets too.
     PlanScope dates = new PlanScope(scope.fromDate(), scope.toDate(), null, List.of());
     return window.scanWindow(
         range.getTo().getSequence(),
-        new ScopeFilter(dates, window.getDictionary()),
+        filters.getFilter(dates),
         "sample",
         context,
         segments -> {

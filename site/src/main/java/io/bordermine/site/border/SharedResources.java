@@ -16,7 +16,10 @@ public final class SharedResources {
   private static final int THREAD_OVERCOMMIT = 3;
 
   final ItemDictionary dictionary = new ItemDictionary();
-  final PlanCache plans = new PlanCache(dictionary);
+  final ScopeFilters filters = new ScopeFilters(dictionary);
+  final PlanCache plans =
+      new PlanCache(
+          plan -> PreparedPlan.create(plan, dictionary, filters.getFilter(plan.getScope())));
   final BudgetShares budgetShares = new BudgetShares();
   final BorderTuning tuning;
   final ScanScheduler scans;

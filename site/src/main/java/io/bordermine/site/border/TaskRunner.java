@@ -24,6 +24,7 @@ final class TaskRunner {
 
   private final PlanOperations operations;
   private final Lookups lookups;
+  private final ScopeFilters filters;
   private final Forecasts forecasts;
 
   TaskRunner(
@@ -39,6 +40,7 @@ final class TaskRunner {
     registry = new PlanRegistry(copy, chainRequester);
     operations = new PlanOperations(copy, registry);
     maintenance = new PlanMaintenance(copy, registry, operations);
+    filters = shared.filters;
     lookups = new Lookups(copy, registry);
     forecasts = new Forecasts(copy);
   }
@@ -69,7 +71,7 @@ final class TaskRunner {
               .thenApply(counts ->
                   Reply.newBuilder()
                       .addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts))));
-      case SAMPLE -> new Sampler(window, request.getSample(), range).submitTo(job);
+      case SAMPLE -> new Sampler(window, filters, request.getSample(), range).submitTo(job);
       default ->
           CompletableFuture.failedFuture(
               new RefusalException(

@@ -23,7 +23,7 @@ class ImplicitBoundsTest {
     ImplicitBounds bounds = new ImplicitBounds();
     bounds.raiseWatermark(watermark);
     for (int step = 0; step < 100; step++) {
-      bounds.initializeSketch(random.nextInt(1, 30));
+      bounds.reserveCells(random.nextInt(1, 30));
       int key = random.nextInt(counts.length);
       int difference = Math.max(-counts[key], random.nextInt(-3, 6));
       counts[key] += difference;

@@ -105,6 +105,24 @@ class TierLifecycleTest {
   }
 
   @Test
+  void minimumQuotaDoesNotUseUpTheMarginInSmallUpdates() {
+    log.insertBatch(nCopies(3000, Set.of("i0")));
+    Plan plan =
+        coordinator
+            .extendPlan(
+                items,
+                new PlanDelta(0.02, List.of(), new long[0], new int[0], TIER_ID, 16, PlanScope.ALL))
+            .plan();
+    assertAdvance(Plan.EMPTY, ORIGIN, plan);
+    for (int round = 0; round < 40; round++) {
+      coordinator.assertRefresh(plan, log.getHead(), log.insertBatch(nCopies(10, Set.of("i0"))));
+    }
+    coordinator.assertRefresh(
+        plan, log.getHead(), log.insertBatch(nCopies(15, Set.of("i1", "i2"))));
+    assertEquals(1, coordinator.getScanCount());
+  }
+
+  @Test
   void dateScopeReadsOnlyItsDates() {
     LocalDate day = LocalDate.ofEpochDay(4);
     PlanScope scope = new PlanScope(day, day, null, List.of());
