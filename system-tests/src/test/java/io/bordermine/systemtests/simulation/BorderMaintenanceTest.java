@@ -134,10 +134,10 @@ class BorderMaintenanceTest extends SimulatedClusterTest {
   void expansionProceedsInChunksWhenSitesWouldReportTooMuch() {
     startCluster(
         SimulatedCluster.Shape.createFlat(2)
-            .withEngine(new EngineSettings(false, 10_000, 40_000, 50, 0.75)));
+            .withEngine(new EngineSettings(false, 10_000, 40_000, 20, 0.75)));
     insertAtEverySite("5x " + joinItems(10));
     assertEquals(1023, client.queryCounts("0.5").size());
-    assertTrue(cluster.sumCounter("bordermine.expansion.steps") > 1023 / 50);
+    assertTrue(cluster.sumCounter("bordermine.expansion.steps") > 1023 / 20);
   }
 
   @Test

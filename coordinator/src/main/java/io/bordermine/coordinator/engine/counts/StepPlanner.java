@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.stream.LongStream;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.Plan;
@@ -83,8 +84,11 @@ public final class StepPlanner {
    *
    * @param level the length of the shortest itemset that the threshold requires to be polled. It
    *     rises with each step unless new baskets keep adding shorter ones.
+   * @param minBound the step polls every candidate whose bound reaches this
+   * @param polledBounds the bound of each itemset that it adds
    */
-  public record Step(PlanDelta delta, int level) implements Decision {}
+public record Step(PlanDelta delta, long minBound, long[] polledBounds, int level) implements Decision {
+Step(PlanDelta quota) {this(quota, 0, new long[0], 0);}}
 
   /** The goal is reached. */
   public record Complete(long minCount, long basketCount) implements Decision {}
@@ -118,7 +122,7 @@ public final class StepPlanner {
 
   public Decision planStep() {
     if (layout.settled().isEmpty()) {
-      return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())), 0);
+      return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())));
     }
     long reservedCount = layout.getPresentQuotaSum() + allowedWidth;
     // Close above the quotas, nearly every named candidate would be polled.
@@ -146,7 +150,7 @@ public final class StepPlanner {
       double highestQuota =
           (MAX_NEW_QUOTA_FRACTION * minCount - allowedWidth) / Math.max(1, layout.basketCount());
       return new Step(
-          createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))), 0);
+          createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))));
     }
     return planPolls(target - allowedWidth, minCount - allowedWidth);
   }
@@ -229,7 +233,8 @@ public final class StepPlanner {
                     .thenComparing(Map.Entry::getKey))
             .map(Map.Entry::getKey)
             .toList();
-    long[] keys = joins.mapValues((_, bound) -> bound >= minBound ? 1 : 0).keys();
+    SparseVector polled = joins.mapValues((_, bound) -> bound >= minBound ? bound : 0);
+long[] keys = polled.keys();
     int[] expanded = selectExpansions(items, keys, minBound);
     if (items.isEmpty() && keys.length == 0 && expanded.length == 0) {
       return new Complete(minCount, basketCount);
@@ -249,13 +254,12 @@ public final class StepPlanner {
             expanded,
             goal.tierId(),
             plan.getMinQuota(),
-            PlanScope.ALL),
-        itemCaps.values().stream().anyMatch(cap -> cap >= requiredBound)
+            PlanScope.ALL), minBound, LongStream.concat(items.stream().mapToLong(name -> itemCaps.getOrDefault(name, 0L)), Arrays.stream(polled.values())).toArray(), itemCaps.values().stream().anyMatch(cap -> cap >= requiredBound)
             ? 1
             : IntStream.range(0, joins.size())
                 .filter(offset -> joins.values()[offset] >= requiredBound)
                 .map(offset ->
-                    1 + SearchSpace.getLength(plan, Plan.getKeyParent(joins.keys()[offset])))
+                    1 + PlanMapping.getLength(plan, Plan.getKeyParent(joins.keys()[offset])))
                 .min()
                 .orElse(0));
   }

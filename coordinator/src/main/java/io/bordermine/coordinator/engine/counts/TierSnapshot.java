@@ -115,7 +115,9 @@ public final class TierSnapshot {
     return counts;
   }
 
-  public long getUpperBound(int index) {
+  public long getLowerBound(int index) {return lowerBounds[index];}
+
+public long getUpperBound(int index) {
     return upperBounds[index];
   }
 

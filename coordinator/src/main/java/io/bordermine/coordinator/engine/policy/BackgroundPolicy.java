@@ -117,7 +117,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
     if (!settings.countAhead()
         || deepest == null
         || statistics == null
-        || deepest.activity() == TierView.Activity.GROWING
+        
         || !deepest.isWarmFor(new Demand(SearchSpace.DEFAULT, settings.usualThreshold()))) {
       return Optional.empty();
     }

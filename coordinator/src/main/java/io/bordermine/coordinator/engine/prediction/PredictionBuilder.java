@@ -21,15 +21,12 @@ final class PredictionBuilder {
   private final Prediction.Goal goal;
   private final Plan base;
   private final double minExpandedSupport;
-  private final List<String> itemNames;
+  private final List<String> addedItems = new ArrayList<>();
   private final int[] itemIdsByCode;
   private final long[] itemHashes;
 
-  /** The predicted tree, level by level. A node's key names its parent node and its item id. */
-  private final LongArrayList nodeKeys = LongArrayList.of(0);
-
-  private final FloatArrayList nodeSupports = FloatArrayList.of(1);
-  private final BitSet expandedNodes = new BitSet();
+private final float[] nodeSupports;
+private final DeltaBuilder builder;
 
   /** For the expanded nodes of the previous level: the node in the upper half, and its item id. */
   private Long2LongOpenHashMap subsetsByHash = new Long2LongOpenHashMap();
@@ -41,17 +38,26 @@ final class PredictionBuilder {
     this.goal = goal;
     this.minExpandedSupport = minExpandedSupport;
     base = goal.base();
-    itemNames = new ArrayList<>(base.getItemNames());
+    nodeSupports = new float[base.size() + selection.size()];
     itemIdsByCode = new int[selection.itemNames().size()];
-    itemHashes = new long[itemNames.size() + itemIdsByCode.length];
+    itemHashes = new long[base.getItemNames().size() + itemIdsByCode.length];
+assignItemIds();
+builder = new DeltaBuilder(base, addedItems);
   }
 
   Prediction build() {
-    addItems();
-    for (int length = 2; !subsetsByHash.isEmpty(); length++) {
+    int baseItemCount = base.getItemNames().size();
+for (long ordinal : listOrdinals(1)) {
+int item = itemIdsByCode[selection.getItemCode((int) ordinal)];
+addNode((int) ordinal, item < baseItemCount ? base.findChild(Plan.ROOT, item) : base.size() + item - baseItemCount, item);
+}
+for (int length = 2; !subsetsByHash.isEmpty(); length++) {
       addLevel(length);
     }
-    return subtractBase();
+    PlanDelta delta = builder.build(goal.quota());
+float[] supports = new float[builder.getNodeCount()];
+for (int node = 1; node < supports.length; node++) {supports[builder.getIndex(node)] = nodeSupports[node];}
+return new Prediction(delta, supports);
   }
 
   private long[] listOrdinals(int length) {
@@ -64,7 +70,7 @@ final class PredictionBuilder {
     return ordinals.toLongArray();
   }
 
-  private void addItems() {
+  private void assignItemIds() {
     IntFunction<String> names =
         ordinal -> selection.itemNames().get(selection.getItemCode(ordinal));
     List<Integer> ordinals =
@@ -77,13 +83,11 @@ final class PredictionBuilder {
             .toList();
     Map<String, Integer> baseIds = PlanMapping.indexItems(base);
     for (int ordinal : ordinals) {
-      int item = baseIds.getOrDefault(names.apply(ordinal), itemNames.size());
-      if (item == itemNames.size()) {
-        itemNames.add(names.apply(ordinal));
+      int item = baseIds.getOrDefault(names.apply(ordinal), baseIds.size() + addedItems.size()); if (item >= baseIds.size()) { addedItems.add(names.apply(ordinal));
       }
       itemIdsByCode[selection.getItemCode(ordinal)] = item;
       itemHashes[item] = selection.hashes().getLong(ordinal);
-      addNode(ordinal, Plan.createKey(Plan.ROOT, item));
+      
     }
   }
 
@@ -95,21 +99,21 @@ final class PredictionBuilder {
     subsetsByHash = new Long2LongOpenHashMap(ordinals.length);
     for (int offset = 0; offset < ordinals.length; offset++) {
       if (levelKeys[offset] != 0) {
-        addNode((int) ordinals[offset], levelKeys[offset]);
+        int item = Plan.getKeyItem(levelKeys[offset]);
+addNode((int) ordinals[offset], builder.addJoin(Plan.getKeyParent(levelKeys[offset]), item), item);
       }
     }
   }
 
-  private void addNode(int ordinal, long key) {
+  private void addNode(int ordinal, int node, int item) {
     float support = selection.supports().getFloat(ordinal);
-    int item = Plan.getKeyItem(key);
+    
     if (support >= minExpandedSupport
-        && !goal.space().isLeaf(selection.getLength(ordinal), itemNames.get(item))) {
-      expandedNodes.set(nodeKeys.size());
-      subsetsByHash.put(selection.hashes().getLong(ordinal), Plan.createKey(nodeKeys.size(), item));
+        && !goal.space().isLeaf(selection.getLength(ordinal), builder.getItemName(item))) {
+      builder.expandNode(node);
+      subsetsByHash.put(selection.hashes().getLong(ordinal), Plan.createKey(node, item));
     }
-    nodeKeys.add(key);
-    nodeSupports.add(support);
+    nodeSupports[node] = support;
   }
 
   /** Returns an itemset's key, or 0 if either side of its join is not an expanded node. */
@@ -126,61 +130,4 @@ final class PredictionBuilder {
     return isJoin ? Plan.createKey(Plan.getKeyParent(parent), lowestItem) : 0;
   }
 
-  /** Gives each node its plan index, and returns those that the base lacks. */
-  private Prediction subtractBase() {
-    int baseItemCount = base.getItemNames().size();
-    int[] indexes = new int[nodeKeys.size()];
-    int[] generations = new int[nodeKeys.size()];
-    List<LongArrayList> nodesByGeneration = new ArrayList<>();
-    for (int node = 1; node < indexes.length; node++) {
-      int parent = Plan.getKeyParent(nodeKeys.getLong(node));
-      int item = Plan.getKeyItem(nodeKeys.getLong(node));
-      boolean isParentInBase = generations[parent] == 0 && indexes[parent] < base.size();
-      indexes[node] = isParentInBase ? base.findChild(indexes[parent], item) : Plan.ABSENT;
-      if (indexes[node] == Plan.ABSENT && parent == Plan.ROOT) {
-        indexes[node] = base.size() + item - baseItemCount;
-      } else if (indexes[node] == Plan.ABSENT) {
-        generations[node] = generations[parent] + 1;
-        if (generations[node] > nodesByGeneration.size()) {
-          nodesByGeneration.add(new LongArrayList());
-        }
-        nodesByGeneration.get(generations[parent]).add(node);
-      }
-    }
-    // The keys of a delta ascend, so each generation follows that of its parents.
-    LongArrayList keys = new LongArrayList();
-    int size = base.size() + itemNames.size() - baseItemCount;
-    for (LongArrayList generation : nodesByGeneration) {
-      long[] nodes = generation.toLongArray();
-      long[] generationKeys =
-          Arrays.stream(nodes)
-              .map(node -> nodeKeys.getLong((int) node))
-              .map(key -> Plan.createKey(indexes[Plan.getKeyParent(key)], Plan.getKeyItem(key)))
-              .toArray();
-      LongArrays.radixSort(generationKeys, nodes);
-      keys.addElements(keys.size(), generationKeys);
-      for (long node : nodes) {
-        indexes[(int) node] = size++;
-      }
-    }
-    float[] supports = new float[size];
-    BitSet expanded = new BitSet(size);
-    for (int node = 1; node < indexes.length; node++) {
-      supports[indexes[node]] = nodeSupports.getFloat(node);
-      if (expandedNodes.get(node) && !base.isExpanded(indexes[node])) {
-        expanded.set(indexes[node]);
-      }
-    }
-    PlanDelta quota = goal.quota();
-    return new Prediction(
-        new PlanDelta(
-            quota.quotaSupport(),
-            itemNames.subList(baseItemCount, itemNames.size()),
-            keys.toLongArray(),
-            expanded.stream().toArray(),
-            quota.tierId(),
-            quota.minQuota(),
-            quota.scope()),
-        supports);
-  }
 }

@@ -1,5 +1,10 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import java.util.function.BiConsumer;
+import java.util.Map;
+import io.bordermine.coordinator.engine.prediction.SupersetPrediction;
+import java.util.function.Supplier;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
@@ -30,8 +35,6 @@ final class Growth {
   private static final int MAX_EXPANSIONS = 1_000_000;
   private static final float[] NO_ESTIMATES = {};
 
-  /** The allowance covers this share of the baskets, so that their counts rarely need a step. */
-  private static final double MAX_PIPELINED_SHARE = 0.08;
 
   private final EngineContext context;
   private final RequestDispatcher dispatcher;
@@ -70,7 +73,7 @@ final class Growth {
 
   private record Closed() implements Phase {}
 
-  private record Outcome(StepPlanner.Decision decision, TierStatistics statistics) {}
+  private record Outcome(TierSnapshot snapshot, StepPlanner.Decision decision, TierStatistics statistics) {}
 
   Growth(
       EngineContext context,
@@ -129,7 +132,7 @@ final class Growth {
     phase = new Planning();
     continueWith(
         counts.inspect((sums, snapshot) ->
-            new Outcome(
+            new Outcome(snapshot, 
                 new StepPlanner(sums, snapshot, goal, context.settings()).planStep(),
                 TierStatistics.compute(
                     sums, snapshot, goal.support(), goal.widening(), goal.firstNewIndex()))),
@@ -141,8 +144,9 @@ final class Growth {
           } else if (predicts
               && step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
             predictStep(step.delta(), goal);
-          } else {
-            prepareStep(step.delta());
+          } else if (maxExpansions < MAX_EXPANSIONS) {prepareStep(step::delta);
+} else {long maxPlanSize = StepPlanner.computeMaxPlanSize(context.settings());
+prepareStep(() -> SupersetPrediction.extendStep(outcome.snapshot(), step, maxPlanSize));
           }
         });
   }
@@ -182,18 +186,17 @@ final class Growth {
             result.ifPresentOrElse(
                 prediction ->
                     extendPlan(
-                        prediction.delta(),
-                        plan -> startVersion(plan, prediction.supports(), Optional.empty())),
-                () -> prepareStep(quota)));
+                        prediction::delta, (plan, _) -> startVersion(plan, prediction.supports(), Optional.empty())),
+                () -> prepareStep(() -> quota)));
   }
 
-  private void extendPlan(PlanDelta delta, Consumer<SharedPlan> action) {
+  private void extendPlan(Supplier<PlanDelta> planner, BiConsumer<SharedPlan, PlanDelta> action) {
     phase = new Planning();
     SharedPlan base = counts.getPlan();
     continueWith(
-        CompletableFuture.supplyAsync(
-            () -> base.extend(delta), context.runtime().backgroundWorkers()),
-        plan -> {
+        CompletableFuture.supplyAsync(planner, priority == Priority.BACKGROUND ? context.runtime().backgroundWorkers() : context.runtime().workers()).thenApply(delta -> Map.entry(base.extend(delta), delta)), extension -> {
+SharedPlan plan = extension.getKey();
+PlanDelta delta = extension.getValue();
           int polledCount = plan.getPlan().size() - base.getPlan().size();
           LOGGER.debug(
               "Quota support {}: polling {} and expanding {} itemsets ({} bytes, {})",
@@ -203,15 +206,12 @@ final class Growth {
               plan.getChain().getDeltasList().getLast().size(),
               priority);
           context.metrics().expansionSteps().increment();
-          context.metrics().polledItemsets().increment(polledCount);
-          action.accept(plan);
+          
+          action.accept(plan, delta);
         });
   }
 
-  private void prepareStep(PlanDelta delta) {
-    extendPlan(
-        delta,
-        plan -> {
+  private void prepareStep(Supplier<PlanDelta> planner) { extendPlan(planner, (plan, delta) -> {
           PlanVersion base = counts.getSettled();
           AdvanceTask.Builder task =
               AdvanceTask.newBuilder()
@@ -270,7 +270,8 @@ final class Growth {
   }
 
   private void startVersion(SharedPlan plan, float[] estimates, Optional<Call> preparation) {
-    counts.startVersion(plan);
+    context.metrics().polledItemsets().increment(plan.getPlan().size() - counts.getSettled().size());
+counts.startVersion(plan);
     phase = new Advancing(new SoftBarrier(context), estimates, preparation);
     if (estimates.length > 0) {
       // Approximate answers need a snapshot of this plan that does not wait for the replies.
@@ -289,24 +290,13 @@ final class Growth {
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }
     if (phase instanceof Advancing advancing
-        && (advancing.barrier().isPassed(sites, this::isAtSettledVersion)
-            || canRepairPrediction(advancing, sites))) {
+        && advancing.barrier().isPassed(sites, this::isAtSettledVersion)) {
       advancing.preparation().ifPresent(Call::cancel);
       counts.settleVersion();
       phase = new Idle();
     }
   }
 
-  /**
-   * The fast links show what a predicted plan misses while the slow ones still carry it. Those then
-   * catch up with all repairs in one step.
-   */
-  private boolean canRepairPrediction(Advancing advancing, Set<Site> sites) {
-    return advancing.estimates().length > context.tuning().largePlanSize()
-        && SiteDirectory.countVerifiedBaskets(
-                sites.stream().filter(this::isAtSettledVersion).toList())
-            < MAX_PIPELINED_SHARE * SiteDirectory.countVerifiedBaskets(List.copyOf(sites));
-  }
 
   /** A site that is already behind catches up by itself, and no step waits for it. */
   private boolean isAtSettledVersion(Site site) {

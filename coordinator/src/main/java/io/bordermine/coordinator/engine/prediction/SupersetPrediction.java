@@ -1,0 +1,121 @@
+package io.bordermine.coordinator.engine.prediction;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.coordinator.engine.counts.PlanMapping;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import java.util.TreeMap;
+/**
+ * Adds to a step the supersets that the following steps would probably poll. When a bundle of ten
+ * items reaches the threshold, its subsets would otherwise take one step for each length.
+ *
+ * <p>The join of the siblings {@code G+a} and {@code G+b} is estimated as if {@code a} and {@code b}
+ * were independent within the baskets of {@code G}.
+ */
+public final class SupersetPrediction {
+  /** Items that share baskets with the same prefix are usually correlated, so estimates are low. */
+  private static final double MIN_ESTIMATE_RATIO = 0.85;
+
+  /** A step grows by its own size or by this many itemsets, whichever is more. */
+  private static final int MIN_BUDGET = 20_000;
+
+  private final TierSnapshot snapshot;
+  private final Plan base;
+  private final DeltaBuilder builder;
+  private final double minEstimate;
+
+  /** By the length of their parent, and by its node, the itemsets that the step expands. */
+  private final NavigableMap<Integer, Map<Integer, Family>> families = new TreeMap<>();
+
+  private long budget;
+
+  private record Member(int node, int item, double count, boolean isNew) {}
+
+  private record Family(double parentCount, List<Member> members) {}
+
+  private SupersetPrediction(TierSnapshot snapshot, StepPlanner.Step step, long maxPlanSize) {
+    this.snapshot = snapshot;
+    base = snapshot.getLayout().plan();
+    builder = new DeltaBuilder(base, step.delta().itemNames());
+    minEstimate = MIN_ESTIMATE_RATIO * step.minBound();
+    budget = Math.min(Math.max(MIN_BUDGET, step.delta().expandedIndexes().length), (maxPlanSize - base.size() - step.polledBounds().length) / 4);
+  }
+
+  /** Returns the delta of {@code step}, which was planned from {@code snapshot}, with the supersets. */
+  public static PlanDelta extendStep(TierSnapshot snapshot, StepPlanner.Step step, long maxPlanSize) {
+    SupersetPrediction prediction = new SupersetPrediction(snapshot, step, maxPlanSize);
+    prediction.addStep(step);
+    // Items are too rarely independent, and their pairs come with the step's excesses.
+prediction.families.remove(0);
+while (!prediction.families.isEmpty()) {
+      var level = prediction.families.pollFirstEntry();
+      level.getValue().forEach((parent, family) -> prediction.joinSiblings(parent, family, level.getKey() + 1));
+    }
+    return prediction.builder.build(step.delta());
+  }
+
+  private void addStep(StepPlanner.Step step) {
+    PlanDelta delta = step.delta();
+    for (long key : delta.candidateKeys()) {
+      builder.addJoin(Plan.getKeyParent(key), Plan.getKeyItem(key));
+    }
+    for (int node : delta.expandedIndexes()) {
+      int offset = node - base.size();
+      long key = offset < 0 ? Plan.createKey(base.getParent(node), base.getItem(node))
+          : offset < delta.itemNames().size() ? Plan.createKey(Plan.ROOT, base.getItemNames().size() + offset)
+          : delta.candidateKeys()[offset - delta.itemNames().size()];
+      int parent = Plan.getKeyParent(key);
+      addMember(parent, getCount(parent), PlanMapping.getLength(base, parent), new Member(node, Plan.getKeyItem(key), offset < 0 ? getCount(node) : (double) step.polledBounds()[offset], true));
+    }
+  }
+
+  private double getCount(int index) {
+    return (double) snapshot.getLowerBound(index);
+  }
+
+  private void addMember(int parent, double parentCount, int parentLength, Member member) {
+    builder.expandNode(member.node());
+    families.computeIfAbsent(parentLength, _ -> new TreeMap<>()).computeIfAbsent(parent, _ -> new Family(parentCount, new ArrayList<>())).members().add(member);
+  }
+
+  private void joinSiblings(int parent, Family family, int length) {
+    List<Member> members = family.members();
+    if (parent < base.size()) {
+      for (int offset = base.getChildStart(parent); offset < base.getChildEnd(parent); offset++) {
+        int child = base.getChild(offset);
+        if (base.isExpanded(child)) {
+          members.add(new Member(child, base.getItem(child), getCount(child), false));
+        }
+      }
+    }
+    members.sort(Comparator.comparingDouble(member -> -member.count()));
+    for (Member first : members) {
+      for (int rank = 0; first.isNew() && rank < members.size() && budget > 0; rank++) {
+        Member second = members.get(rank);
+        double estimate = first.count() * second.count() / Math.max(1, family.parentCount());
+        if (estimate < minEstimate) {
+          break;
+        }
+        if (second.item() < first.item()) {
+          addJoin(first, second.item(), estimate, length);
+        } else if (!second.isNew()) {
+          addJoin(second, first.item(), estimate, length);
+        }
+      }
+    }
+  }
+
+  private void addJoin(Member parent, int item, double estimate, int parentLength) {
+    int node = builder.addJoin(parent.node(), item);
+    budget--;
+    if (!snapshot.getLayout().space().isLeaf(parentLength + 1, builder.getItemName(item))) {
+      addMember(parent.node(), parent.count(), parentLength, new Member(node, item, estimate, true));
+    }
+  }
+}
