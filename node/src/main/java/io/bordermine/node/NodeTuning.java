@@ -1,5 +1,6 @@
 package io.bordermine.node;
 
+import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.node.configuration.ClusterSettings;
 import io.bordermine.site.border.BorderTuning;
@@ -26,7 +27,7 @@ public record NodeTuning(
         EngineSettings.create(
             settings.countAhead(),
             settings.maxResultItemsets(),
-            Objects.requireNonNullElse(settings.alpha(), EngineSettings.DEFAULT_ALPHA)),
+            Objects.requireNonNullElse(settings.alpha(), EngineSettings.DEFAULT_ALPHA)).withUsualThreshold(settings.getUsualThreshold()).withTuning(EngineTuning.createForHeap(heapBytes)),
         LogSettings.DEFAULT,
         BorderTuning.DEFAULT,
         (long) (weightedBytes * BORDER_HEAP_FRACTION));

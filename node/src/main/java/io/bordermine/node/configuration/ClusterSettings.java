@@ -1,5 +1,7 @@
 package io.bordermine.node.configuration;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Threshold;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Validation;
 import java.time.DateTimeException;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param countAhead whether idle coordinators lower the floor
  * @param alpha overrides the sum of the quotas, as a fraction of the floor count
  * @param minDisclosedCount overrides the lowest count that an analyst token is shown
+ * @param usualSupport overrides the threshold of most queries, such as {@code 0.05%}
  */
 public record ClusterSettings(
     @Nullable Integer windowDays,
@@ -22,9 +25,9 @@ public record ClusterSettings(
     boolean countAhead,
     int maxResultItemsets,
     @Nullable Double alpha,
-    @Nullable Integer minDisclosedCount) {
+    @Nullable Integer minDisclosedCount, @Nullable String usualSupport) {
   public static final ClusterSettings DEFAULT =
-      new ClusterSettings(null, null, true, EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS, null, null);
+      new ClusterSettings(null, null, true, EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS, null, null, null);
 
   public ClusterSettings {
     Validation.checkRange("maxResultItemsets", maxResultItemsets, 1, 100_000_000);
@@ -32,6 +35,7 @@ public record ClusterSettings(
         alpha == null || (alpha > 0 && alpha < 0.95),
         "alpha is " + alpha + ", expected above 0 and below 0.95");
     parseTimeZone(timeZone);
+parseUsualSupport(usualSupport);
     if (minDisclosedCount != null) {
       Validation.checkRange("minDisclosedCount", minDisclosedCount, 1, 1_000_000);
     }
@@ -46,14 +50,21 @@ public record ClusterSettings(
       boolean countAhead,
       int maxResultItemsets,
       @Nullable Double alpha) {
-    this(windowDays, timeZone, countAhead, maxResultItemsets, alpha, null);
+    this(windowDays, timeZone, countAhead, maxResultItemsets, alpha, null, null);
   }
 
   public ZoneId getZoneId() {
     return parseTimeZone(timeZone);
   }
 
-  private static ZoneId parseTimeZone(@Nullable String name) {
+  public Threshold getUsualThreshold() {return parseUsualSupport(usualSupport);}
+
+private static Threshold parseUsualSupport(@Nullable String text) {
+try {return Threshold.parseSupport(text == null ? EngineSettings.DEFAULT_USUAL_SUPPORT : text);
+} catch (BordermineException e) {throw Validation.createError("usualSupport is " + text + ", expected a support such as 0.05% or 0.0005");}
+}
+
+private static ZoneId parseTimeZone(@Nullable String name) {
     try {
       return name == null ? ZoneOffset.UTC : ZoneId.of(name);
     } catch (DateTimeException e) {

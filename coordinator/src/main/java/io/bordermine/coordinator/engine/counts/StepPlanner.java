@@ -26,7 +26,7 @@ public final class StepPlanner {
   private static final int MIN_MARGIN_BUDGET = 150_000;
 
   /** With quotas and widths above this fraction of {@code minCount}, too much would be polled. */
-  private static final double MAX_QUOTA_FRACTION = 0.9;
+  static final double MAX_QUOTA_FRACTION = 0.9;
 
   private static final double MAX_NEW_QUOTA_FRACTION = 0.8;
 
@@ -62,6 +62,7 @@ public final class StepPlanner {
    * @param firstNewIndex items from this plan index on are polled early; above the plan's size for
    *     none
    * @param maxExpansions the most itemsets that one step expands
+   * @param siteCapacity the plan size up to which the sites have memory for a margin
    * @param itemRanks the order of the items that another tier of the same scope tracks
    */
   public record Goal(
@@ -73,7 +74,7 @@ public final class StepPlanner {
       CutChanges widening,
       long[] windowSizes,
       int firstNewIndex,
-      int maxExpansions,
+      int maxExpansions, long siteCapacity,
       Map<String, Integer> itemRanks) {}
 
   /** The outcome of planning. */
@@ -125,18 +126,12 @@ Step(PlanDelta quota) {this(quota, 0, new long[0], 0);}}
       return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())));
     }
     long reservedCount = layout.getPresentQuotaSum() + allowedWidth;
-    // Close above the quotas, nearly every named candidate would be polled.
-    long lowestTarget = reservedCount + 1 + (minCount - reservedCount) / 2;
-    long target =
-        Math.min(
-            minCount,
-            Math.max(
-                lowestTarget,
-                Math.min(
-                    (long) Math.ceil(MAX_TARGET_FRACTION * minCount),
-                    Floor.toCount(goal.targetSupport(), basketCount))));
-    long bound = snapshot.getPollableBound() + allowedWidth;
-    if (bound < Math.max((double) target, goal.triggerFactor() * minCount)) {
+// These bounds leave out the absent sites' widths, which use up the margin first.
+long requiredBound = minCount - allowedWidth;
+long target = Math.min((long) Math.ceil(MAX_TARGET_FRACTION * goal.triggerFactor() * requiredBound), Floor.toCount(goal.targetSupport(), basketCount));
+// Close above the quotas, nearly every named candidate would be polled.
+target = Math.min(requiredBound, Math.max(target, layout.getPresentQuotaSum() + 1 + (minCount - reservedCount) / 2));
+if (snapshot.getPollableBound() < Math.max((double) target, goal.triggerFactor() * requiredBound)) {
       EarlyPolls early = new EarlyPolls(sums, snapshot, minCount, goal.firstNewIndex());
       return early.areDue() && goal.maxExpansions() > 0
           ? createStep(early.joins, early.minBound, minCount)
@@ -152,7 +147,7 @@ Step(PlanDelta quota) {this(quota, 0, new long[0], 0);}}
       return new Step(
           createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))));
     }
-    return planPolls(target - allowedWidth, minCount - allowedWidth);
+    return planPolls(target, requiredBound);
   }
 
   private TooLarge describeRefusal() {
@@ -215,7 +210,7 @@ Step(PlanDelta quota) {this(quota, 0, new long[0], 0);}}
     long marginSize = plan.size() + joins.size() - requiredSize;
     boolean marginOmitted =
         marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
-            || plan.size() + joins.size() > 0.9 * computeMaxPlanSize(settings)
+            || plan.size() + joins.size() > Math.min(0.9 * computeMaxPlanSize(settings), (double) goal.siteCapacity())
             || goal.maxExpansions() == 0;
     return createStep(joins, marginOmitted ? requiredBound : marginBound, requiredBound);
   }

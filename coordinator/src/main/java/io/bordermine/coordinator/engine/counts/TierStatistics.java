@@ -4,10 +4,11 @@ package io.bordermine.coordinator.engine.counts;
  * The summary of a tier's counts on which background work is decided.
  *
  * @param pollableSupport the support above which the reachable sites have nothing more to count
+ * @param lowestSupport a lower support needs a lower quota
  */
 public record TierStatistics(
     SizeCurve curve,
-    double pollableSupport,
+    double pollableSupport, double lowestSupport,
     boolean hasEarlyPolls,
     int planSize,
     long candidateCount,
@@ -25,7 +26,7 @@ public record TierStatistics(
     return new TierStatistics(
         new SizeCurve(snapshot),
         (double) bound / Math.max(1, layout.basketCount()),
-        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), firstNewIndex)
+        (layout.getPresentQuotaSum() + bound - snapshot.getPollableBound()) / StepPlanner.MAX_QUOTA_FRACTION / Math.max(1, layout.basketCount()), new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), firstNewIndex)
             .areDue(),
         layout.settled().size(),
         sums.excesses.countEntries(),

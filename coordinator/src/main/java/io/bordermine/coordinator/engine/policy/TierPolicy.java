@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 
 /** Turns the tiers and the demand into actions. */
 public final class TierPolicy {
-  /** A tier's quota leaves room to poll down to this fraction of its support. */
-  private static final double IN_PLACE_RATIO = 0.73;
+  /** A step's replies delay the refreshes of its tier, so a lowering that adds more takes a fork. */
+private static final int MAX_IN_PLACE_ITEMSETS = 50_000;
 
   /**
    * A query does not wait for a tier whose support is lower than it needs by more than this factor.
@@ -101,13 +101,18 @@ public final class TierPolicy {
       return warm;
     }
     return eligible.stream()
-        .filter(tier -> tier.space().equals(demand.space()) && tier.covers(demand, IN_PLACE_RATIO))
+        .filter(tier -> tier.space().equals(demand.space()) && canLowerInPlace(tier, demand))
         .min(Comparator.comparingDouble(TierView::support))
         .stream()
         .toList();
   }
 
-  static Optional<TierView> findDeepestTier(List<TierView> tiers, SearchSpace space) {
+  private static boolean canLowerInPlace(TierView tier, Demand demand) {
+// The size of a plan grows with about the inverse square of its support.
+return tier.statistics() != null && tier.covers(demand, Math.max(tier.statistics().lowestSupport() / tier.support(), Math.max(0.5, Math.sqrt((double) tier.size() / (tier.size() + MAX_IN_PLACE_ITEMSETS)))));
+}
+
+static Optional<TierView> findDeepestTier(List<TierView> tiers, SearchSpace space) {
     return tiers.stream()
         .filter(tier -> tier.isServing() && tier.space().equals(space))
         .min(Comparator.comparingDouble(TierView::support));

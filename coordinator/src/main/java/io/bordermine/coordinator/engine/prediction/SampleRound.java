@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.prediction;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
@@ -20,7 +22,8 @@ import java.util.function.ObjIntConsumer;
  * particular group, so the round does not wait long for the last ones.
  */
 final class SampleRound implements Call.Handler {
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SampleRound.class);
+private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   /** Exceeds the round trip of a slow link, because slow links can cover a whole region. */
   private static final Duration MIN_GRACE_PERIOD = Duration.ofMillis(300);
@@ -92,7 +95,8 @@ final class SampleRound implements Call.Handler {
 
   @Override
   public void onRefusal(Refusal refusal, Site site) {
-    groupsByPendingSite.remove(site);
+    LOGGER.debug("{} refused a sample: {}", site.getName(), refusal.getMessage());
+groupsByPendingSite.remove(site);
     finishIfComplete();
   }
 

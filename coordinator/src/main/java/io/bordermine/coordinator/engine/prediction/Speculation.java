@@ -51,7 +51,7 @@ public final class Speculation {
   private static final int MIN_WINDOW_RATIO = 2;
 
   /** The heap that one itemset of one sample takes until the samples are added. */
-  private static final int BYTES_PER_SAMPLED_ITEMSET = 32;
+  private static final int BYTES_PER_SAMPLED_ITEMSET = 24;
 
   /** The estimates of a million itemsets are rarely further than this below their supports. */
   private static final double STANDARD_ERRORS = 5;

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -91,6 +92,6 @@ record AnswerBasis(
         listing,
         basketCount,
         converged,
-        new QueryEngine.Restriction(space.scope().requiredItems(), space.maxLength()));
+        new QueryEngine.Restriction(space.scope().requiredItems(), space.maxLength()), new CountInterval(Math.max(0, basketCount - widening.expired()), basketCount + widening.inserted()));
   }
 }

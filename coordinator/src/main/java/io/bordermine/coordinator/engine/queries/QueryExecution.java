@@ -170,15 +170,14 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   private void evaluateTier(Tier tier, Lag lag, boolean isSmallest) {
     TierCounts counts = tier.getCounts();
-    evaluationsByTier.put(
-        tier.getId(),
-        new Evaluation(counts.getRevision(), counts.getSettled(), lag, context.nanoTime()));
+    long revision = counts.getRevision();
+PlanVersion settled = counts.getSettled();
     state = State.ANSWERING;
     boolean isStepIncomplete = hasReachableSiteWithoutSettledVersion(counts);
     readSnapshot(
         counts.takeSnapshot(),
-        () -> state = State.WAITING,
-        basis -> {
+        () -> {state = State.WAITING;
+evaluationsByTier.put(tier.getId(), new Evaluation(revision, settled, lag, context.nanoTime()));}, basis -> {
           demanding = isSmallest ? basis.needsGrowth() : demanding;
           if (lag.permitsExact() && basis.isExact()) {
             sendExactAnswer(basis, lag);
@@ -281,7 +280,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                     .monitor()
                     .findSummarizedSnapshot(present, demand.threshold())
                     .map(CompletableFuture::completedFuture)
-                    .orElseGet(present.getCounts()::takeRecentSnapshot))
+                    .orElseGet(() -> present.getCounts().takeRecentSnapshot(estimates.length)))
             .orElseGet(
                 () -> CompletableFuture.completedFuture(TierSnapshot.createEmpty(demand.space()))),
         () -> approximating = false,

@@ -286,7 +286,8 @@ counts.startVersion(plan);
         && preparing.barrier().isPassed(sites, preparing.call()::isPending)) {
       // One dense part of the plan must not make all later steps small.
       maxExpansions = Math.min(MAX_EXPANSIONS, 2 * maxExpansions);
-      advancer.markPrepared(preparing.plan().getVersion());
+      LOGGER.debug("Quota support {}: prepared", preparing.plan().getVersion().quotaSupport());
+advancer.markPrepared(preparing.plan().getVersion());
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }
     if (phase instanceof Advancing advancing

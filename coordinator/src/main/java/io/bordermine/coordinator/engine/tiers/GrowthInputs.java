@@ -10,5 +10,8 @@ interface GrowthInputs {
   /** Returns the item order that lets {@code tier} borrow the vectors of absent sites. */
   Map<String, Integer> getItemRanks(Tier tier);
 
-  boolean allowsPrediction(Tier tier);
+  /** Returns the plan size that the sites can hold beside the smaller tiers. */
+long getSiteCapacity(Tier tier);
+
+boolean allowsPrediction(Tier tier);
 }

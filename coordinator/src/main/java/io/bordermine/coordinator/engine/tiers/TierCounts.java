@@ -44,7 +44,7 @@ public final class TierCounts {
   /** Longer replies are decoded at a low priority, so that they delay no other tier's answers. */
   private static final int MAX_FOREGROUND_REPLY_BYTES = 1 << 20;
 
-  private static final Duration MAX_RECENT_SNAPSHOT_AGE = Duration.ofSeconds(1);
+  private static final Duration MAX_RECENT_SNAPSHOT_AGE = Duration.ofSeconds(3);
 
   private final EngineContext context;
   private final VectorStore vectors;
@@ -340,12 +340,13 @@ public final class TierCounts {
   }
 
   /** Returns a snapshot that may lack the latest contributions, if that is cheaper. */
-  public CompletableFuture<TierSnapshot> takeRecentSnapshot() {
+  public CompletableFuture<TierSnapshot> takeRecentSnapshot(int minPlanSize) {
+
     if (lastSnapshot != null
-        && lastSnapshot.getLayout().plan().getVersion() == plan.getVersion().id()
+        && lastSnapshot.getLayout().plan().size() >= minPlanSize
         && (queue.isBacklogged()
             || (snapshot == null
-                && lastSnapshot.getLayout().settled().equals(settled)
+                
                 && !context.hasElapsed(lastSnapshotNanos, MAX_RECENT_SNAPSHOT_AGE)))) {
       return CompletableFuture.completedFuture(lastSnapshot);
     }

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.ClusterStateStore;
@@ -47,7 +49,8 @@ import java.util.stream.Stream;
  * refreshes and discards tiers, as the policy decides.
  */
 public final class TierManager {
-  private static final Duration FAILURE_BACKOFF = Duration.ofHours(1);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TierManager.class);
+private static final Duration FAILURE_BACKOFF = Duration.ofHours(1);
 
   /**
    * A tier for some sites starts with the plan of all, and is rebuilt if that is this much too
@@ -98,6 +101,7 @@ public final class TierManager {
             new CheckpointReader(context, directory, vectors, store)
                 .readTiers((description, counts) -> {
                   if (!closed) {
+LOGGER.info("Restored a tier with support {} and {} itemsets", (float) description.support(), counts.getPlan().getPlan().size());
                     addTier(description, counts);
                   }
                 }),
@@ -225,7 +229,7 @@ public final class TierManager {
     for (Tier tier : tiers.values()) {
       tier.updateStatisticsIfDue(publisher.getPublished());
       tier.requestForecastsIfLarge();
-      borrowVectors(tier.getCounts());
+      borrowVectors(tier.getCounts(), site -> tier.isServing() || site.isUnreachable());
     }
     if (restored) {
       compactor.selectVectors(tiers.values());
@@ -233,12 +237,12 @@ public final class TierManager {
     }
   }
 
-  /** Bounds each unreachable site that has counted nothing by its vector in another tier. */
-  private void borrowVectors(TierCounts counts) {
+  /** Bounds each selected site that has counted nothing by its vector in another tier. */
+  private void borrowVectors(TierCounts counts, Predicate<Site> filter) {
     List<Site> sites =
         counts.getContributions().entrySet().stream()
             .filter(entry ->
-                entry.getValue().state().version().isEmpty() && entry.getKey().isUnreachable())
+                entry.getValue().state().version().isEmpty() && filter.test(entry.getKey()))
             .map(Map.Entry::getKey)
             .toList();
     for (Site site : sites) {
@@ -287,7 +291,7 @@ public final class TierManager {
             PlanVersion.EMPTY,
             CompletableFuture.completedFuture(new CountSums(1)));
     counts.updateSites(directory.selectSites(space.sites()));
-    borrowVectors(counts);
+    borrowVectors(counts, Site::isUnreachable);
     return counts;
   }
 
@@ -386,8 +390,12 @@ public final class TierManager {
           .orElse(Map.of());
     }
 
-    @Override
-    public boolean allowsPrediction(Tier tier) {
+    @Override public long getSiteCapacity(Tier tier) {
+int size = tier.getCounts().getSettled().size();
+return observer.getView().siteCapacity() - views.stream().mapToLong(TierView::size).filter(other -> other < size / 2).sum();
+}
+
+@Override public boolean allowsPrediction(Tier tier) {
       // A restricted search has few levels, or few baskets to scan.
       return context.nanoTime() >= predictionBackoffEndNanos
           && !tier.getCounts().getSpace().isRestricted();

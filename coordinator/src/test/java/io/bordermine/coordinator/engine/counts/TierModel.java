@@ -267,7 +267,7 @@ final class TierModel {
             getUncountedChanges(),
             sizes,
             Integer.MAX_VALUE,
-            1000,
+            1000, Long.MAX_VALUE,
             itemRanks);
     if (new StepPlanner(sums, takeSnapshot(), goal, SETTINGS).planStep()
         instanceof StepPlanner.Step step) {
