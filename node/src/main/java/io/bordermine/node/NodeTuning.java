@@ -1,7 +1,7 @@
 package io.bordermine.node;
 
-import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.node.configuration.ClusterSettings;
 import io.bordermine.site.border.BorderTuning;
 import io.bordermine.site.log.LogSettings;
@@ -25,9 +25,11 @@ public record NodeTuning(
     long weightedBytes = heapBytes + Math.max(0, heapBytes - LARGE_HEAP_BYTES);
     return new NodeTuning(
         EngineSettings.create(
-            settings.countAhead(),
-            settings.maxResultItemsets(),
-            Objects.requireNonNullElse(settings.alpha(), EngineSettings.DEFAULT_ALPHA)).withUsualThreshold(settings.getUsualThreshold()).withTuning(EngineTuning.createForHeap(heapBytes)),
+                settings.countAhead(),
+                settings.maxResultItemsets(),
+                Objects.requireNonNullElse(settings.alpha(), EngineSettings.DEFAULT_ALPHA))
+            .withUsualThreshold(settings.getUsualThreshold())
+            .withTuning(EngineTuning.createForHeap(heapBytes)),
         LogSettings.DEFAULT,
         BorderTuning.DEFAULT,
         (long) (weightedBytes * BORDER_HEAP_FRACTION));

@@ -41,16 +41,20 @@ final class SettingsOptions {
       description = "Mask lower counts for analyst tokens. Default: 5.")
   private @Nullable Integer minDisclosedCount;
 
-  @Option(names = "--usual-support", paramLabel = "SUPPORT", description = "The threshold of most queries, which is answered fastest. Default: 0.05%%.")
-private @Nullable String usualSupport;
+  @Option(
+      names = "--usual-support",
+      paramLabel = "SUPPORT",
+      description = "The threshold of most queries, which is answered fastest. Default: 0.05%%.")
+  private @Nullable String usualSupport;
 
-ClusterSettings applyTo(ClusterSettings current) {
+  ClusterSettings applyTo(ClusterSettings current) {
     return new ClusterSettings(
         windowDays == null ? current.windowDays() : windowDays,
         timeZone == null ? current.timeZone() : timeZone,
         current.countAhead() && !noCountAhead,
         maxResultItemsets == null ? current.maxResultItemsets() : maxResultItemsets,
         alpha == null ? current.alpha() : alpha,
-        minDisclosedCount == null ? current.minDisclosedCount() : minDisclosedCount, usualSupport == null ? current.usualSupport() : usualSupport);
+        minDisclosedCount == null ? current.minDisclosedCount() : minDisclosedCount,
+        usualSupport == null ? current.usualSupport() : usualSupport);
   }
 }

@@ -1,8 +1,8 @@
 package io.bordermine.node.configuration;
 
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
-import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Validation;
 import java.time.DateTimeException;
 import java.time.ZoneId;
@@ -25,9 +25,11 @@ public record ClusterSettings(
     boolean countAhead,
     int maxResultItemsets,
     @Nullable Double alpha,
-    @Nullable Integer minDisclosedCount, @Nullable String usualSupport) {
+    @Nullable Integer minDisclosedCount,
+    @Nullable String usualSupport) {
   public static final ClusterSettings DEFAULT =
-      new ClusterSettings(null, null, true, EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS, null, null, null);
+      new ClusterSettings(
+          null, null, true, EngineSettings.DEFAULT_MAX_RESULT_ITEMSETS, null, null, null);
 
   public ClusterSettings {
     Validation.checkRange("maxResultItemsets", maxResultItemsets, 1, 100_000_000);
@@ -35,7 +37,7 @@ public record ClusterSettings(
         alpha == null || (alpha > 0 && alpha < 0.95),
         "alpha is " + alpha + ", expected above 0 and below 0.95");
     parseTimeZone(timeZone);
-parseUsualSupport(usualSupport);
+    parseUsualSupport(usualSupport);
     if (minDisclosedCount != null) {
       Validation.checkRange("minDisclosedCount", minDisclosedCount, 1, 1_000_000);
     }
@@ -57,14 +59,20 @@ parseUsualSupport(usualSupport);
     return parseTimeZone(timeZone);
   }
 
-  public Threshold getUsualThreshold() {return parseUsualSupport(usualSupport);}
+  public Threshold getUsualThreshold() {
+    return parseUsualSupport(usualSupport);
+  }
 
-private static Threshold parseUsualSupport(@Nullable String text) {
-try {return Threshold.parseSupport(text == null ? EngineSettings.DEFAULT_USUAL_SUPPORT : text);
-} catch (BordermineException e) {throw Validation.createError("usualSupport is " + text + ", expected a support such as 0.05% or 0.0005");}
-}
+  private static Threshold parseUsualSupport(@Nullable String text) {
+    try {
+      return Threshold.parseSupport(text == null ? EngineSettings.DEFAULT_USUAL_SUPPORT : text);
+    } catch (BordermineException e) {
+      throw Validation.createError(
+          "usualSupport is " + text + ", expected a support such as 0.05% or 0.0005");
+    }
+  }
 
-private static ZoneId parseTimeZone(@Nullable String name) {
+  private static ZoneId parseTimeZone(@Nullable String name) {
     try {
       return name == null ? ZoneOffset.UTC : ZoneId.of(name);
     } catch (DateTimeException e) {

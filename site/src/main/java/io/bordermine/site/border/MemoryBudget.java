@@ -62,7 +62,8 @@ final class MemoryBudget {
         Math.max(
             MIN_LIMIT,
             Math.min(
-                budgetBytes / COUNT_BYTES_PER_ITEMSET, getProcessBytes() / PLAN_BYTES_PER_ITEMSET));
+                equalShareBytes / COUNT_BYTES_PER_ITEMSET,
+                getProcessBytes() / PLAN_BYTES_PER_ITEMSET));
     return capacity & -(Long.highestOneBit(capacity) / 4);
   }
 

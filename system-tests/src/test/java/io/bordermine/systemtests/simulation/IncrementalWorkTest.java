@@ -55,18 +55,20 @@ class IncrementalWorkTest extends SimulatedClusterTest {
     assertEquals(pollCount + 5, cluster.sumCounter(POLLS));
   }
 
-  @Test void newBundleTakesTwoStepsInsteadOfOneForEachLength() {
-startCluster(2);
-insertAtEverySite("1000x rye");
-client.queryCounts("0.2");
-long stepCount = cluster.sumCounter("bordermine.expansion.steps");
+  @Test
+  void newBundleTakesTwoStepsInsteadOfOneForEachLength() {
+    startCluster(2);
+    insertAtEverySite("1000x rye");
+    client.queryCounts("0.2");
+    long stepCount = cluster.sumCounter("bordermine.expansion.steps");
 
-insertAtEverySite("400x a b c d e f g h");
-assertEquals(256, client.queryCounts("0.2").size());
-assertEquals(stepCount + 2, cluster.sumCounter("bordermine.expansion.steps"));
-}
+    insertAtEverySite("400x a b c d e f g h");
+    assertEquals(256, client.queryCounts("0.2").size());
+    assertEquals(stepCount + 2, cluster.sumCounter("bordermine.expansion.steps"));
+  }
 
-@Test void queryEndsAlthoughEveryBatchMakesNewItemsetsFrequent() {
+  @Test
+  void queryEndsAlthoughEveryBatchMakesNewItemsetsFrequent() {
     startCluster(2);
     insertAtEverySite("9x rye");
     cluster.simulation.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(60));

@@ -3,6 +3,7 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
@@ -70,6 +71,28 @@ class SpeculationTest extends SimulatedClusterTest {
     assertEquals(6, client.queryCounts("0.1").size());
     assertNotEquals(
         0, cluster.sumCounter("bordermine.cross.site.refusals", "reason", "too_many_candidates"));
+  }
+
+  @Test
+  void predictionDoesNotWaitForASiteThatFails() {
+    startCluster(2);
+    client.insertBatch(0, "1000x rye");
+    client.insertBatch(1, "rye");
+    cluster
+        .sites
+        .getFirst()
+        .getCopies()
+        .forEach(copy -> copy.machine.setMaxWorkerDelay(Duration.ofSeconds(20)));
+    var stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            Threshold.parseSupport("0.1"),
+            AllowLag.NONE,
+            SimulatedCluster.TIMEOUT);
+    runSeconds(1);
+    cluster.sites.getFirst().getCopies().forEach(copy -> copy.machine.crash());
+    runSeconds(1);
+    assertTrue(stream.answers.getLast().converged());
   }
 
   @Test

@@ -15,9 +15,11 @@ public final class PlanMapping {
     return idsByName;
   }
 
-  public static int getLength(Plan plan, int index) {return index == Plan.ROOT ? 0 : 1 + getLength(plan, plan.getParent(index));}
+  public static int getLength(Plan plan, int index) {
+    return index == Plan.ROOT ? 0 : 1 + getLength(plan, plan.getParent(index));
+  }
 
-/** Returns the other side of the join that adds {@code item} to {@code parent}. */
+  /** Returns the other side of the join that adds {@code item} to {@code parent}. */
   public static int findSibling(Plan plan, int parent, int item) {
     return plan.findChild(plan.getParent(parent), item);
   }

@@ -44,10 +44,9 @@ public record SearchSpace(Set<String> sites, PlanScope scope, int maxLength) {
         || scope.requiredItems().contains(lastItem);
   }
 
-  
-
   /** Returns the same for the itemset that adds {@code item} to the one at index {@code parent}. */
   boolean isLeaf(Plan plan, int parent, int item) {
-    return isRestricted() && isLeaf(1 + PlanMapping.getLength(plan, parent), plan.getItemNames().get(item));
+    return isRestricted()
+        && isLeaf(1 + PlanMapping.getLength(plan, parent), plan.getItemNames().get(item));
   }
 }

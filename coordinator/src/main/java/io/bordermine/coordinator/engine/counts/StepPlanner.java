@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.stream.LongStream;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.Plan;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Decides a tier's next step. A step polls the candidates whose bounds reach the target, and
@@ -74,7 +74,8 @@ public final class StepPlanner {
       CutChanges widening,
       long[] windowSizes,
       int firstNewIndex,
-      int maxExpansions, long siteCapacity,
+      int maxExpansions,
+      long siteCapacity,
       Map<String, Integer> itemRanks) {}
 
   /** The outcome of planning. */
@@ -88,8 +89,12 @@ public final class StepPlanner {
    * @param minBound the step polls every candidate whose bound reaches this
    * @param polledBounds the bound of each itemset that it adds
    */
-public record Step(PlanDelta delta, long minBound, long[] polledBounds, int level) implements Decision {
-Step(PlanDelta quota) {this(quota, 0, new long[0], 0);}}
+  public record Step(PlanDelta delta, long minBound, long[] polledBounds, int level)
+      implements Decision {
+    Step(PlanDelta quota) {
+      this(quota, 0, new long[0], 0);
+    }
+  }
 
   /** The goal is reached. */
   public record Complete(long minCount, long basketCount) implements Decision {}
@@ -126,12 +131,19 @@ Step(PlanDelta quota) {this(quota, 0, new long[0], 0);}}
       return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())));
     }
     long reservedCount = layout.getPresentQuotaSum() + allowedWidth;
-// These bounds leave out the absent sites' widths, which use up the margin first.
-long requiredBound = minCount - allowedWidth;
-long target = Math.min((long) Math.ceil(MAX_TARGET_FRACTION * goal.triggerFactor() * requiredBound), Floor.toCount(goal.targetSupport(), basketCount));
-// Close above the quotas, nearly every named candidate would be polled.
-target = Math.min(requiredBound, Math.max(target, layout.getPresentQuotaSum() + 1 + (minCount - reservedCount) / 2));
-if (snapshot.getPollableBound() < Math.max((double) target, goal.triggerFactor() * requiredBound)) {
+    // These bounds leave out the absent sites' widths, which use up the margin first.
+    long requiredBound = minCount - allowedWidth;
+    long target =
+        Math.min(
+            (long) Math.ceil(MAX_TARGET_FRACTION * goal.triggerFactor() * requiredBound),
+            Floor.toCount(goal.targetSupport(), basketCount));
+    // Close above the quotas, nearly every named candidate would be polled.
+    target =
+        Math.min(
+            requiredBound,
+            Math.max(target, layout.getPresentQuotaSum() + 1 + (minCount - reservedCount) / 2));
+    if (snapshot.getPollableBound()
+        < Math.max((double) target, goal.triggerFactor() * requiredBound)) {
       EarlyPolls early = new EarlyPolls(sums, snapshot, minCount, goal.firstNewIndex());
       return early.areDue() && goal.maxExpansions() > 0
           ? createStep(early.joins, early.minBound, minCount)
@@ -210,7 +222,8 @@ if (snapshot.getPollableBound() < Math.max((double) target, goal.triggerFactor()
     long marginSize = plan.size() + joins.size() - requiredSize;
     boolean marginOmitted =
         marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
-            || plan.size() + joins.size() > Math.min(0.9 * computeMaxPlanSize(settings), (double) goal.siteCapacity())
+            || plan.size() + joins.size()
+                > Math.min(0.9 * computeMaxPlanSize(settings), (double) goal.siteCapacity())
             || goal.maxExpansions() == 0;
     return createStep(joins, marginOmitted ? requiredBound : marginBound, requiredBound);
   }
@@ -229,7 +242,7 @@ if (snapshot.getPollableBound() < Math.max((double) target, goal.triggerFactor()
             .map(Map.Entry::getKey)
             .toList();
     SparseVector polled = joins.mapValues((_, bound) -> bound >= minBound ? bound : 0);
-long[] keys = polled.keys();
+    long[] keys = polled.keys();
     int[] expanded = selectExpansions(items, keys, minBound);
     if (items.isEmpty() && keys.length == 0 && expanded.length == 0) {
       return new Complete(minCount, basketCount);
@@ -249,7 +262,13 @@ long[] keys = polled.keys();
             expanded,
             goal.tierId(),
             plan.getMinQuota(),
-            PlanScope.ALL), minBound, LongStream.concat(items.stream().mapToLong(name -> itemCaps.getOrDefault(name, 0L)), Arrays.stream(polled.values())).toArray(), itemCaps.values().stream().anyMatch(cap -> cap >= requiredBound)
+            PlanScope.ALL),
+        minBound,
+        LongStream.concat(
+                items.stream().mapToLong(name -> itemCaps.getOrDefault(name, 0L)),
+                Arrays.stream(polled.values()))
+            .toArray(),
+        itemCaps.values().stream().anyMatch(cap -> cap >= requiredBound)
             ? 1
             : IntStream.range(0, joins.size())
                 .filter(offset -> joins.values()[offset] >= requiredBound)

@@ -115,9 +115,11 @@ public final class TierSnapshot {
     return counts;
   }
 
-  public long getLowerBound(int index) {return lowerBounds[index];}
+  public long getLowerBound(int index) {
+    return lowerBounds[index];
+  }
 
-public long getUpperBound(int index) {
+  public long getUpperBound(int index) {
     return upperBounds[index];
   }
 

@@ -8,7 +8,8 @@ package io.bordermine.coordinator.engine.counts;
  */
 public record TierStatistics(
     SizeCurve curve,
-    double pollableSupport, double lowestSupport,
+    double pollableSupport,
+    double lowestSupport,
     boolean hasEarlyPolls,
     int planSize,
     long candidateCount,
@@ -26,7 +27,10 @@ public record TierStatistics(
     return new TierStatistics(
         new SizeCurve(snapshot),
         (double) bound / Math.max(1, layout.basketCount()),
-        (layout.getPresentQuotaSum() + bound - snapshot.getPollableBound()) / StepPlanner.MAX_QUOTA_FRACTION / Math.max(1, layout.basketCount()), new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), firstNewIndex)
+        (layout.getPresentQuotaSum() + bound - snapshot.getPollableBound())
+            / StepPlanner.MAX_QUOTA_FRACTION
+            / Math.max(1, layout.basketCount()),
+        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), firstNewIndex)
             .areDue(),
         layout.settled().size(),
         sums.excesses.countEntries(),

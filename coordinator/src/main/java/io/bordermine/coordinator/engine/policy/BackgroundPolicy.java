@@ -117,7 +117,6 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
     if (!settings.countAhead()
         || deepest == null
         || statistics == null
-        
         || !deepest.isWarmFor(new Demand(SearchSpace.DEFAULT, settings.usualThreshold()))) {
       return Optional.empty();
     }

@@ -21,8 +21,10 @@ import java.util.stream.Stream;
 
 /** Turns the tiers and the demand into actions. */
 public final class TierPolicy {
-  /** A step's replies delay the refreshes of its tier, so a lowering that adds more takes a fork. */
-private static final int MAX_IN_PLACE_ITEMSETS = 50_000;
+  /**
+   * A step's replies delay the refreshes of its tier, so a lowering that adds more takes a fork.
+   */
+  private static final int MAX_IN_PLACE_ITEMSETS = 50_000;
 
   /**
    * A query does not wait for a tier whose support is lower than it needs by more than this factor.
@@ -108,11 +110,17 @@ private static final int MAX_IN_PLACE_ITEMSETS = 50_000;
   }
 
   private static boolean canLowerInPlace(TierView tier, Demand demand) {
-// The size of a plan grows with about the inverse square of its support.
-return tier.statistics() != null && tier.covers(demand, Math.max(tier.statistics().lowestSupport() / tier.support(), Math.max(0.5, Math.sqrt((double) tier.size() / (tier.size() + MAX_IN_PLACE_ITEMSETS)))));
-}
+    // The size of a plan grows with about the inverse square of its support.
+    return tier.statistics() != null
+        && tier.covers(
+            demand,
+            Math.max(
+                tier.statistics().lowestSupport() / tier.support(),
+                Math.max(
+                    0.5, Math.sqrt((double) tier.size() / (tier.size() + MAX_IN_PLACE_ITEMSETS)))));
+  }
 
-static Optional<TierView> findDeepestTier(List<TierView> tiers, SearchSpace space) {
+  static Optional<TierView> findDeepestTier(List<TierView> tiers, SearchSpace space) {
     return tiers.stream()
         .filter(tier -> tier.isServing() && tier.space().equals(space))
         .min(Comparator.comparingDouble(TierView::support));

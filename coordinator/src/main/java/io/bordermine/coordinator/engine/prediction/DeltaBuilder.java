@@ -1,16 +1,17 @@
 package io.bordermine.coordinator.engine.prediction;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
 /**
- * Collects the itemsets of a delta in any order. Each has a <em>node</em>: its index in the base, or
- * a provisional number above those.
+ * Collects the itemsets of a delta in any order. Each has a <em>node</em>: its index in the base,
+ * or a provisional number above those.
  */
 final class DeltaBuilder {
   private final Plan base;
@@ -36,7 +37,8 @@ final class DeltaBuilder {
       return index;
     }
     int node = firstJoinNode + joinKeys.size();
-    int generation = parentNode < firstJoinNode ? 0 : 1 + generations.getInt(parentNode - firstJoinNode);
+    int generation =
+        parentNode < firstJoinNode ? 0 : 1 + generations.getInt(parentNode - firstJoinNode);
     if (generation == nodesByGeneration.size()) {
       nodesByGeneration.add(new LongArrayList());
     }
@@ -52,7 +54,9 @@ final class DeltaBuilder {
 
   String getItemName(int item) {
     int baseItemCount = base.getItemNames().size();
-    return item < baseItemCount ? base.getItemNames().get(item) : addedItems.get(item - baseItemCount);
+    return item < baseItemCount
+        ? base.getItemNames().get(item)
+        : addedItems.get(item - baseItemCount);
   }
 
   int getNodeCount() {
@@ -70,7 +74,8 @@ final class DeltaBuilder {
       boolean ascending = true;
       for (int offset = 0; offset < nodes.length; offset++) {
         long key = joinKeys.getLong((int) nodes[offset] - firstJoinNode);
-        generationKeys[offset] = Plan.createKey(getIndex(Plan.getKeyParent(key)), Plan.getKeyItem(key));
+        generationKeys[offset] =
+            Plan.createKey(getIndex(Plan.getKeyParent(key)), Plan.getKeyItem(key));
         ascending &= offset == 0 || generationKeys[offset - 1] < generationKeys[offset];
       }
       if (!ascending) {
@@ -82,8 +87,17 @@ final class DeltaBuilder {
       keys.addElements(keys.size(), generationKeys);
     }
     BitSet expanded = new BitSet(getNodeCount());
-    expandedNodes.stream().filter(node -> !base.isExpanded(node)).forEach(node -> expanded.set(getIndex(node)));
-    return new PlanDelta(template.quotaSupport(), addedItems, keys.toLongArray(), expanded.stream().toArray(), template.tierId(), template.minQuota(), template.scope());
+    expandedNodes.stream()
+        .filter(node -> !base.isExpanded(node))
+        .forEach(node -> expanded.set(getIndex(node)));
+    return new PlanDelta(
+        template.quotaSupport(),
+        addedItems,
+        keys.toLongArray(),
+        expanded.stream().toArray(),
+        template.tierId(),
+        template.minQuota(),
+        template.scope());
   }
 
   /** Returns the index of {@code node} in the plan that the built delta leads to. */

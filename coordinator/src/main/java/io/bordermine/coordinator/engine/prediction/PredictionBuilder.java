@@ -3,13 +3,11 @@ package io.bordermine.coordinator.engine.prediction;
 import io.bordermine.coordinator.engine.counts.PlanMapping;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +23,8 @@ final class PredictionBuilder {
   private final int[] itemIdsByCode;
   private final long[] itemHashes;
 
-private final float[] nodeSupports;
-private final DeltaBuilder builder;
+  private final float[] nodeSupports;
+  private final DeltaBuilder builder;
 
   /** For the expanded nodes of the previous level: the node in the upper half, and its item id. */
   private Long2LongOpenHashMap subsetsByHash = new Long2LongOpenHashMap();
@@ -41,23 +39,30 @@ private final DeltaBuilder builder;
     nodeSupports = new float[base.size() + selection.size()];
     itemIdsByCode = new int[selection.itemNames().size()];
     itemHashes = new long[base.getItemNames().size() + itemIdsByCode.length];
-assignItemIds();
-builder = new DeltaBuilder(base, addedItems);
+    assignItemIds();
+    builder = new DeltaBuilder(base, addedItems);
   }
 
   Prediction build() {
     int baseItemCount = base.getItemNames().size();
-for (long ordinal : listOrdinals(1)) {
-int item = itemIdsByCode[selection.getItemCode((int) ordinal)];
-addNode((int) ordinal, item < baseItemCount ? base.findChild(Plan.ROOT, item) : base.size() + item - baseItemCount, item);
-}
-for (int length = 2; !subsetsByHash.isEmpty(); length++) {
+    for (long ordinal : listOrdinals(1)) {
+      int item = itemIdsByCode[selection.getItemCode((int) ordinal)];
+      addNode(
+          (int) ordinal,
+          item < baseItemCount
+              ? base.findChild(Plan.ROOT, item)
+              : base.size() + item - baseItemCount,
+          item);
+    }
+    for (int length = 2; !subsetsByHash.isEmpty(); length++) {
       addLevel(length);
     }
     PlanDelta delta = builder.build(goal.quota());
-float[] supports = new float[builder.getNodeCount()];
-for (int node = 1; node < supports.length; node++) {supports[builder.getIndex(node)] = nodeSupports[node];}
-return new Prediction(delta, supports);
+    float[] supports = new float[builder.getNodeCount()];
+    for (int node = 1; node < supports.length; node++) {
+      supports[builder.getIndex(node)] = nodeSupports[node];
+    }
+    return new Prediction(delta, supports);
   }
 
   private long[] listOrdinals(int length) {
@@ -83,11 +88,12 @@ return new Prediction(delta, supports);
             .toList();
     Map<String, Integer> baseIds = PlanMapping.indexItems(base);
     for (int ordinal : ordinals) {
-      int item = baseIds.getOrDefault(names.apply(ordinal), baseIds.size() + addedItems.size()); if (item >= baseIds.size()) { addedItems.add(names.apply(ordinal));
+      int item = baseIds.getOrDefault(names.apply(ordinal), baseIds.size() + addedItems.size());
+      if (item >= baseIds.size()) {
+        addedItems.add(names.apply(ordinal));
       }
       itemIdsByCode[selection.getItemCode(ordinal)] = item;
       itemHashes[item] = selection.hashes().getLong(ordinal);
-      
     }
   }
 
@@ -100,14 +106,17 @@ return new Prediction(delta, supports);
     for (int offset = 0; offset < ordinals.length; offset++) {
       if (levelKeys[offset] != 0) {
         int item = Plan.getKeyItem(levelKeys[offset]);
-addNode((int) ordinals[offset], builder.addJoin(Plan.getKeyParent(levelKeys[offset]), item), item);
+        addNode(
+            (int) ordinals[offset],
+            builder.addJoin(Plan.getKeyParent(levelKeys[offset]), item),
+            item);
       }
     }
   }
 
   private void addNode(int ordinal, int node, int item) {
     float support = selection.supports().getFloat(ordinal);
-    
+
     if (support >= minExpandedSupport
         && !goal.space().isLeaf(selection.getLength(ordinal), builder.getItemName(item))) {
       builder.expandNode(node);
@@ -129,5 +138,4 @@ addNode((int) ordinals[offset], builder.addJoin(Plan.getKeyParent(levelKeys[offs
             && subsetsByHash.containsKey(hash - itemHashes[Plan.getKeyItem(parent)]);
     return isJoin ? Plan.createKey(Plan.getKeyParent(parent), lowestItem) : 0;
   }
-
 }

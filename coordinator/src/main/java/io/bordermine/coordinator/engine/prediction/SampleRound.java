@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.prediction;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks groups of sites for samples, and uses the first reply of each group. A prediction needs no
@@ -23,7 +23,7 @@ import java.util.function.ObjIntConsumer;
  */
 final class SampleRound implements Call.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(SampleRound.class);
-private static final Duration TIMEOUT = Duration.ofSeconds(40);
+  private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   /** Exceeds the round trip of a slow link, because slow links can cover a whole region. */
   private static final Duration MIN_GRACE_PERIOD = Duration.ofMillis(300);
@@ -69,6 +69,14 @@ private static final Duration TIMEOUT = Duration.ofSeconds(40);
     return call;
   }
 
+  void dropUnreachableSites() {
+    if (groupsByPendingSite
+        .keySet()
+        .removeIf(site -> site.isUnreachable() || !call.isPending(site))) {
+      finishIfComplete();
+    }
+  }
+
   void cancel() {
     completion.cancel(false);
     call.cancel();
@@ -96,7 +104,7 @@ private static final Duration TIMEOUT = Duration.ofSeconds(40);
   @Override
   public void onRefusal(Refusal refusal, Site site) {
     LOGGER.debug("{} refused a sample: {}", site.getName(), refusal.getMessage());
-groupsByPendingSite.remove(site);
+    groupsByPendingSite.remove(site);
     finishIfComplete();
   }
 

@@ -205,6 +205,10 @@ public final class Speculation {
         new PredictionBuilder(selection, goal, EXPANSION_RATIO * minSupport).build());
   }
 
+  public void dropUnreachableSites() {
+    round.dropUnreachableSites();
+  }
+
   public void prioritize() {
     background = false;
     round.getCall().prioritize();

@@ -1,22 +1,23 @@
 package io.bordermine.coordinator.engine.prediction;
 
+import io.bordermine.coordinator.engine.counts.PlanMapping;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.bordermine.core.plan.Plan;
-import io.bordermine.core.plan.PlanDelta;
-import io.bordermine.coordinator.engine.counts.PlanMapping;
-import io.bordermine.coordinator.engine.counts.StepPlanner;
-import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import java.util.TreeMap;
+
 /**
  * Adds to a step the supersets that the following steps would probably poll. When a bundle of ten
  * items reaches the threshold, its subsets would otherwise take one step for each length.
  *
- * <p>The join of the siblings {@code G+a} and {@code G+b} is estimated as if {@code a} and {@code b}
- * were independent within the baskets of {@code G}.
+ * <p>The join of the siblings {@code G+a} and {@code G+b} is estimated as if {@code a} and {@code
+ * b} were independent within the baskets of {@code G}.
  */
 public final class SupersetPrediction {
   /** Items that share baskets with the same prefix are usually correlated, so estimates are low. */
@@ -44,18 +45,26 @@ public final class SupersetPrediction {
     base = snapshot.getLayout().plan();
     builder = new DeltaBuilder(base, step.delta().itemNames());
     minEstimate = MIN_ESTIMATE_RATIO * step.minBound();
-    budget = Math.min(Math.max(MIN_BUDGET, step.delta().expandedIndexes().length), (maxPlanSize - base.size() - step.polledBounds().length) / 4);
+    budget =
+        Math.min(
+            Math.max(MIN_BUDGET, step.delta().expandedIndexes().length),
+            (maxPlanSize - base.size() - step.polledBounds().length) / 4);
   }
 
-  /** Returns the delta of {@code step}, which was planned from {@code snapshot}, with the supersets. */
-  public static PlanDelta extendStep(TierSnapshot snapshot, StepPlanner.Step step, long maxPlanSize) {
+  /**
+   * Returns the delta of {@code step}, which was planned from {@code snapshot}, with the supersets.
+   */
+  public static PlanDelta extendStep(
+      TierSnapshot snapshot, StepPlanner.Step step, long maxPlanSize) {
     SupersetPrediction prediction = new SupersetPrediction(snapshot, step, maxPlanSize);
     prediction.addStep(step);
     // Items are too rarely independent, and their pairs come with the step's excesses.
-prediction.families.remove(0);
-while (!prediction.families.isEmpty()) {
+    prediction.families.remove(0);
+    while (!prediction.families.isEmpty()) {
       var level = prediction.families.pollFirstEntry();
-      level.getValue().forEach((parent, family) -> prediction.joinSiblings(parent, family, level.getKey() + 1));
+      level
+          .getValue()
+          .forEach((parent, family) -> prediction.joinSiblings(parent, family, level.getKey() + 1));
     }
     return prediction.builder.build(step.delta());
   }
@@ -67,11 +76,22 @@ while (!prediction.families.isEmpty()) {
     }
     for (int node : delta.expandedIndexes()) {
       int offset = node - base.size();
-      long key = offset < 0 ? Plan.createKey(base.getParent(node), base.getItem(node))
-          : offset < delta.itemNames().size() ? Plan.createKey(Plan.ROOT, base.getItemNames().size() + offset)
-          : delta.candidateKeys()[offset - delta.itemNames().size()];
+      long key =
+          offset < 0
+              ? Plan.createKey(base.getParent(node), base.getItem(node))
+              : offset < delta.itemNames().size()
+                  ? Plan.createKey(Plan.ROOT, base.getItemNames().size() + offset)
+                  : delta.candidateKeys()[offset - delta.itemNames().size()];
       int parent = Plan.getKeyParent(key);
-      addMember(parent, getCount(parent), PlanMapping.getLength(base, parent), new Member(node, Plan.getKeyItem(key), offset < 0 ? getCount(node) : (double) step.polledBounds()[offset], true));
+      addMember(
+          parent,
+          getCount(parent),
+          PlanMapping.getLength(base, parent),
+          new Member(
+              node,
+              Plan.getKeyItem(key),
+              offset < 0 ? getCount(node) : (double) step.polledBounds()[offset],
+              true));
     }
   }
 
@@ -81,7 +101,11 @@ while (!prediction.families.isEmpty()) {
 
   private void addMember(int parent, double parentCount, int parentLength, Member member) {
     builder.expandNode(member.node());
-    families.computeIfAbsent(parentLength, _ -> new TreeMap<>()).computeIfAbsent(parent, _ -> new Family(parentCount, new ArrayList<>())).members().add(member);
+    families
+        .computeIfAbsent(parentLength, _ -> new TreeMap<>())
+        .computeIfAbsent(parent, _ -> new Family(parentCount, new ArrayList<>()))
+        .members()
+        .add(member);
   }
 
   private void joinSiblings(int parent, Family family, int length) {
@@ -115,7 +139,8 @@ while (!prediction.families.isEmpty()) {
     int node = builder.addJoin(parent.node(), item);
     budget--;
     if (!snapshot.getLayout().space().isLeaf(parentLength + 1, builder.getItemName(item))) {
-      addMember(parent.node(), parent.count(), parentLength, new Member(node, item, estimate, true));
+      addMember(
+          parent.node(), parent.count(), parentLength, new Member(node, item, estimate, true));
     }
   }
 }

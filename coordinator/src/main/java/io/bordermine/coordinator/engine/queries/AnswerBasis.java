@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.queries;
 
-import io.bordermine.core.CountInterval;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -12,6 +11,7 @@ import io.bordermine.coordinator.engine.counts.TierLayout;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Threshold;
@@ -92,6 +92,8 @@ record AnswerBasis(
         listing,
         basketCount,
         converged,
-        new QueryEngine.Restriction(space.scope().requiredItems(), space.maxLength()), new CountInterval(Math.max(0, basketCount - widening.expired()), basketCount + widening.inserted()));
+        new QueryEngine.Restriction(space.scope().requiredItems(), space.maxLength()),
+        new CountInterval(
+            Math.max(0, basketCount - widening.expired()), basketCount + widening.inserted()));
   }
 }

@@ -171,13 +171,17 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private void evaluateTier(Tier tier, Lag lag, boolean isSmallest) {
     TierCounts counts = tier.getCounts();
     long revision = counts.getRevision();
-PlanVersion settled = counts.getSettled();
+    PlanVersion settled = counts.getSettled();
     state = State.ANSWERING;
     boolean isStepIncomplete = hasReachableSiteWithoutSettledVersion(counts);
     readSnapshot(
         counts.takeSnapshot(),
-        () -> {state = State.WAITING;
-evaluationsByTier.put(tier.getId(), new Evaluation(revision, settled, lag, context.nanoTime()));}, basis -> {
+        () -> {
+          state = State.WAITING;
+          evaluationsByTier.put(
+              tier.getId(), new Evaluation(revision, settled, lag, context.nanoTime()));
+        },
+        basis -> {
           demanding = isSmallest ? basis.needsGrowth() : demanding;
           if (lag.permitsExact() && basis.isExact()) {
             sendExactAnswer(basis, lag);

@@ -144,6 +144,10 @@ public final class Call {
     return pendingSites.isEmpty();
   }
 
+  boolean awaitsReachableSite() {
+    return pendingSites.values().stream().anyMatch(pending -> !pending.site.isUnreachable());
+  }
+
   public boolean isPending(Site site) {
     return pendingSites.containsKey(site.getName());
   }

@@ -40,8 +40,9 @@ public final class RequestDispatcher {
     calls.remove(requestId);
   }
 
+  /** Ignores the calls that can only wait for a site's return. */
   public boolean hasOpenCalls() {
-    return !calls.isEmpty();
+    return calls.values().stream().anyMatch(Call::awaitsReachableSite);
   }
 
   public void deliverReply(Reply reply) {

@@ -1,31 +1,30 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import java.util.function.BiConsumer;
-import java.util.Map;
-import io.bordermine.coordinator.engine.prediction.SupersetPrediction;
-import java.util.function.Supplier;
-import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import io.bordermine.coordinator.engine.prediction.Prediction;
 import io.bordermine.coordinator.engine.prediction.Speculation;
+import io.bordermine.coordinator.engine.prediction.SupersetPrediction;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
-import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +33,6 @@ final class Growth {
   private static final Logger LOGGER = LoggerFactory.getLogger(Growth.class);
   private static final int MAX_EXPANSIONS = 1_000_000;
   private static final float[] NO_ESTIMATES = {};
-
 
   private final EngineContext context;
   private final RequestDispatcher dispatcher;
@@ -73,7 +71,8 @@ final class Growth {
 
   private record Closed() implements Phase {}
 
-  private record Outcome(TierSnapshot snapshot, StepPlanner.Decision decision, TierStatistics statistics) {}
+  private record Outcome(
+      TierSnapshot snapshot, StepPlanner.Decision decision, TierStatistics statistics) {}
 
   Growth(
       EngineContext context,
@@ -132,7 +131,8 @@ final class Growth {
     phase = new Planning();
     continueWith(
         counts.inspect((sums, snapshot) ->
-            new Outcome(snapshot, 
+            new Outcome(
+                snapshot,
                 new StepPlanner(sums, snapshot, goal, context.settings()).planStep(),
                 TierStatistics.compute(
                     sums, snapshot, goal.support(), goal.widening(), goal.firstNewIndex()))),
@@ -144,9 +144,11 @@ final class Growth {
           } else if (predicts
               && step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
             predictStep(step.delta(), goal);
-          } else if (maxExpansions < MAX_EXPANSIONS) {prepareStep(step::delta);
-} else {long maxPlanSize = StepPlanner.computeMaxPlanSize(context.settings());
-prepareStep(() -> SupersetPrediction.extendStep(outcome.snapshot(), step, maxPlanSize));
+          } else if (maxExpansions < MAX_EXPANSIONS) {
+            prepareStep(step::delta);
+          } else {
+            long maxPlanSize = StepPlanner.computeMaxPlanSize(context.settings());
+            prepareStep(() -> SupersetPrediction.extendStep(outcome.snapshot(), step, maxPlanSize));
           }
         });
   }
@@ -186,7 +188,8 @@ prepareStep(() -> SupersetPrediction.extendStep(outcome.snapshot(), step, maxPla
             result.ifPresentOrElse(
                 prediction ->
                     extendPlan(
-                        prediction::delta, (plan, _) -> startVersion(plan, prediction.supports(), Optional.empty())),
+                        prediction::delta,
+                        (plan, _) -> startVersion(plan, prediction.supports(), Optional.empty())),
                 () -> prepareStep(() -> quota)));
   }
 
@@ -194,9 +197,15 @@ prepareStep(() -> SupersetPrediction.extendStep(outcome.snapshot(), step, maxPla
     phase = new Planning();
     SharedPlan base = counts.getPlan();
     continueWith(
-        CompletableFuture.supplyAsync(planner, priority == Priority.BACKGROUND ? context.runtime().backgroundWorkers() : context.runtime().workers()).thenApply(delta -> Map.entry(base.extend(delta), delta)), extension -> {
-SharedPlan plan = extension.getKey();
-PlanDelta delta = extension.getValue();
+        CompletableFuture.supplyAsync(
+                planner,
+                priority == Priority.BACKGROUND
+                    ? context.runtime().backgroundWorkers()
+                    : context.runtime().workers())
+            .thenApply(delta -> Map.entry(base.extend(delta), delta)),
+        extension -> {
+          SharedPlan plan = extension.getKey();
+          PlanDelta delta = extension.getValue();
           int polledCount = plan.getPlan().size() - base.getPlan().size();
           LOGGER.debug(
               "Quota support {}: polling {} and expanding {} itemsets ({} bytes, {})",
@@ -206,12 +215,15 @@ PlanDelta delta = extension.getValue();
               plan.getChain().getDeltasList().getLast().size(),
               priority);
           context.metrics().expansionSteps().increment();
-          
+
           action.accept(plan, delta);
         });
   }
 
-  private void prepareStep(Supplier<PlanDelta> planner) { extendPlan(planner, (plan, delta) -> {
+  private void prepareStep(Supplier<PlanDelta> planner) {
+    extendPlan(
+        planner,
+        (plan, delta) -> {
           PlanVersion base = counts.getSettled();
           AdvanceTask.Builder task =
               AdvanceTask.newBuilder()
@@ -270,8 +282,11 @@ PlanDelta delta = extension.getValue();
   }
 
   private void startVersion(SharedPlan plan, float[] estimates, Optional<Call> preparation) {
-    context.metrics().polledItemsets().increment(plan.getPlan().size() - counts.getSettled().size());
-counts.startVersion(plan);
+    context
+        .metrics()
+        .polledItemsets()
+        .increment(plan.getPlan().size() - counts.getSettled().size());
+    counts.startVersion(plan);
     phase = new Advancing(new SoftBarrier(context), estimates, preparation);
     if (estimates.length > 0) {
       // Approximate answers need a snapshot of this plan that does not wait for the replies.
@@ -281,13 +296,16 @@ counts.startVersion(plan);
 
   /** Enters the next phase if the sites have completed this one. */
   void checkProgress() {
+    if (phase instanceof Predicting predicting) {
+      predicting.speculation().dropUnreachableSites();
+    }
     Set<Site> sites = counts.getContributions().keySet();
     if (phase instanceof Preparing preparing
         && preparing.barrier().isPassed(sites, preparing.call()::isPending)) {
       // One dense part of the plan must not make all later steps small.
       maxExpansions = Math.min(MAX_EXPANSIONS, 2 * maxExpansions);
       LOGGER.debug("Quota support {}: prepared", preparing.plan().getVersion().quotaSupport());
-advancer.markPrepared(preparing.plan().getVersion());
+      advancer.markPrepared(preparing.plan().getVersion());
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }
     if (phase instanceof Advancing advancing
@@ -297,7 +315,6 @@ advancer.markPrepared(preparing.plan().getVersion());
       phase = new Idle();
     }
   }
-
 
   /** A site that is already behind catches up by itself, and no step waits for it. */
   private boolean isAtSettledVersion(Site site) {

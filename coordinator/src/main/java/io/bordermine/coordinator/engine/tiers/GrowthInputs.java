@@ -11,7 +11,7 @@ interface GrowthInputs {
   Map<String, Integer> getItemRanks(Tier tier);
 
   /** Returns the plan size that the sites can hold beside the smaller tiers. */
-long getSiteCapacity(Tier tier);
+  long getSiteCapacity(Tier tier);
 
-boolean allowsPrediction(Tier tier);
+  boolean allowsPrediction(Tier tier);
 }

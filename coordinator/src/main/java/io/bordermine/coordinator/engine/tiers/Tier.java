@@ -246,7 +246,8 @@ public final class Tier {
             computeAbsentChanges(inputs.getPublishedCut()),
             windowSizes,
             background ? getFirstNewIndex() : Integer.MAX_VALUE,
-            growth.getMaxExpansions(), inputs.getSiteCapacity(this),
+            growth.getMaxExpansions(),
+            inputs.getSiteCapacity(this),
             isServing() ? Map.of() : inputs.getItemRanks(this)),
         !isServing() && inputs.allowsPrediction(this));
   }

@@ -346,7 +346,6 @@ public final class TierCounts {
         && lastSnapshot.getLayout().plan().size() >= minPlanSize
         && (queue.isBacklogged()
             || (snapshot == null
-                
                 && !context.hasElapsed(lastSnapshotNanos, MAX_RECENT_SNAPSHOT_AGE)))) {
       return CompletableFuture.completedFuture(lastSnapshot);
     }

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.ClusterStateStore;
@@ -43,6 +41,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Owns the tiers. Queries only declare their demand and read; this class alone creates, grows,
@@ -50,7 +50,7 @@ import java.util.stream.Stream;
  */
 public final class TierManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TierManager.class);
-private static final Duration FAILURE_BACKOFF = Duration.ofHours(1);
+  private static final Duration FAILURE_BACKOFF = Duration.ofHours(1);
 
   /**
    * A tier for some sites starts with the plan of all, and is rebuilt if that is this much too
@@ -101,7 +101,10 @@ private static final Duration FAILURE_BACKOFF = Duration.ofHours(1);
             new CheckpointReader(context, directory, vectors, store)
                 .readTiers((description, counts) -> {
                   if (!closed) {
-LOGGER.info("Restored a tier with support {} and {} itemsets", (float) description.support(), counts.getPlan().getPlan().size());
+                    LOGGER.info(
+                        "Restored a tier with support {} and {} itemsets",
+                        (float) description.support(),
+                        counts.getPlan().getPlan().size());
                     addTier(description, counts);
                   }
                 }),
@@ -390,12 +393,15 @@ LOGGER.info("Restored a tier with support {} and {} itemsets", (float) descripti
           .orElse(Map.of());
     }
 
-    @Override public long getSiteCapacity(Tier tier) {
-int size = tier.getCounts().getSettled().size();
-return observer.getView().siteCapacity() - views.stream().mapToLong(TierView::size).filter(other -> other < size / 2).sum();
-}
+    @Override
+    public long getSiteCapacity(Tier tier) {
+      int size = tier.getCounts().getSettled().size();
+      return observer.getView().siteCapacity()
+          - views.stream().mapToLong(TierView::size).filter(other -> other < size / 2).sum();
+    }
 
-@Override public boolean allowsPrediction(Tier tier) {
+    @Override
+    public boolean allowsPrediction(Tier tier) {
       // A restricted search has few levels, or few baskets to scan.
       return context.nanoTime() >= predictionBackoffEndNanos
           && !tier.getCounts().getSpace().isRestricted();

@@ -267,7 +267,8 @@ final class TierModel {
             getUncountedChanges(),
             sizes,
             Integer.MAX_VALUE,
-            1000, Long.MAX_VALUE,
+            1000,
+            Long.MAX_VALUE,
             itemRanks);
     if (new StepPlanner(sums, takeSnapshot(), goal, SETTINGS).planStep()
         instanceof StepPlanner.Step step) {

@@ -41,7 +41,13 @@ class TierPolicyTest {
         new SizeCurve(counts, Floor.toCount(Floor.below(support), BASKET_COUNT), BASKET_COUNT);
     TierStatistics statistics =
         new TierStatistics(
-            curve, Floor.below(support), 0.7 * support, false, counts.length, 0, 200L * counts.length);
+            curve,
+            Floor.below(support),
+            0.7 * support,
+            false,
+            counts.length,
+            0,
+            200L * counts.length);
     Duration unusedTime =
         state == TierState.SERVING ? Duration.ofMinutes(60 - tiers.size()) : Duration.ZERO;
     tiers.add(
@@ -105,12 +111,14 @@ class TierPolicyTest {
     assertEquals(0.0002, getForkSupport(decideActions("0.02%")), 1e-9);
   }
 
-  @Test void largeTierIsForkedSoThatItsQueriesDoNotWait() {
-addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
-assertEquals(0.00004, getForkSupport(decideActions("0.004%")), 1e-9);
-}
+  @Test
+  void largeTierIsForkedSoThatItsQueriesDoNotWait() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
+    assertEquals(0.00004, getForkSupport(decideActions("0.004%")), 1e-9);
+  }
 
-@Test void hopelessThresholdIsRefusedWithoutCounting() {
+  @Test
+  void hopelessThresholdIsRefusedWithoutCounting() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
     BordermineException error = ((TierAction.Refuse) decideActions("0.0005%").getFirst()).error();
     assertEquals(ErrorCode.RESULT_TOO_LARGE, error.getCode());
