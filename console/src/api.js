@@ -1,117 +1,110 @@
-/** The HTTP client. docs/query-api.md describes the replies. */
-import { getElement } from "./dom.js";
+/** The HTTP client. docs/query-api.md and docs/scopes.md describe the replies. */
+import { ApiError, hasErrorCode } from "./errors.js";
+import { getLeader, locateLeader } from "./leader.js";
+import { getToken, promptForToken } from "./sign-in.js";
 
 /**
- * @typedef {object} Answer
- * @property {"approximate" | "exact"} status
- * @property {string} resultId
- * @property {number | null} cutAgeMs
- * @property {{version: number, siteCount: number}} membership
- * @property {number} basketCount
- * @property {number} minCount
- * @property {number} itemsetCount
- * @property {number} [unlistedUpperBound]
- * @property {string[]} laggingSites
- * @property {string[]} unreachableSites
+ * @typedef {object} RequestOptions
+ * @property {AbortSignal} signal
+ * @property {object} [body]
+ * @property {string} [method] by default POST with a `body`, and GET without
+ * @property {string} [token] replaces the tab's token; a refusal is then thrown
+ * @property {string} [ownerUrl] the only coordinator that has the request's result
  */
 
-const MAX_ATTEMPTS = 10;
-
-export class ApiError extends Error {
-  /** @param {{code: string, message: string}} error */
-  constructor({ code, message }) {
-    super(`${code}: ${message}`);
-    this.code = code;
-  }
-}
+const RETRY_DELAY_MS = 500;
+/** Ten heartbeat intervals. */
+const STREAM_IDLE_TIMEOUT_MS = 5000;
 
 /** @param {number} milliseconds */
 export function sleep(milliseconds) {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));
 }
 
-/** Asks for a token, which is kept for this tab only and never enters a URL. */
-async function promptForToken() {
-  const dialog = /** @type {HTMLDialogElement} */ (getElement("sign-in"));
-  getElement("sign-in-reason").textContent = sessionStorage.token
-    ? "The token was refused. Enter an analyst or administrator token."
-    : "This cluster requires a token.";
-  dialog.showModal();
-  await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
-  sessionStorage.token = /** @type {HTMLInputElement} */ (getElement("token")).value.trim();
+/** A forbidden threshold has the same code as a token of another role. @param {ApiError} error */
+function isTokenRefusal({ code, message }) {
+  return (
+    code === "UNAUTHENTICATED" ||
+    (code === "PERMISSION_DENIED" && message.includes("requires analyst access"))
+  );
 }
 
 /**
- * Sends a GET, or a POST if there is a `body`, and repeats it after a sign-in or a 503.
- * @param {string} target
- * @param {AbortSignal} signal
- * @param {object} [body]
+ * Repeats a request until `readResponse` has read all of it, `options.signal` aborts, or the server
+ * refuses it for good. Every request of the console is idempotent.
+ * @template T
+ * @param {string} path
+ * @param {RequestOptions} options
+ * @param {(response: Response) => Promise<T>} readResponse
  */
-export async function sendRequest(target, signal, body) {
-  for (let attempt = 1; ; attempt++) {
-    const { token } = sessionStorage;
-    const response = await fetch(target, {
-      method: body ? "POST" : "GET",
-      headers: {
-        "Content-Type": "application/json",
-        ...(token && { Authorization: `Bearer ${token}` }),
-      },
-      body: JSON.stringify(body),
-      redirect: "manual",
-      signal,
-    }).catch((cause) => {
-      throw new Error(`The coordinator at ${location.host} is unreachable.`, { cause });
-    });
-    if (response.ok) return response;
-    if (response.type === "opaqueredirect") {
-      // The leader has another origin, to which only the page itself can be redirected.
-      location.reload();
-      throw new Error("Connecting to the leading coordinator.");
+export async function sendRequest(path, options, readResponse) {
+  const { signal, body, method = body ? "POST" : "GET", ownerUrl } = options;
+  for (;;) {
+    const leader = getLeader();
+    const token = options.token ?? getToken();
+    if (ownerUrl && ownerUrl !== leader.url) {
+      throw new ApiError({ code: "RESULT_EXPIRED", message: `${ownerUrl} no longer leads` });
     }
-    const { error } = await response.json();
-    if (response.status === 401 || response.status === 403) {
-      if (token === sessionStorage.token) await promptForToken();
-    } else if (["UNAVAILABLE", "OVERLOADED"].includes(error.code) && attempt < MAX_ATTEMPTS) {
-      await sleep(1000 * Number(response.headers.get("Retry-After") ?? 1));
-    } else {
-      throw new ApiError(error);
+    try {
+      const response = await fetch(leader.url + path, {
+        method,
+        headers: {
+          ...(body && { "Content-Type": "application/json" }),
+          ...(token && { Authorization: `Bearer ${token}` }),
+        },
+        body: JSON.stringify(body),
+        cache: "no-store",
+        redirect: "error",
+        signal: AbortSignal.any([signal, leader.signal]),
+      });
+      if (!response.ok) throw await ApiError.fromResponse(response);
+      const value = await readResponse(response);
+      signal.throwIfAborted();
+      return value;
+    } catch (error) {
+      signal.throwIfAborted();
+      if (!(error instanceof ApiError) || hasErrorCode(error, "UNAVAILABLE", "OVERLOADED")) {
+        await locateLeader();
+        if (getLeader().url === leader.url) await sleep(RETRY_DELAY_MS);
+      } else if (!isTokenRefusal(error) || options.token) {
+        throw error;
+      } else if (token === getToken()) {
+        await promptForToken();
+      }
     }
   }
 }
 
-/** Yields each object of an NDJSON response as it arrives. @param {Response} response */
-async function* readLines(response) {
+/** @param {string} path @param {RequestOptions} options */
+export function fetchJson(path, options) {
+  return sendRequest(path, options, (response) => response.json());
+}
+
+/** @param {string} path @param {RequestOptions} options */
+export function fetchRows(path, options) {
+  return sendRequest(path, options, async (response) => ({
+    rows: (await response.text()).split("\n").flatMap((line) => (line ? [JSON.parse(line)] : [])),
+    totalCount: Number(response.headers.get("X-Total-Count")),
+  }));
+}
+
+/**
+ * Yields the lines of a stream with heartbeats, and ends early if the heartbeats stop.
+ * @param {Response} response
+ */
+export async function* readStream(response) {
   const reader = /** @type {ReadableStream} */ (response.body)
     .pipeThrough(new TextDecoderStream())
     .getReader();
-  let remainder = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+  for (let remainder = ""; ;) {
+    const timer = setTimeout(() => reader.cancel(), STREAM_IDLE_TIMEOUT_MS);
+    const chunk = await reader.read().finally(() => clearTimeout(timer));
+    if (chunk.done) return;
     const lines = (remainder + chunk.value).split("\n");
     remainder = lines.pop() ?? "";
-    for (const line of lines) yield JSON.parse(line);
-  }
-}
-
-/** @param {string} target @param {AbortSignal} signal */
-export async function fetchRows(target, signal) {
-  const response = await sendRequest(target, signal);
-  const rows = [];
-  for await (const row of readLines(response)) rows.push(row);
-  signal.throwIfAborted();
-  return { rows, totalCount: Number(response.headers.get("X-Total-Count")) };
-}
-
-/**
- * Yields improving answers up to the exact one, and repeats the query after a change of leader.
- * @param {object} query
- * @param {AbortSignal} signal
- * @returns {AsyncGenerator<Answer>}
- */
-export async function* streamAnswers(query, signal) {
-  for await (const line of readLines(await sendRequest("/v1/queries", signal, query))) {
-    signal.throwIfAborted();
-    if (line.status !== "error") yield line;
-    else if (line.error.code === "UNAVAILABLE") yield* streamAnswers(query, signal);
-    else throw new ApiError(line.error);
+    for (const line of lines.map((text) => JSON.parse(text))) {
+      if (line.status === "error") throw new ApiError(line.error);
+      if (line.status !== "heartbeat") yield line;
+    }
   }
 }

@@ -2,7 +2,29 @@
 import { createSvg } from "./dom.js";
 import { formatPercent } from "./format.js";
 
-const MARGIN = { left: 60, right: 16, top: 26, bottom: 24 };
+const MARGIN = { left: 60, right: 24, top: 26, bottom: 24 };
+
+/** @type {WeakMap<Element, {width: number, draw: (width: number) => Node[]}>} */
+const figures = new WeakMap();
+const observer = new ResizeObserver((entries) =>
+  requestAnimationFrame(() => {
+    for (const { target } of entries) {
+      const figure = figures.get(target);
+      if (figure && figure.width !== target.clientWidth) renderFigure(target, figure.draw);
+    }
+  }),
+);
+
+/**
+ * Fills `element` with the nodes of `draw`, again after each resize, so that labels keep their size.
+ * @param {Element} element @param {(width: number) => Node[]} draw
+ */
+export function renderFigure(element, draw) {
+  const width = element.clientWidth;
+  figures.set(element, { width, draw });
+  element.replaceChildren(...(width > 0 ? draw(width) : []));
+  observer.observe(element);
+}
 
 /** @param {number} x @param {number} y @param {string} text @param {"start" | "middle" | "end"} anchor */
 export function createLabel(x, y, text, anchor) {

@@ -2,14 +2,20 @@
 
 /** @typedef {Node | string} Content */
 /** @typedef {Record<string, string | number>} Attributes */
-/**
- * @template Row
- * @typedef {{title: string, render: (row: Row) => Content, numeric?: boolean}} Column
- */
 
 /** @param {string} id */
 export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} id */
+export function getInput(id) {
+  return /** @type {HTMLInputElement} */ (getElement(id));
+}
+
+/** @param {string} id */
+export function getDialog(id) {
+  return /** @type {HTMLDialogElement} */ (getElement(id));
 }
 
 /**
@@ -36,12 +42,23 @@ export const createSvg = (tag, attributes, ...children) =>
     children,
   );
 
+/** @param {Attributes} attributes @param {Content} content @param {() => void} onClick */
+export function createButton(attributes, content, onClick) {
+  const button = createElement("button", { type: "button", ...attributes }, content);
+  button.addEventListener("click", onClick);
+  return button;
+}
+
+/** The code is shown too, because products may share a name. @param {string} code @param {string} name */
+export function createItem(code, name) {
+  const item = createElement("span", { class: "item" }, createElement("bdi", {}, name));
+  if (name !== code) item.append(" ", createElement("bdi", { class: "muted" }, code));
+  return item;
+}
+
 /** @param {string[]} codes @param {string[]} names */
 export function createItemList(codes, names) {
-  const items = codes.map((code, index) =>
-    createElement("bdi", { class: "item", title: code }, names[index]),
-  );
-  return createElement("span", {}, ...items);
+  return createElement("span", {}, ...codes.map((code, index) => createItem(code, names[index])));
 }
 
 /** Returns the children of a `dl`. @param {Record<string, string>} values */
@@ -49,60 +66,4 @@ export function createDefinitions(values) {
   return Object.entries(values).map(([term, value]) =>
     createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value)),
   );
-}
-
-/**
- * @template Row
- * @param {Column<Row>[]} columns
- * @param {Row[]} rows
- * @param {(row: Row) => void} [onSelect]
- */
-export function createTable(columns, rows, onSelect) {
-  /** @type {(tag: string, getContent: (column: Column<Row>) => Content) => HTMLElement} */
-  const createRow = (tag, getContent) =>
-    createElement(
-      "tr",
-      {},
-      ...columns.map((column) =>
-        createElement(tag, column.numeric ? { class: "number" } : {}, getContent(column)),
-      ),
-    );
-  const bodyRows = rows.map((row) => {
-    const element = createRow("td", (column) => column.render(row));
-    if (onSelect) {
-      element.tabIndex = 0;
-      element.addEventListener("click", () => onSelect(row));
-      element.addEventListener("keydown", (event) => event.key === "Enter" && onSelect(row));
-    }
-    return element;
-  });
-  const head = createElement(
-    "thead",
-    {},
-    createRow("th", (column) => column.title),
-  );
-  return createElement("table", {}, head, createElement("tbody", {}, ...bodyRows));
-}
-
-/**
- * Returns a function that runs `task` after aborting its previous run, and displays its error.
- * @param {string} busyId the element that is marked busy while the task runs
- * @param {string} errorId
- * @param {(signal: AbortSignal) => Promise<void>} task
- */
-export function createRestartableTask(busyId, errorId, task) {
-  let controller = new AbortController();
-  return async () => {
-    controller.abort();
-    controller = new AbortController();
-    const { signal } = controller;
-    getElement(busyId).ariaBusy = "true";
-    const message = await task(signal).then(
-      () => "",
-      (error) => error.message,
-    );
-    if (signal.aborted) return;
-    getElement(busyId).ariaBusy = "false";
-    getElement(errorId).textContent = message;
-  };
 }

@@ -1,56 +1,48 @@
 /** The health of every site, as one cell each. */
-import { sendRequest } from "./api.js";
-import { createElement, createTable, getElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { createElement, getElement } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { renderTable } from "./table.js";
 
 /**
  * @typedef {object} Site
  * @property {string} site
  * @property {string} health
  * @property {number} basketCount
- * @property {number} latestSequence
  * @property {string} blockingReason
- * @property {{node: string, serving: boolean, problem: string}[]} copies
+ * @property {{node: string, problem: string}[]} copies
  */
 
-/** A degraded site answers queries, but one of its copies has a problem. */
+/** A degraded site answers queries, but one of its nodes has a problem. */
 const STATES = ["healthy", "degraded", "slow", "unreachable"];
 
-/** @param {Site} site */
-function summarizeSite(site) {
-  const copyProblems = site.copies
-    .filter((copy) => copy.problem)
-    .map((copy) => `${copy.node}: ${copy.problem}`);
-  const state = site.health === "healthy" && copyProblems.length > 0 ? "degraded" : site.health;
-  const problem = site.blockingReason || copyProblems.join("; ");
-  const position = `${formatCount(site.basketCount)} baskets, sequence ${site.latestSequence}`;
-  return {
-    id: site.site,
-    state,
-    problem,
-    title: `${site.site}: ${state}\n${position}\n${problem}`.trim(),
+/** A spare does not serve, so only `problem` shows whether a node is faulty. @param {Site} site */
+function summarizeSite({ site, health, blockingReason, copies }) {
+  const faulty = copies.filter((copy) => copy.problem);
+  const offline = faulty.filter((copy) => /^not (connected|serving)/.test(copy.problem));
+  const state = health === "healthy" && faulty.length > 0 ? "degraded" : health;
+  const nodes = (offline.length > 0 ? offline : faulty).map((copy) => copy.node).join(", ");
+  /** @type {Record<string, string>} */
+  const descriptions = {
+    healthy: "Healthy",
+    degraded: `Answers queries. ${offline.length > 0 ? "Offline" : "Needs attention"}: ${nodes}`,
+    slow: "Replies slowly",
+    unreachable: "Cannot be reached",
   };
+  const details =
+    blockingReason || faulty.map((copy) => `${copy.node}: ${copy.problem}`).join("\n");
+  return { site, state, description: descriptions[state], details };
 }
 
-/** Links open the same view elsewhere if this coordinator stops. @param {[string, string]} coordinator */
-function createCoordinatorLink([id, url]) {
-  const link = createElement("a", { href: url }, id);
-  link.addEventListener("click", () => link.setAttribute("href", `${url}/${location.search}`));
-  return link;
+let renderedKey = "";
+
+export function clearHealth() {
+  renderedKey = "";
+  getElement("health-summary").textContent = "Unknown while there is no connection.";
+  for (const id of ["health-grid", "health-details", "leader"]) getElement(id).replaceChildren();
 }
 
-let renderedSnapshot = "";
-
-/** @param {AbortSignal} signal */
-export async function renderHealth(signal) {
-  /** @type {{sites: Site[], coordinator: string, coordinatorUrls: Record<string, string>}} */
-  const status = await (await sendRequest("/v1/status", signal)).json();
-  const sites = status.sites.map(summarizeSite);
-  // Replacing unchanged cells would close their tooltips.
-  const snapshot = JSON.stringify(sites);
-  if (snapshot === renderedSnapshot) return;
-  renderedSnapshot = snapshot;
-
+/** @param {ReturnType<typeof summarizeSite>[]} sites */
+function renderStates(sites) {
   getElement("health-summary").replaceChildren(
     ...STATES.map((state) => {
       const count = sites.filter((site) => site.state === state).length;
@@ -63,24 +55,35 @@ export async function renderHealth(signal) {
     }),
   );
   getElement("health-grid").replaceChildren(
-    ...sites.map(({ state, title }) => createElement("span", { class: `swatch ${state}`, title })),
+    ...sites.map(({ state }) => createElement("span", { class: `swatch ${state}` })),
   );
   const unhealthy = sites
     .filter((site) => site.state !== "healthy")
     .sort((first, second) => STATES.indexOf(second.state) - STATES.indexOf(first.state));
-  const table = createTable(
+  if (unhealthy.length === 0) return getElement("health-details").replaceChildren();
+  renderTable(
+    getElement("health-details"),
     [
-      { title: "Site", render: (site) => site.id },
-      { title: "Problem", render: (site) => site.problem || site.state },
+      { title: "Site", render: (row) => row.site },
+      { title: "State", render: (row) => row.description },
     ],
     unhealthy,
   );
-  getElement("health-details").replaceChildren(...(unhealthy.length > 0 ? [table] : []));
-  const followers = Object.entries(status.coordinatorUrls).filter(
-    ([id]) => id !== status.coordinator,
-  );
-  getElement("coordinators").replaceChildren(
-    `Leader: ${status.coordinator}`,
-    ...followers.map(createCoordinatorLink),
-  );
+}
+
+/** @param {{sites: Site[], coordinator: string}} status */
+export function renderHealth(status) {
+  const sites = status.sites.map(summarizeSite);
+  // Replacing unchanged cells would close their tooltips.
+  const key = JSON.stringify(sites, ["site", "description"]);
+  if (key !== renderedKey) renderStates(sites);
+  renderedKey = key;
+  sites.forEach(({ site, state, details }, index) => {
+    const baskets = formatQuantity(status.sites[index].basketCount, "basket");
+    getElement("health-grid").children[index].setAttribute(
+      "title",
+      `${site}: ${state}, ${baskets}\n${details}`.trim(),
+    );
+  });
+  getElement("leader").textContent = `Connected to ${status.coordinator}`;
 }

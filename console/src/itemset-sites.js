@@ -1,90 +1,126 @@
-/** The exact support of one itemset at every site. */
-import { sendRequest } from "./api.js";
-import { createChart, createLabel } from "./chart.js";
-import { createDefinitions, createElement, createSvg, createTable, getElement } from "./dom.js";
-import { formatCount, formatItems, formatPercent, parseItems } from "./format.js";
-import { getField, setField } from "./state.js";
+/** The count of one itemset at every site in scope. */
+import { describeAbsentSites } from "./answer-summary.js";
+import { repeatAfterTimeout } from "./answers.js";
+import { fetchJson } from "./api.js";
+import { renderFigure } from "./chart.js";
+import { createDefinitions, getElement } from "./dom.js";
+import { compareNames, COUNT, formatItems, PERCENT } from "./format.js";
+import { computeSupport, formatInterval, readCountInterval } from "./interval.js";
+import { drawSiteChart } from "./site-chart.js";
+import { setFields } from "./state.js";
+import { renderTable } from "./table.js";
 
-/** @typedef {{site: string, count: number, support: number}} SiteCount */
+/** @import { Interval } from "./interval.js" */
+/** @typedef {{site: string, baskets: Interval, count: Interval, support: Interval}} SiteRow */
+/**
+ * @typedef {object} CountFields
+ * @property {number} basketCount
+ * @property {Record<string, number>} siteBasketCounts
+ * @property {{count?: number, siteCounts: Record<string, Parameters<typeof readCountInterval>[0]>}[]} itemsets
+ */
 
-const LISTED_SITE_COUNT = 3;
-const TIMEOUT_MS = 20_000;
+/** @type {import("./table.js").Column<SiteRow>[]} */
+const COLUMNS = [
+  { title: "Site", sort: "site", render: (row) => row.site },
+  {
+    title: "Baskets",
+    sort: "count",
+    numeric: true,
+    render: (row) => formatInterval(row.count, COUNT),
+  },
+  {
+    title: "Out of",
+    sort: "basketCount",
+    numeric: true,
+    render: (row) => formatInterval(row.baskets, COUNT),
+  },
+  {
+    title: "Support",
+    sort: "support",
+    numeric: true,
+    render: (row) => formatInterval(row.support, PERCENT),
+  },
+];
+/** @type {Record<string, (first: SiteRow, second: SiteRow) => number>} */
+const COMPARATORS = {
+  site: (first, second) => compareNames(first.site, second.site),
+  count: (first, second) => first.count.lower - second.count.lower,
+  basketCount: (first, second) => first.baskets.lower - second.baskets.lower,
+  support: (first, second) => first.support.lower - second.support.lower,
+};
+
+let sorting = { sort: "count", order: "desc" };
 
 /** @param {string[]} items */
 export function selectItemset(items) {
-  setField("itemset", formatItems(items));
-  getField("itemset").scrollIntoView({ block: "nearest" });
+  setFields({ itemset: formatItems(items) });
+  getElement("itemset-heading").scrollIntoView({ block: "nearest" });
 }
 
-/** @param {SiteCount[]} sites by descending support @param {number} overallSupport */
-function createSupportChart(sites, overallSupport) {
-  const step = 0.4 * 10 ** Math.floor(Math.log10(sites[0].support || 0.1));
-  const maxSupport = Math.min(1, Math.ceil(sites[0].support / step) * step) || 1;
-  const { svg, toX, toY, labelY } = createChart(
-    360,
-    140,
-    "Support at each site (dashed: all sites)",
-    maxSupport,
+/** @param {SiteRow[]} rows */
+function renderSiteTable(rows) {
+  const sign = sorting.order === "asc" ? 1 : -1;
+  rows.sort(
+    (first, second) =>
+      sign * COMPARATORS[sorting.sort](first, second) || COMPARATORS.site(first, second),
   );
-  const slotWidth = toX(1 / sites.length) - toX(0);
-  sites.forEach(({ site, count, support }, index) =>
-    svg.append(
-      createSvg(
-        "rect",
-        {
-          x: toX(index / sites.length),
-          y: toY(support),
-          width: slotWidth > 4 ? slotWidth - 1 : slotWidth + 1,
-          height: toY(0) - toY(support),
-        },
-        createSvg("title", {}, `${site}: ${formatPercent(support)}, count ${formatCount(count)}`),
-      ),
-    ),
-  );
-  const y = toY(overallSupport);
-  svg.append(
-    createSvg("line", { class: "mean", x1: toX(0), x2: toX(1), y1: y, y2: y }),
-    createLabel(
-      toX(0.5),
-      labelY,
-      `${formatCount(sites.length)} sites by descending support`,
-      "middle",
-    ),
-  );
-  return svg;
+  renderTable(getElement("itemset-table"), COLUMNS, rows, {
+    sorting,
+    onSort(selected) {
+      sorting = selected;
+      renderSiteTable(rows);
+      getElement("itemset-table").scrollTop = 0;
+    },
+  });
 }
 
-/** @param {AbortSignal} signal */
-export async function renderItemsetSites(signal) {
-  const container = getElement("itemset-sites");
-  const items = parseItems(getField("itemset").value);
-  container.replaceChildren();
-  if (items.length === 0) return;
-  const response = await sendRequest("/v1/counts", signal, {
-    itemsets: [items],
-    timeoutMs: TIMEOUT_MS,
+/** @param {CountFields & import("./answers.js").Coverage} counts @param {import("./scope.js").Scope} scope */
+function renderCounts(counts, scope) {
+  const [itemset] = counts.itemsets;
+  // Only a site itself knows how many of its baskets are in a date range.
+  const uncertainSites =
+    scope.fromDate || scope.toDate ? [counts.unreachableSites, counts.laggingSites].flat() : [];
+  const rows = Object.entries(counts.siteBasketCounts).map(([site, lower]) => {
+    const count = readCountInterval(itemset.siteCounts[site]);
+    const baskets = { lower, upper: uncertainSites.includes(site) ? Infinity : lower };
+    return { site, baskets, count, support: computeSupport(count, baskets) };
   });
-  const { itemsets, basketCount, siteBasketCounts, cutAgeMs } = await response.json();
-  /** @type {SiteCount[]} */
-  const sites = Object.entries(itemsets[0].siteCounts)
-    .map(([site, count]) => ({ site, count, support: count / siteBasketCounts[site] || 0 }))
-    .sort((first, second) => second.support - first.support);
-  const support = itemsets[0].count / basketCount || 0;
-  const facts = createDefinitions({
-    "Exact count": formatCount(itemsets[0].count),
-    Support: formatPercent(support),
-    "Cut time": new Date(Date.now() - cutAgeMs).toLocaleTimeString("en-GB"),
+  const total = readCountInterval(itemset);
+  const support = computeSupport(total, {
+    lower: counts.basketCount,
+    upper: rows.reduce((sum, row) => sum + row.baskets.upper, 0),
   });
-  container.replaceChildren(
-    createElement("dl", {}, ...facts),
-    createSupportChart(sites, support),
-    createTable(
-      [
-        { title: "Highest support", render: (row) => row.site },
-        { title: "Count", numeric: true, render: (row) => formatCount(row.count) },
-        { title: "Support", numeric: true, render: (row) => formatPercent(row.support) },
-      ],
-      sites.slice(0, LISTED_SITE_COUNT),
-    ),
+  const hasIntervals = rows.some(({ count }) => count.lower < count.upper);
+  getElement("itemset-counts").hidden = false;
+  getElement("itemset-facts").replaceChildren(
+    ...createDefinitions({
+      Baskets: formatInterval(total, COUNT),
+      Support: formatInterval(support, PERCENT),
+      "Counted at": new Date().toLocaleTimeString("en-GB"),
+    }),
   );
+  getElement("itemset-warning").textContent =
+    describeAbsentSites(counts) ||
+    (hasIntervals ? "Ranges hide small counts, and the counts that would reveal them." : "");
+  const charted = rows.filter((row) => row.baskets.upper > 0);
+  renderFigure(getElement("itemset-chart"), (width) =>
+    charted.length > 0 ? [drawSiteChart(charted, support.lower, width)] : [],
+  );
+  renderSiteTable(rows);
+}
+
+/**
+ * Shows the counts of the sites that reply at once, and then waits for the others.
+ * @param {string[]} items @param {import("./scope.js").Scope | undefined} scope is absent while unknown
+ * @param {AbortSignal} signal
+ */
+export async function renderItemsetSites(items, scope, signal) {
+  getElement("itemset-counts").hidden = true;
+  if (items.length === 0 || !scope) return;
+  for (const allowLag of ["unreachable", "none"]) {
+    const body = { itemsets: [items], scope, allowLag };
+    const counts = await repeatAfterTimeout(() => fetchJson("/v1/counts", { signal, body }));
+    renderCounts(counts, scope);
+    if (!describeAbsentSites(counts)) return;
+  }
 }

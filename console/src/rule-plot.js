@@ -1,10 +1,11 @@
 /** The scatter plot of rules: support, confidence, and lift as color. */
-import { createChart, createLabel } from "./chart.js";
+import { createChart, createLabel, renderFigure } from "./chart.js";
 import { createElement, createSvg, getElement } from "./dom.js";
-import { formatCount, formatPercent, formatRatio } from "./format.js";
-import { getField } from "./state.js";
+import { formatPercent, formatQuantity, formatRatio, PERCENT, RATIO } from "./format.js";
+import { formatInterval, readInterval } from "./interval.js";
 
 /** @import { Rule } from "./rules.js" */
+/** @typedef {ReturnType<typeof createPoint>} Point */
 
 const TICK_FRACTIONS = [0, 0.25, 0.5, 0.75, 1];
 
@@ -24,26 +25,28 @@ function getColor(fraction) {
 }
 
 /** @param {Rule} rule */
-function describeRule({ antecedentNames, consequentNames, support, confidence, lift }) {
+function createPoint(rule) {
+  const [support, confidence, lift] = ["support", "confidence", "lift"].map((name) =>
+    readInterval(rule, name),
+  );
+  return { rule, support, confidence, lift };
+}
+
+/** @param {Point} point */
+function describePoint({ rule, support, confidence, lift }) {
   return (
-    `${antecedentNames.join(", ")} → ${consequentNames.join(", ")}\n` +
-    `support ${formatPercent(support)}, confidence ${formatPercent(confidence)}, lift ${formatRatio(lift)}`
+    `${rule.antecedentNames.join(", ")} → ${rule.consequentNames.join(", ")}\n` +
+    `support ${formatInterval(support, PERCENT)}, ` +
+    `confidence ${formatInterval(confidence, PERCENT)}, lift ${formatInterval(lift, RATIO)}`
   );
 }
 
-/** @param {Rule[]} rules @param {(rule: Rule) => void} onSelect */
-export function renderRulePlot(rules, onSelect) {
-  const figure = getElement("rule-plot");
-  if (rules.length === 0) return figure.replaceChildren();
-  const title = `Confidence by support, top ${formatCount(rules.length)} rules by ${getField("sort").value}`;
-  const { svg, toX, toY, labelY } = createChart(
-    getElement("rule-controls").clientWidth,
-    260,
-    title,
-    1,
-  );
-  const supportScale = createLogScale(rules.map((rule) => rule.support));
-  const liftScale = createLogScale(rules.map((rule) => rule.lift));
+/** @param {Point[]} points @param {number} width @param {(rule: Rule) => void} onSelect */
+function drawPlot(points, width, onSelect) {
+  const title = `Confidence by support, first ${formatQuantity(points.length, "rule")}`;
+  const { svg, toX, toY, labelY } = createChart(width, 220, title, 1);
+  const supportScale = createLogScale(points.map((point) => point.support.lower));
+  const liftScale = createLogScale(points.map((point) => point.lift.lower));
   const legend = createElement("figcaption", { class: "legend" }, "Lift");
   for (const fraction of TICK_FRACTIONS) {
     svg.append(
@@ -55,19 +58,31 @@ export function renderRulePlot(rules, onSelect) {
       createElement("span", {}, swatch, ` ${formatRatio(liftScale.toValue(fraction))}`),
     );
   }
-  for (const rule of rules.toReversed()) {
-    const point = createSvg(
+  if (!("lift" in points[0].rule)) legend.append("Each point is at its lower bounds.");
+  for (const point of points.toReversed()) {
+    const circle = createSvg(
       "circle",
       {
-        cx: toX(supportScale.toFraction(rule.support)),
-        cy: toY(rule.confidence),
+        cx: toX(supportScale.toFraction(point.support.lower)),
+        cy: toY(point.confidence.lower),
         r: 3.5,
-        fill: getColor(liftScale.toFraction(rule.lift)),
+        fill: getColor(liftScale.toFraction(point.lift.lower)),
       },
-      createSvg("title", {}, describeRule(rule)),
+      createSvg("title", {}, describePoint(point)),
     );
-    point.addEventListener("click", () => onSelect(rule));
-    svg.append(point);
+    circle.addEventListener("click", () => onSelect(point.rule));
+    svg.append(circle);
   }
-  figure.replaceChildren(svg, legend);
+  return [svg, legend];
+}
+
+/** @param {Rule[]} rules @param {(rule: Rule) => void} onSelect */
+export function renderRulePlot(rules, onSelect) {
+  // A logarithmic scale has no position for a lower bound of 0.
+  const points = rules
+    .map(createPoint)
+    .filter(({ support, lift }) => support.lower * lift.lower > 0);
+  renderFigure(getElement("rule-plot"), (width) =>
+    points.length > 0 ? drawPlot(points, width, onSelect) : [],
+  );
 }

@@ -44,8 +44,8 @@ final class ConsoleTest {
     skipUnless(chromium.isPresent(), "install chromium, or set CHROMIUM to its path");
     String hostList =
         """
-        coordinator 127.0.0.1
-        site north 127.0.0.1 127.0.0.1
+        coordinator 127.0.0.1 127.0.0.1 127.0.0.1
+        site north 127.0.0.1 127.0.0.1 127.0.0.1
         site south 127.0.0.1 127.0.0.1
         """;
     try (var cluster = ClusterFixture.startDeployment(directory, hostList)) {

@@ -6,36 +6,58 @@ import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
 import java.io.InputStream;
+import java.net.URI;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** Serves the static files of the web console, which contain no data and need no token. */
+/** Serves the files of the web console, which contain no basket data and need no token. */
 record ConsoleEndpoints(LeaderRouter router) {
   private static final Pattern FILE_NAME = Pattern.compile("[a-z-]+\\.(html|js|css|svg)");
 
-  /** The page must come from the leader, because it calls the API on its own origin. */
+  /** Lets the page find the leader: a browser drops the token on a redirect to another origin. */
+  private record CoordinatorJson(String id, String leaderId, Map<String, URI> coordinatorUrls) {}
+
   void handlePage(Context context) {
-    if (router.leaderId().get().isEmpty() || !router.redirectToLeader(context)) {
-      sendFile(context, "index.html");
-    }
+    sendFile(context, "index.html");
   }
 
   void handleFile(Context context) {
-    sendFile(context, context.pathParam("file"));
+    String name = context.pathParam("file");
+    if (name.equals("coordinator.json")) {
+      String leaderId = router.leaderId().get().orElse("");
+      context
+          .header(Header.CACHE_CONTROL, "no-store")
+          .json(new CoordinatorJson(router.localId(), leaderId, router.urlsById()));
+    } else {
+      sendFile(context, name);
+    }
   }
 
-  private static void sendFile(Context context, String name) {
+  private void sendFile(Context context, String name) {
     Matcher matcher = FILE_NAME.matcher(name);
     InputStream content =
         matcher.matches() ? ConsoleEndpoints.class.getResourceAsStream("/console/" + name) : null;
     if (content == null) {
       throw new BordermineException(ErrorCode.NOT_FOUND, "the console has no file '" + name + "'");
     }
+    String coordinators =
+        router.urlsById().values().stream()
+            .map(ConsoleEndpoints::toPolicySource)
+            .collect(Collectors.joining(" "));
     context
         .contentType(Objects.requireNonNull(ContentType.mimeTypeByExtension(matcher.group(1))))
-        .header(Header.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
+        .header(
+            Header.CONTENT_SECURITY_POLICY,
+            "default-src 'self'; frame-ancestors 'none'; connect-src 'self' " + coordinators)
         .header(Header.CACHE_CONTROL, "no-cache")
         .result(content);
+  }
+
+  /** The grammar of a content security policy has no IPv6 literals. */
+  private static String toPolicySource(URI url) {
+    return url.toString().replaceFirst("\\[.*]", "*");
   }
 }

@@ -1,0 +1,31 @@
+/** Explains a question that has no answer yet because sites are unreachable. */
+import { directory } from "./directory.js";
+import { formatItems, formatNames, formatQuantity } from "./format.js";
+
+/** @param {import("./scope.js").Scope} scope */
+function listSites({ sites = directory.sites, siteGroup }) {
+  const group = directory.siteGroups.find(({ name }) => name === siteGroup);
+  return sites.filter((site) => group?.sites.includes(site) ?? true);
+}
+
+/**
+ * @param {import("./question.js").Question} question @param {string[]} unreachableSites
+ * @returns {import("./errors.js").Notice | undefined}
+ */
+export function describeAwaitedSites({ scope, baseScope }, unreachableSites) {
+  const siteLists = [scope, baseScope].flatMap((side) => (side ? [listSites(side)] : []));
+  const awaited = unreachableSites.filter((site) =>
+    siteLists.some((sites) => sites.includes(site)),
+  );
+  if (awaited.length === 0) return undefined;
+  const message = `Waiting for ${formatQuantity(awaited.length, "site")} that cannot be reached: ${formatNames(awaited)}.`;
+  const remaining = siteLists.map((sites) =>
+    formatItems(sites.filter((site) => !awaited.includes(site))),
+  );
+  // An empty field would select all sites.
+  if (remaining.includes("")) return { message };
+  const fields = Object.fromEntries(
+    remaining.map((sites, index) => [["sites", "base.sites"][index], sites]),
+  );
+  return { message, correction: { label: "Use only the other sites", fields } };
+}

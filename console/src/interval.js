@@ -1,0 +1,65 @@
+/** Values that may be known only within bounds. An exact value is an interval of zero width. */
+import { createElement } from "./dom.js";
+
+/** @typedef {{lower: number, upper: number}} Interval */
+/** @typedef {{basketCount: number, basketCountBounds?: {lowerBound: number, upperBound: number}}} BasketFields */
+
+/**
+ * Reads the column `name`, or else its two bound columns. An undefined measure is NaN.
+ * @param {Record<string, unknown>} row @param {string} name @returns {Interval}
+ */
+export function readInterval(row, name) {
+  const columns = name in row ? [name, name] : [`${name}LowerBound`, `${name}UpperBound`];
+  const [lower, upper] = columns.map((column) => Number(row[column] ?? NaN));
+  return { lower, upper };
+}
+
+/** @param {number | {count?: number, lowerBound?: number, upperBound?: number}} value @returns {Interval} */
+export function readCountInterval(value) {
+  if (typeof value === "number") return { lower: value, upper: value };
+  const { count = NaN, lowerBound = count, upperBound = count } = value;
+  return { lower: lowerBound, upper: upperBound };
+}
+
+/** @param {Interval} count @param {Interval} baskets @returns {Interval} */
+export function computeSupport({ lower, upper }, baskets) {
+  return { lower: lower / baskets.upper || 0, upper: Math.min(1, upper / baskets.lower || 0) };
+}
+
+/** With a date range, the number of baskets at an absent site is unknown. @param {BasketFields} answer */
+export function readBasketInterval({ basketCount, basketCountBounds }) {
+  return readCountInterval(basketCountBounds ?? basketCount);
+}
+
+/**
+ * Rounds the bounds outward, so that the displayed interval still contains the value.
+ * @param {Interval} interval @param {import("./format.js").NumberStyle} style
+ */
+export function formatInterval({ lower, upper }, style) {
+  if (Number.isNaN(lower) || Number.isNaN(upper)) return "undefined";
+  return lower === upper ? style.nearest(lower) : `${style.floor(lower)} – ${style.ceil(upper)}`;
+}
+
+/** @param {Interval} interval of non-negative values @param {number} maxValue */
+export function createIntervalBar({ lower, upper }, maxValue, className = "") {
+  const upperBar = createElement("span", { class: "approximate" });
+  const lowerBar = createElement("span", { class: className });
+  upperBar.style.width = `${(100 * upper) / maxValue || 0}%`;
+  lowerBar.style.width = `${(100 * lower) / maxValue || 0}%`;
+  return createElement("span", { class: "bar" }, upperBar, lowerBar);
+}
+
+/**
+ * Returns a column for the measure `name`, which is also its sort key.
+ * @param {string} title @param {string} name @param {import("./format.js").NumberStyle} style @param {string} description
+ * @returns {import("./table.js").Column<Record<string, unknown>>}
+ */
+export function createMeasureColumn(title, name, style, description) {
+  return {
+    title,
+    description,
+    sort: name,
+    numeric: true,
+    render: (row) => formatInterval(readInterval(row, name), style),
+  };
+}

@@ -1,0 +1,71 @@
+/** Tracks the leading coordinator, to which the page sends every request. */
+
+/** @typedef {{id: string, leaderId: string, coordinatorUrls: Record<string, string>}} Coordinator */
+
+const PROBE_TIMEOUT_MS = 2000;
+
+/** Dispatches `change` when the leader is lost, found or replaced. */
+export const leaderEvents = new EventTarget();
+
+let leader = { url: location.origin, connected: true, controller: new AbortController() };
+/** @type {Promise<Coordinator> | undefined} */
+let pageCoordinator;
+/** @type {Promise<void> | undefined} */
+let pendingSearch;
+
+/** `signal` aborts only when another coordinator leads: a large download can delay a probe too. */
+export function getLeader() {
+  return { url: leader.url, connected: leader.connected, signal: leader.controller.signal };
+}
+
+/** @param {string} url @returns {Promise<Coordinator>} */
+async function probeCoordinator(url) {
+  const response = await fetch(`${url}/console/coordinator.json`, {
+    cache: "no-store",
+    signal: AbortSignal.timeout(PROBE_TIMEOUT_MS),
+  });
+  if (!response.ok) throw new Error(`${url} replied with status ${response.status}`);
+  return response.json();
+}
+
+async function findLeaderUrl() {
+  pageCoordinator ??= probeCoordinator(location.origin);
+  const { id: pageId, coordinatorUrls } = await pageCoordinator.catch((error) => {
+    pageCoordinator = undefined;
+    throw error;
+  });
+  const pageOrigin = location.origin.replace("://localhost:", "://127.0.0.1:");
+  const usesAlias = ![location.origin, pageOrigin].includes(
+    new URL(coordinatorUrls[pageId]).origin,
+  );
+  return Promise.any(
+    Object.values({ ...coordinatorUrls, [pageId]: location.origin }).map(async (url) => {
+      const { id, leaderId } = await probeCoordinator(url);
+      if (id === leaderId) return new URL(url).origin;
+      // Other coordinators refuse the requests of a page with an unknown origin.
+      if (usesAlias && leaderId)
+        location.replace(`${coordinatorUrls[leaderId]}/${location.search}${location.hash}`);
+      throw new Error(`${url} does not lead`);
+    }),
+  );
+}
+
+/** @param {string} url @param {boolean} connected */
+function setLeader(url, connected) {
+  pendingSearch = undefined;
+  if (url === leader.url && connected === leader.connected) return;
+  const previous = leader;
+  const replaced = url !== previous.url;
+  leader = { url, connected, controller: replaced ? new AbortController() : previous.controller };
+  if (replaced) previous.controller.abort();
+  leaderEvents.dispatchEvent(new Event("change"));
+}
+
+/** Asks every coordinator whether it leads. Concurrent calls share one search. */
+export function locateLeader() {
+  pendingSearch ??= findLeaderUrl().then(
+    (url) => setLeader(url, true),
+    () => setLeader(leader.url, false),
+  );
+  return pendingSearch;
+}

@@ -1,0 +1,96 @@
+/** Reads the rows of a result. The server filters, sorts and pages, whatever the result's size. */
+import { fetchRows } from "./api.js";
+import { directory } from "./directory.js";
+import { PAGE_SIZE } from "./pagination.js";
+import { readResultFilters, readSorting } from "./question.js";
+
+/** @import { Answer } from "./answers.js" */
+/**
+ * @template Row
+ * @typedef {object} View
+ * @property {string} name starts the name of an exported file
+ * @property {string} noun what a row is
+ * @property {string} defaultSort
+ * @property {string} [pathSuffix]
+ * @property {() => object} [readParameters]
+ * @property {(row: Row) => string[]} getItems
+ * @property {(answer: import("./interval.js").BasketFields, rows: Row[]) => import("./table.js").Column<Row>[]} createColumns
+ */
+/** @typedef {ReturnType<typeof readSelection>} Selection */
+/**
+ * @typedef {object} Page
+ * @property {any[]} rows
+ * @property {number} totalCount
+ * @property {boolean} [hasMore] whether there are uncounted rows beyond `totalCount`
+ * @property {any[]} [topRules]
+ */
+
+const TOP_RULE_COUNT = 2000;
+/** The server refuses a page of rules beyond this offset. */
+const MAX_RULE_OFFSET = 5_000_000 - 2 * PAGE_SIZE;
+
+let topRuleCache = { key: "", rows: /** @type {unknown[]} */ ([]) };
+
+/** Reads which rows the controls select, in which order. @param {View<any>} view */
+export function readSelection(view) {
+  const sorting = readSorting(view.createColumns({ basketCount: 0 }, []), view.defaultSort);
+  return {
+    view,
+    sorting,
+    parameters: { ...readResultFilters(), ...view.readParameters?.(), ...sorting },
+  };
+}
+
+/** @param {Answer} answer @param {View<any>} view */
+export function getResultPath(answer, view) {
+  return `/v1/results/${answer.resultId}${view.pathSuffix ?? ""}`;
+}
+
+/**
+ * @param {Answer} answer @param {Selection} selection @param {number} offset @param {AbortSignal} signal
+ * @returns {Promise<Page>}
+ */
+export function fetchPage(answer, { view, parameters }, offset, signal, limit = PAGE_SIZE) {
+  const body = { ...parameters, names: true, offset, limit };
+  return fetchRows(getResultPath(answer, view), { signal, body, ownerUrl: answer.ownerUrl });
+}
+
+/**
+ * The server does not count rules, so their number is known only once a request reaches the last.
+ * @param {Answer} answer @param {Selection} selection @param {number} offset @param {AbortSignal} signal
+ * @returns {Promise<Page>}
+ */
+export async function fetchRulePage(answer, selection, offset, signal) {
+  /** @type {(start: number, limit: number) => Promise<unknown[]>} */
+  const fetchRules = async (start, limit) =>
+    (await fetchPage(answer, selection, start, signal, limit)).rows;
+  const key = JSON.stringify([
+    answer.resultId,
+    selection.parameters,
+    directory.catalog.catalogVersion,
+  ]);
+  if (topRuleCache.key !== key)
+    topRuleCache = { key, rows: await fetchRules(0, TOP_RULE_COUNT + 1) };
+  const topRules = topRuleCache.rows.slice(0, TOP_RULE_COUNT);
+  const hasMore = topRuleCache.rows.length > TOP_RULE_COUNT;
+  if (offset < TOP_RULE_COUNT || !hasMore) {
+    return {
+      topRules,
+      rows: topRules.slice(offset, offset + PAGE_SIZE),
+      totalCount: topRules.length,
+      hasMore,
+    };
+  }
+  const start = Math.min(offset, MAX_RULE_OFFSET);
+  const rules = await fetchRules(start, PAGE_SIZE + 1);
+  const rows = rules.slice(0, PAGE_SIZE);
+  if (rows.length > 0)
+    return { topRules, rows, totalCount: start + rows.length, hasMore: rules.length > PAGE_SIZE };
+  let [minCount, maxCount] = [TOP_RULE_COUNT + 1, start];
+  while (minCount < maxCount) {
+    const index = Math.floor((minCount + maxCount) / 2);
+    if ((await fetchRules(index, 1)).length > 0) minCount = index + 1;
+    else maxCount = index;
+  }
+  return { topRules, rows, totalCount: minCount };
+}

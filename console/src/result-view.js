@@ -1,0 +1,80 @@
+/** Displays one page of the current answer. */
+import { isSettled } from "./answers.js";
+import { COMPARISON_VIEW } from "./comparison.js";
+import { getElement } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { readBasketInterval } from "./interval.js";
+import { selectItemset } from "./itemset-sites.js";
+import { ITEMSETS_VIEW } from "./itemsets.js";
+import {
+  countPages,
+  getPageNumber,
+  getPageOffset,
+  renderPageControls,
+  replacePageNumber,
+} from "./pagination.js";
+import { FILTER_LABELS } from "./question.js";
+import { fetchPage, fetchRulePage, readSelection } from "./result-rows.js";
+import { renderRulePlot } from "./rule-plot.js";
+import { RULES_VIEW } from "./rules.js";
+import { getDefaults, getValue, setFields } from "./state.js";
+import { renderTable } from "./table.js";
+
+/** @import { Answer } from "./answers.js" */
+
+/** @param {Answer} [answer] @returns {import("./result-rows.js").View<any>} */
+export function selectView(answer) {
+  if (getValue("saved") ? answer?.base : getValue("compare")) return COMPARISON_VIEW;
+  return getValue("view") === "rules" ? RULES_VIEW : ITEMSETS_VIEW;
+}
+
+export function clearResult(message = "") {
+  getElement("result-table").textContent = message;
+  renderPageControls();
+  renderRulePlot([], () => {});
+}
+
+/** @param {Answer} answer */
+function describeEmptyResult(answer) {
+  if (!isSettled(answer)) return "Counting…";
+  if (readBasketInterval(answer).upper === 0)
+    return "There are no baskets at these sites and dates.";
+  if (answer.itemsetCount > 0) return `No ${selectView(answer).noun} matches the filters.`;
+  const filtered = Object.entries(getDefaults(Object.keys(FILTER_LABELS))).some(
+    ([name, value]) => getValue(name) !== value,
+  );
+  const subject = filtered ? "No itemset that matches the filters" : "No itemset";
+  const verb = answer.status === "exact" ? "is" : "is known to be";
+  return `${subject} ${verb} in at least ${formatCount(answer.minCount)} of ${formatQuantity(answer.basketCount, "basket")}.`;
+}
+
+/** @param {Answer} answer @param {AbortSignal} signal @returns {Promise<number>} the displayed page number */
+export async function renderResult(answer, signal) {
+  const view = selectView(answer);
+  const selection = readSelection(view);
+  const pageNumber = getPageNumber();
+  const page = await (view === RULES_VIEW ? fetchRulePage : fetchPage)(
+    answer,
+    selection,
+    getPageOffset(),
+    signal,
+  );
+  signal.throwIfAborted();
+  if (pageNumber > countPages(page.totalCount) && isSettled(answer)) {
+    replacePageNumber(countPages(page.totalCount));
+    return renderResult(answer, signal);
+  }
+  if (page.rows.length === 0) {
+    clearResult(describeEmptyResult(answer));
+    return pageNumber;
+  }
+  const onSelect = (/** @type {unknown} */ row) => selectItemset(view.getItems(row));
+  renderTable(getElement("result-table"), view.createColumns(answer, page.rows), page.rows, {
+    sorting: selection.sorting,
+    onSort: setFields,
+    onSelect,
+  });
+  renderPageControls(view.noun, page.totalCount, page.hasMore);
+  renderRulePlot(page.topRules ?? [], onSelect);
+  return pageNumber;
+}

@@ -1,0 +1,87 @@
+/** Tables with sortable columns and selectable rows. */
+import { createButton, createElement } from "./dom.js";
+
+/** @typedef {{sort: string, order: string}} Sorting */
+/**
+ * @template Row
+ * @typedef {object} Column
+ * @property {string} title
+ * @property {(row: Row) => import("./dom.js").Content} render
+ * @property {boolean} [numeric]
+ * @property {string} [sort] the column's sort key
+ * @property {string} [description]
+ */
+/**
+ * @template Row
+ * @typedef {{sorting?: Sorting, onSort?: (sorting: Sorting) => void, onSelect?: (row: Row) => void}} TableOptions
+ */
+
+/** @template Row @param {Column<Row>} column @param {TableOptions<Row>} options */
+function createHeader({ title, numeric, sort, description = "" }, { sorting, onSort }) {
+  const cell = createElement("th", { class: numeric ? "number" : "", title: description }, title);
+  if (!sort || !sorting || !onSort) return cell;
+  const sorted = sorting.sort === sort;
+  if (sorted) cell.ariaSort = `${sorting.order}ending`;
+  const order = (sorted ? sorting.order === "asc" : numeric) ? "desc" : "asc";
+  cell.replaceChildren(createButton({}, title, () => onSort({ sort, order })));
+  return cell;
+}
+
+/**
+ * The rows are one Tab stop, within which the arrow keys move.
+ * @param {HTMLElement[]} elements @param {(index: number) => void} onSelect
+ */
+function enableSelection(elements, onSelect) {
+  elements.forEach((element, index) => {
+    element.tabIndex = index === 0 ? 0 : -1;
+    element.addEventListener("click", () => onSelect(index));
+    element.addEventListener("focus", () => {
+      for (const other of elements) other.tabIndex = other === element ? 0 : -1;
+    });
+    element.addEventListener("keydown", (event) => {
+      /** @type {Record<string, number>} */
+      const targets = {
+        ArrowUp: index - 1,
+        ArrowDown: index + 1,
+        Home: 0,
+        End: elements.length - 1,
+      };
+      if (event.key in targets) elements[targets[event.key]]?.focus();
+      else if (event.key === "Enter" || event.key === " ") onSelect(index);
+      else return;
+      event.preventDefault();
+    });
+  });
+}
+
+/**
+ * Replaces the content of `container`, and keeps the position of the keyboard focus in it.
+ * @template Row
+ * @param {HTMLElement} container
+ * @param {Column<Row>[]} columns
+ * @param {Row[]} rows
+ * @param {TableOptions<Row>} options
+ */
+export function renderTable(container, columns, rows, options = {}) {
+  const { onSelect } = options;
+  const rowElements = rows.map((row) => {
+    const cells = columns.map(({ numeric, render }) =>
+      createElement("td", numeric ? { class: "number" } : {}, render(row)),
+    );
+    return createElement("tr", {}, ...cells);
+  });
+  if (onSelect) enableSelection(rowElements, (index) => onSelect(rows[index]));
+  const headers = columns.map((column) => createHeader(column, options));
+  const listFocusable = () =>
+    /** @type {HTMLElement[]} */ ([...container.querySelectorAll("button, [tabindex]")]);
+  const focusIndex = listFocusable().findIndex((element) => element === document.activeElement);
+  container.replaceChildren(
+    createElement(
+      "table",
+      {},
+      createElement("thead", {}, createElement("tr", {}, ...headers)),
+      createElement("tbody", {}, ...rowElements),
+    ),
+  );
+  listFocusable()[focusIndex]?.focus({ preventScroll: true });
+}

@@ -1,0 +1,80 @@
+/** Gives each test of the importing file a new page, and operates it. */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, beforeEach } from "node:test";
+import { chromium } from "playwright-core";
+import { findLeader, loadData, readToken, retryOperation, TIMEOUT_MS } from "./cluster.js";
+
+await loadData();
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+/** @type {import("playwright-core").Page} */
+export let page;
+/** @type {Error[]} */
+let pageErrors = [];
+
+beforeEach(async () => {
+  // The cluster has its own certificate authority.
+  page = await browser.newPage({ ignoreHTTPSErrors: true });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  pageErrors = [];
+  page.on("pageerror", (error) => pageErrors.push(error));
+  page.on("dialog", (dialog) => dialog.accept());
+});
+afterEach(async () => {
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.close();
+  assert.deepEqual(pageErrors, []);
+});
+after(() => browser.close());
+
+/** @param {string} label */
+export function getField(label) {
+  return page.getByLabel(label, { exact: true });
+}
+
+/** Replaces the text of a field, and presses Enter. @param {string} label @param {string} text */
+export async function enterText(label, text) {
+  await getField(label).fill(text);
+  await getField(label).press("Enter");
+}
+
+/** @param {string} name */
+export function clickButton(name, selector = "body") {
+  return page.locator(selector).getByRole("button", { name, exact: true }).click();
+}
+
+/** @param {string} name of a select @param {string} value */
+export function selectOption(name, value) {
+  return page.locator(`select[name="${name}"]`).selectOption(value);
+}
+
+/** Opens the console and signs in. @param {string} query */
+export async function openConsole(query, role = "analyst") {
+  await page.goto(`${(await findLeader()).url}/?${query.replaceAll("%", "%25")}`);
+  await enterText("Analyst token", readToken(role));
+  await page.locator("#controls:not([inert])").waitFor();
+}
+
+/** Waits for the visible text, in which each run of white space is one space. @param {string} selector @param {string | RegExp} expected */
+export function waitForText(selector, expected) {
+  return retryOperation(async () => {
+    const texts = await page.locator(selector).filter({ visible: true }).allInnerTexts();
+    const actual = texts.join(" ").replace(/\s+/g, " ").trim();
+    const matches =
+      typeof expected === "string" ? actual.includes(expected) : expected.test(actual);
+    if (matches) return;
+    const notices = await page.locator(".notice:visible").allInnerTexts();
+    assert.fail(
+      `${selector} has "${actual.slice(0, 500)}", expected "${expected}"; notices: ${notices}`,
+    );
+  });
+}
+
+/** Exports the current view, and returns the file. @param {string} buttonName */
+export async function downloadFile(buttonName) {
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(buttonName)]);
+  const lines = readFileSync(await download.path(), "utf8")
+    .trimEnd()
+    .split(/\r?\n/);
+  return { name: download.suggestedFilename(), lines };
+}

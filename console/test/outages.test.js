@@ -1,0 +1,195 @@
+/** Faults of sites, the network and the leader. */
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { test } from "node:test";
+import {
+  clickButton,
+  downloadFile,
+  enterText,
+  getField,
+  openConsole,
+  page,
+  waitForText,
+} from "./browser.js";
+import {
+  callLeader,
+  findLeader,
+  insertBaskets,
+  pauseProcesses,
+  QUERY_URLS,
+  readToken,
+  retryOperation,
+  signalProcesses,
+} from "./cluster.js";
+
+/** Opens page 1 of 261 itemsets, and then refuses their result as the server does after 60 s. */
+async function openExpiredResult() {
+  let resultUrl = "";
+  page.on(
+    "request",
+    (request) => request.url().includes("/v1/results/") && (resultUrl = request.url()),
+  );
+  await openConsole("threshold=5%&allowLag=none");
+  await waitForText("#answer-status", "Exact");
+  await waitForText("#result-table[aria-busy=false]", "jam");
+  const json = { error: { code: "RESULT_EXPIRED", message: "expired" } };
+  await page.route(resultUrl, (route) => route.fulfill({ status: 410, json }));
+}
+
+/** Runs `injectFault` when the page sends its first request for a file. @param {() => void} injectFault */
+async function interruptExport(injectFault) {
+  let injected = false;
+  await page.route("**/v1/results/*", (route) => {
+    if (route.request().postDataJSON()?.format && !injected) {
+      injected = true;
+      injectFault();
+    }
+    return route.continue();
+  });
+}
+
+test("counts a site with an idle spare as healthy, and names an offline node", async (context) => {
+  await retryOperation(async () => {
+    const status = JSON.stringify(await callLeader("GET", "/v1/status"));
+    assert.match(status, /"node":"north-spare[^}]*"serving":false[^}]*"problem":""/);
+  });
+  await openConsole("threshold=10%");
+  await waitForText("#health-summary", "2 healthy");
+
+  const resumeSpare = pauseProcesses(context, "north-spare");
+  await waitForText("#health-details", "north Answers queries. Offline: north-spare");
+  resumeSpare();
+  await waitForText("#health-summary", "2 healthy");
+});
+
+test("shows intervals while a site is absent, and becomes exact when it returns", async (context) => {
+  await openConsole("threshold=10%");
+  await waitForText("#answer-status", "Exact");
+  const resumeSite = pauseProcesses(context, "south");
+  await waitForText("#health-details", "south Cannot be reached");
+  // The absent site has never counted this level.
+  await page.goto(`${page.url()}&level=category&itemset=Spreads`);
+
+  await waitForText("#answer-warning", /1 site could not be reached: south\..*updates by itself/);
+  await waitForText("#result-table", "Spreads 1 30 – 80 30% – 80%");
+  await waitForText("#itemset-sites", /Baskets 30 – 80.*reached: south.*south 0 – 50 50 0% – 100%/);
+  const { name, lines } = await downloadFile("CSV");
+  assert.equal(name, "itemsets-category-approximate.csv");
+  assert.match(lines.join("\n"), /lowerBound,upperBound[^]*Spreads""]",30,80/);
+  await getField("First day").fill("2024-03-01");
+  await waitForText("#answer-facts", /Baskets (0|50) – 100/);
+  await waitForText("#result-table", "Spreads 1 30 – 80 30% – 100%");
+  await waitForText("#itemset-facts", "Baskets 30 – 80 Support 0% – 100%");
+  await page.goBack();
+  await getField("Rules").check();
+  await waitForText("#result-table", /Drinks ?Spreads 30% – 80% 37.5% – 100%/);
+
+  resumeSite();
+  await waitForText("#answer-status", "Exact");
+  await waitForText("#result-table", /Drinks ?Spreads 40% 100% 1.33/);
+  await waitForText("#itemset-facts", "Baskets 75 Support 75%");
+  assert.equal(await page.locator("#answer .notice:visible").count(), 0);
+});
+
+test("compares with intervals while a site is absent, beyond the server's timeout", async (context) => {
+  await page.route("**/v1/comparisons", (route) => {
+    const body = route.request().postDataJSON();
+    return route.continue(
+      body.allowLag === "unreachable" ? {} : { postData: { ...body, timeoutMs: 2000 } },
+    );
+  });
+  await openConsole("threshold=30%&sites=north&compare=true&base.sites=south");
+  await waitForText("#answer-status", "Exact");
+  const resumeSite = pauseProcesses(context, "south");
+  await waitForText("#health-details", "south Cannot be reached");
+  await clickButton("Run query");
+  await waitForText("#answer", /^Approximate.*could not be reached: south/);
+  await waitForText("#result-table", /Bananas 4011 1 0 – \d+ 20 0% – \d+% 40% \S+ – ∞/);
+  await page.waitForRequest("**/v1/comparisons");
+
+  resumeSite();
+  await waitForText("#result-table", "Bananas 4011 1 0 – 4 20 0% – 8% 40% 5.00 – ∞ +32% – +40%");
+  await waitForText("#answer", /^Exact.* s Small counts are hidden from analysts/);
+});
+
+test("names the sites that a comparison awaits, and compares the others", async (context) => {
+  pauseProcesses(context, "south");
+  await openConsole("threshold=10%&level=department&toDate=2024-03-10&compare=true");
+  await waitForText("#awaited-sites", "Waiting for 1 site that cannot be reached: south.");
+
+  await clickButton("Use only the other sites");
+
+  await waitForText("#answer", /^Exact Scope north.*Baseline north.*Baskets 50 vs 50.* s$/);
+});
+
+test("pages and exports an expired result when the network returns", async () => {
+  await openExpiredResult();
+  await page.context().setOffline(true);
+  await waitForText("#connection-warning", "No connection to the cluster");
+  await waitForText("#health-summary", "Unknown");
+  await clickButton("Next");
+  const file = downloadFile("NDJSON");
+  await waitForText("#export", "Preparing");
+
+  await page.context().setOffline(false);
+
+  assert.equal((await file).lines.length, 261);
+  await waitForText("#page-summary", "51–100 of 261");
+  await page.locator("#connection-warning").waitFor({ state: "hidden" });
+  assert.deepEqual(await page.locator(".notice:visible").allInnerTexts(), []);
+});
+
+test("returns to page 1 with a notice if an expired result's cut is no longer current", async () => {
+  await openExpiredResult();
+  await insertBaskets("north", "2024-03-04", [], randomUUID());
+
+  await clickButton("Next");
+
+  await waitForText(
+    "#result-warning",
+    "updated with newer data, so the table starts again at page 1",
+  );
+  await waitForText("#page-summary", /^1–50 of 261/);
+});
+
+test("continues a waiting query at the new leader after the old one is paused", async (context) => {
+  const resumeSite = pauseProcesses(context, "south");
+  await openConsole("threshold=10%&allowLag=none");
+  await waitForText("#answer-warning", "could not be reached: south");
+  const leader = await findLeader();
+  const url = page.url();
+
+  pauseProcesses(context, leader.id);
+  await waitForText("#leader", new RegExp(`Connected to (?!${leader.id})`));
+  await waitForText("#health-details", "south Cannot be reached");
+  resumeSite();
+
+  await waitForText("#answer-status", "Exact");
+  await waitForText("#result-table", "jam 1 75 75%");
+  assert.equal(page.url(), url);
+});
+
+test("works from a follower's URL without leaving it", async () => {
+  const leader = await findLeader();
+  const url = `${QUERY_URLS.find((other) => other !== leader.url)}/?threshold=10%25`;
+  await page.goto(url);
+  await enterText("Analyst token", readToken("analyst"));
+  await waitForText("#page-summary", "of 6 itemsets");
+  assert.equal(page.url(), url);
+});
+
+// After this test the cluster tolerates no other fault of a coordinator.
+test("completes an export at the new leader after the old one is killed", async () => {
+  await openConsole("threshold=5%");
+  await waitForText("#answer-status", "Exact");
+  const leader = await findLeader();
+  await interruptExport(() => signalProcesses(leader.id, "SIGKILL"));
+
+  const { lines } = await downloadFile("NDJSON");
+
+  assert.equal(lines.length, 261);
+  await waitForText("#leader", new RegExp(`Connected to (?!${leader.id})`));
+  await clickButton("Next");
+  await waitForText("#page-summary", "51–100 of 261");
+  assert.deepEqual(await page.locator(".error:visible").allInnerTexts(), []);
+});
