@@ -133,7 +133,10 @@ final class ResourceLimit {
       awaitGrant(waiter);
     }
 
-    private void awaitGrant(Waiter waiter) {
+    /** Adds {@code increment} if that needs no waiting and at most half of the capacity is then used. */
+boolean tryGrowOptionally(long increment) { synchronized (ResourceLimit.this) { return used + increment <= capacity / 2 && tryResize(amount + increment); } }
+
+private void awaitGrant(Waiter waiter) {
       long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
       try {
         do {

@@ -4,7 +4,7 @@ import io.bordermine.coordinator.results.FutureCache;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultView;
-import io.bordermine.coordinator.results.ZstdNdjsonWriter;
+import io.bordermine.coordinator.results.SharedNdjsonWriter;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
@@ -45,7 +45,7 @@ final class ResultWorkspace {
   private final ResourceLimit tableMemory;
   private final ResourceLimit ruleMemory;
   private final FutureCache<Result, FrequentItemsets> tables;
-  private final ZstdNdjsonWriter zstdWriter;
+  private final SharedNdjsonWriter ndjsonWriter;
   private final FairScheduler blockScheduler;
   private final FairScheduler analysisScheduler;
 
@@ -61,7 +61,7 @@ final class ResultWorkspace {
                     itemsets.getTable().getRowCount(),
                     itemsets.getTable().bounds() == null,
                     BYTES_PER_ANALYZED_ROW));
-    zstdWriter = new ZstdNdjsonWriter(memoryBytes / 24);
+    ndjsonWriter = new SharedNdjsonWriter(memoryBytes / 24);
     int coreCount = Runtime.getRuntime().availableProcessors();
     Executor threads =
         Executors.newCachedThreadPool(Thread.ofPlatform().name("result-", 0).daemon().factory());
@@ -76,7 +76,7 @@ final class ResultWorkspace {
   }
 
   void evictUnused() {
-    zstdWriter.evictUnused(FRAME_IDLE_TIMEOUT);
+    ndjsonWriter.evictUnused(FRAME_IDLE_TIMEOUT);
     tables.evictUnused(TABLE_IDLE_TIMEOUT);
   }
 
@@ -113,9 +113,10 @@ final class ResultWorkspace {
       return blockScheduler.getExecutor(connection.getClientId());
     }
 
-    void writeZstdNdjson(ResultRows rows, OutputStream output) throws IOException {
-      zstdWriter.writeRows(rows, getExecutor(), output);
-    }
+    /** Returns whether there is memory to encode uncompressed blocks ahead of the client. */
+boolean tryReserveText(ResultRows rows) { return tableBytes.tryGrowOptionally(SharedNdjsonWriter.estimateTextBytes(rows)); }
+
+void writeNdjson(ResultRows rows, boolean zstd, OutputStream output) throws IOException { ndjsonWriter.writeRows(rows, zstd, getExecutor(), output); }
 
     /** Without filters, an appendable format is read block by block and needs no reservation. */
     Page readPage(Result result, PageRequest request) {

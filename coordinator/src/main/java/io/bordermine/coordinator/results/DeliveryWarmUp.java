@@ -43,7 +43,7 @@ public final class DeliveryWarmUp {
   private static void deliverResults() {
     SplittableRandom random = new SplittableRandom(1);
     Plan plan = createPlan(random);
-    var writer = new ZstdNdjsonWriter(0);
+    var writer = new SharedNdjsonWriter(0);
     for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
       long[] counts = random.longs(plan.size(), 1, 1 << 20).toArray();
       boolean exact = repeat % 2 == 0;
@@ -55,7 +55,7 @@ public final class DeliveryWarmUp {
       try {
         List<RowBlock> blocks = sorted.selectRows(snapshot, 1 << 16, Runnable::run);
         writer.writeRows(
-            new ResultRows(sorted.getItemNames(), blocks, exact, Widening.NONE, new Disclosure(2)),
+            new ResultRows(sorted.getItemNames(), blocks, exact, Widening.NONE, new Disclosure(2)), true,
             Runnable::run,
             OutputStream.nullOutputStream());
       } catch (IOException e) {

@@ -10,7 +10,7 @@ import java.util.function.IntUnaryOperator;
 /** The rows from {@code fromRow} to before {@code toRow} of one stored block. */
 record RowBlock(BlockStorage storage, int blockIndex, int fromRow, int toRow) {
   /** Compresses almost as well as a whole result, and its text fits in the L2 cache. */
-  private static final int MAX_ROW_COUNT = 4096;
+  static final int MAX_ROW_COUNT = 4096;
 
   /** Builds the rows from {@code fromRow} to before {@code toRow}. Any thread may call it. */
   interface RowSource {

@@ -20,28 +20,35 @@ import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 
 /**
- * Writes rows as NDJSON with one Zstandard frame for each block. Downloads at one cut share the
- * frames, whatever their thresholds.
+ * Writes rows as NDJSON, encoding their blocks in parallel. Downloads at one cut share the encoded blocks, whatever their thresholds.
  */
-public final class ZstdNdjsonWriter {
+public final class SharedNdjsonWriter {
   private static final int ZSTD_LEVEL = 1;
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  private final FutureCache<ResultRows, byte[]> frames;
+  private static final int ESTIMATED_TEXT_BYTES_PER_ROW = 128;
+
+private record Key(ResultRows block, boolean zstd) {}
+
+private final FutureCache<Key, byte[]> frames;
 
   /** As many as the executors have run tasks at once. */
   private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
 
-  public ZstdNdjsonWriter(long cacheBytes) {
+  public SharedNdjsonWriter(long cacheBytes) {
     frames = new FutureCache<>(cacheBytes, frame -> (long) frame.length + ENTRY_OVERHEAD_BYTES);
   }
 
-  public void writeRows(ResultRows rows, Executor executor, OutputStream output)
+  /** Estimates the heap that an uncompressed download holds while its client does not read. */
+public static long estimateTextBytes(ResultRows rows) { return ESTIMATED_TEXT_BYTES_PER_ROW * Math.min(rows.getRowCount(), (long) Pipeline.WINDOW_SIZE * RowBlock.MAX_ROW_COUNT); }
+
+/** With {@code zstd}, each block is one Zstandard frame. */
+public void writeRows(ResultRows rows, boolean zstd, Executor executor, OutputStream output)
       throws IOException {
     IntFunction<CompletableFuture<byte[]>> starter =
         index -> {
           ResultRows block = rows.withBlocks(List.of(rows.blocks().get(index)));
-          return frames.getValue(block, () -> encodeFrame(block.iterator().next()), executor);
+          return frames.getValue(new Key(block, zstd), () -> encodeFrame(block.iterator().next(), zstd), executor);
         };
     for (byte[] frame : Pipeline.runInOrder(rows.blocks().size(), starter)) {
       output.write(frame);
@@ -52,12 +59,12 @@ public final class ZstdNdjsonWriter {
     frames.evictUnused(idleTimeout);
   }
 
-  private byte[] encodeFrame(ItemsetTable table) {
+  private byte[] encodeFrame(ItemsetTable table, boolean zstd) {
     Compressor compressor = Objects.requireNonNullElseGet(idleCompressors.poll(), Compressor::new);
     try {
       // NDJSON has no support column, so the basket count is not used.
       OutputFormat.NDJSON.write(ResultColumns.ofItemsets(table, 0, null), compressor);
-      return compressor.compressContent();
+      return zstd ? compressor.compressContent() : compressor.toByteArray();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
