@@ -179,10 +179,12 @@ public final class DeliveryLoad {
   private static String formatQuantiles(List<Sample> samples, ToLongFunction<Sample> nanos) {
     long[] millis =
         samples.stream().mapToLong(nanos).map(TimeUnit.NANOSECONDS::toMillis).sorted().toArray();
-    return millis.length == 0 ? "none" : "p50 %d, p99 %d, max %d ms"
-        .formatted(
-            millis[millis.length / 2],
-            millis[(int) (0.99 * millis.length)],
-            millis[millis.length - 1]);
+    return millis.length == 0
+        ? "none"
+        : "p50 %d, p99 %d, max %d ms"
+            .formatted(
+                millis[millis.length / 2],
+                millis[(int) (0.99 * millis.length)],
+                millis[millis.length - 1]);
   }
 }

@@ -133,10 +133,17 @@ final class ResourceLimit {
       awaitGrant(waiter);
     }
 
-    /** Adds {@code increment} if that needs no waiting and at most half of the capacity is then used. */
-boolean tryGrowOptionally(long increment) { synchronized (ResourceLimit.this) { return used + increment <= capacity / 2 && tryResize(amount + increment); } }
+    /**
+     * Adds {@code increment} if that needs no waiting and at most half of the capacity is then
+     * used.
+     */
+    boolean tryGrowOptionally(long increment) {
+      synchronized (ResourceLimit.this) {
+        return used + increment <= capacity / 2 && tryResize(amount + increment);
+      }
+    }
 
-private void awaitGrant(Waiter waiter) {
+    private void awaitGrant(Waiter waiter) {
       long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
       try {
         do {

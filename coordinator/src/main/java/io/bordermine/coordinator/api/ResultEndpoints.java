@@ -70,10 +70,17 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       context.header("X-Total-Count", Integer.toString(page.matchCount()));
       context.res().addHeader(Header.VARY, Header.ACCEPT_ENCODING);
       OutputStream output = openResponse(context, request.format());
-      boolean zstd = ACCEPTS_ZSTD.matcher(String.valueOf(context.header(Header.ACCEPT_ENCODING))).find();if (page.blocks() instanceof ResultRows rows
+      boolean zstd =
+          ACCEPTS_ZSTD.matcher(String.valueOf(context.header(Header.ACCEPT_ENCODING))).find();
+      if (page.blocks() instanceof ResultRows rows
           && request.format() == OutputFormat.NDJSON
           && !request.includeNames()
-          && metadata == null && (zstd || session.tryReserveText(rows))) { if (zstd) { context.header(Header.CONTENT_ENCODING, "zstd"); } session.writeNdjson(rows, zstd, output);
+          && metadata == null
+          && (zstd || session.tryReserveText(rows))) {
+        if (zstd) {
+          context.header(Header.CONTENT_ENCODING, "zstd");
+        }
+        session.writeNdjson(rows, zstd, output);
       } else {
         Iterator<ResultColumns> blocks = request.toColumns(page, result.basketCount()).iterator();
         request.format().write(blocks.next(), metadata, output);

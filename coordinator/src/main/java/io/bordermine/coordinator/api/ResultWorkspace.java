@@ -114,9 +114,13 @@ final class ResultWorkspace {
     }
 
     /** Returns whether there is memory to encode uncompressed blocks ahead of the client. */
-boolean tryReserveText(ResultRows rows) { return tableBytes.tryGrowOptionally(SharedNdjsonWriter.estimateTextBytes(rows)); }
+    boolean tryReserveText(ResultRows rows) {
+      return tableBytes.tryGrowOptionally(SharedNdjsonWriter.estimateTextBytes(rows));
+    }
 
-void writeNdjson(ResultRows rows, boolean zstd, OutputStream output) throws IOException { ndjsonWriter.writeRows(rows, zstd, getExecutor(), output); }
+    void writeNdjson(ResultRows rows, boolean zstd, OutputStream output) throws IOException {
+      ndjsonWriter.writeRows(rows, zstd, getExecutor(), output);
+    }
 
     /** Without filters, an appendable format is read block by block and needs no reservation. */
     Page readPage(Result result, PageRequest request) {

@@ -55,7 +55,8 @@ public final class DeliveryWarmUp {
       try {
         List<RowBlock> blocks = sorted.selectRows(snapshot, 1 << 16, Runnable::run);
         writer.writeRows(
-            new ResultRows(sorted.getItemNames(), blocks, exact, Widening.NONE, new Disclosure(2)), true,
+            new ResultRows(sorted.getItemNames(), blocks, exact, Widening.NONE, new Disclosure(2)),
+            true,
             Runnable::run,
             OutputStream.nullOutputStream());
       } catch (IOException e) {

@@ -8,8 +8,7 @@ import java.util.function.IntFunction;
 
 /** Computes values on other threads, a bounded number ahead of their consumer. */
 final class Pipeline {
-  static final int WINDOW_SIZE =
-      Math.min(32, 2 * Runtime.getRuntime().availableProcessors());
+  static final int WINDOW_SIZE = Math.min(32, 2 * Runtime.getRuntime().availableProcessors());
 
   private Pipeline() {}
 

@@ -20,7 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 
 /**
- * Writes rows as NDJSON, encoding their blocks in parallel. Downloads at one cut share the encoded blocks, whatever their thresholds.
+ * Writes rows as NDJSON, encoding their blocks in parallel. Downloads at one cut share the encoded
+ * blocks, whatever their thresholds.
  */
 public final class SharedNdjsonWriter {
   private static final int ZSTD_LEVEL = 1;
@@ -28,9 +29,9 @@ public final class SharedNdjsonWriter {
 
   private static final int ESTIMATED_TEXT_BYTES_PER_ROW = 128;
 
-private record Key(ResultRows block, boolean zstd) {}
+  private record Key(ResultRows block, boolean zstd) {}
 
-private final FutureCache<Key, byte[]> frames;
+  private final FutureCache<Key, byte[]> frames;
 
   /** As many as the executors have run tasks at once. */
   private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
@@ -40,15 +41,19 @@ private final FutureCache<Key, byte[]> frames;
   }
 
   /** Estimates the heap that an uncompressed download holds while its client does not read. */
-public static long estimateTextBytes(ResultRows rows) { return ESTIMATED_TEXT_BYTES_PER_ROW * Math.min(rows.getRowCount(), (long) Pipeline.WINDOW_SIZE * RowBlock.MAX_ROW_COUNT); }
+  public static long estimateTextBytes(ResultRows rows) {
+    return ESTIMATED_TEXT_BYTES_PER_ROW
+        * Math.min(rows.getRowCount(), (long) Pipeline.WINDOW_SIZE * RowBlock.MAX_ROW_COUNT);
+  }
 
-/** With {@code zstd}, each block is one Zstandard frame. */
-public void writeRows(ResultRows rows, boolean zstd, Executor executor, OutputStream output)
+  /** With {@code zstd}, each block is one Zstandard frame. */
+  public void writeRows(ResultRows rows, boolean zstd, Executor executor, OutputStream output)
       throws IOException {
     IntFunction<CompletableFuture<byte[]>> starter =
         index -> {
           ResultRows block = rows.withBlocks(List.of(rows.blocks().get(index)));
-          return frames.getValue(new Key(block, zstd), () -> encodeFrame(block.iterator().next(), zstd), executor);
+          return frames.getValue(
+              new Key(block, zstd), () -> encodeFrame(block.iterator().next(), zstd), executor);
         };
     for (byte[] frame : Pipeline.runInOrder(rows.blocks().size(), starter)) {
       output.write(frame);

@@ -96,7 +96,8 @@ class SharedResultTest {
         format.write(ResultColumns.ofItemsets(page, BASKET_COUNT, null), expected);
         var response =
             api.openDownload(
-                "%s?offset=%d&limit=%d&format=%s".formatted(result, offset, limit, format), step % 2 == 0 ? "zstd" : "identity");
+                "%s?offset=%d&limit=%d&format=%s".formatted(result, offset, limit, format),
+                step % 2 == 0 ? "zstd" : "identity");
         try (InputStream body =
             response.headers().allValues("Content-Encoding").isEmpty()
                 ? response.body()

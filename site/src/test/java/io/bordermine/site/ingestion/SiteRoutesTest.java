@@ -109,6 +109,15 @@ class SiteRoutesTest {
   }
 
   @Test
+  void dateIsNeverIgnored() throws Exception {
+    assertReply(400, "percent-encoded", putText("a?date=%FF", "1\n"));
+    assertReply(400, "repeated", putText("a?date=2020-01-01&date=2020-01-02", "1\n"));
+    putBatch(
+        "a?date=2020-01-01", "1\n".getBytes(UTF_8), "Content-Type", "text/plain; charset=utf8mb4");
+    assertReply(200, "2020-01-01", sendRequest(primary, "GET", "/log"));
+  }
+
+  @Test
   void insertsExpiresAndListsOperations() throws Exception {
     assertReply(
         200,
