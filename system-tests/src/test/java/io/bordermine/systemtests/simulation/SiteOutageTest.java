@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
@@ -13,14 +14,23 @@ import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.AdvanceTask;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -180,20 +190,48 @@ class SiteOutageTest extends SimulatedClusterTest {
   @EnumSource
   void constructionInProgressSurvives(RoleChange change) {
     startClusterWithSpares("30x a b c d e f g h / 70x tea");
-    cluster.simulation.getNodes().stream()
-        .filter(node -> node.getHost().startsWith("site"))
-        .forEach(node -> node.setMaxWorkerDelay(Duration.ofSeconds(1)));
+    // The sites receive every step up to the one that passes 100 itemsets.
+    var blocking = new AtomicBoolean(true);
+    Set<Long> completedVersions = new HashSet<>();
+    Set<Long> laterVersions = new HashSet<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message -> {
+          long version = findRequestedVersion(message);
+          boolean isLate = cluster.sumCounter("bordermine.polled.itemsets") > 100;
+          if (version != 0) {
+            (isLate ? laterVersions : completedVersions).add(version);
+          }
+          return version != 0 && isLate && blocking.get();
+        });
     AnswerStream interrupted =
         client.sendQuery(
             cluster.getLeader().getEngine(), THRESHOLD, AllowLag.NONE, SimulatedCluster.TIMEOUT);
-    cluster.simulation.waitUntil(
-        () -> cluster.sumCounter("bordermine.polled.itemsets") > 100, SimulatedCluster.TIMEOUT);
-    assertFalse(interrupted.hasEnded());
+    runSeconds(2);
+    assertFalse(interrupted.hasEnded() || completedVersions.isEmpty());
     applyChange(change);
+    blocking.set(false);
     assertEquals(256, client.queryCounts("10%").size());
     assertEquals(1, countConstructions());
-    // At most the interrupted step is repeated, and the largest one has 70 itemsets.
-    assertTrue(cluster.sumCounter("bordermine.polled.itemsets") <= 256 + 70);
+    assertEquals(256, cluster.sumCounter("bordermine.polled.itemsets"));
+    assertTrue(
+        Collections.disjoint(completedVersions, laterVersions), "a completed step was repeated");
+  }
+
+  /** Returns the plan version to which {@code message} moves a site, or 0. */
+  private static long findRequestedVersion(SimulatedNetwork.Message message) {
+    if (!message.service().equals(Uplink.SERVICE) || !message.target().startsWith("site")) {
+      return 0;
+    }
+    try {
+      DownstreamMessage parsed = DownstreamMessage.parseFrom(message.payload());
+      AdvanceTask task =
+          (parsed.hasSharedTask() ? parsed.getSharedTask() : parsed.getRequest()).getAdvance();
+      return task.getPrepareOnly() ? 0 : task.getPlanVersion();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The last site stays empty, so that its retirement changes no count. */
