@@ -225,8 +225,11 @@ record SiteObservation(
         .allMatch(node -> reports.hasCurrentReport(node, CopyStatus::getIncomplete))) {
       return Optional.empty();
     }
+    // No copy serves, so a report that a spare follows one is outdated, and may predate its wipe.
     return record.getSparesList().stream()
-        .filter(node -> reports.hasCurrentReport(node, report -> !report.getIncomplete()))
+        .filter(node ->
+            reports.hasCurrentReport(
+                node, report -> !report.getIncomplete() && report.getFollowedNode().isEmpty()))
         .findFirst()
         .flatMap(node ->
             createReassignment(

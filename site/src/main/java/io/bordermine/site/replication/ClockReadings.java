@@ -35,6 +35,19 @@ public final class ClockReadings {
     return offset == null ? OptionalLong.empty() : OptionalLong.of(offset + getMonotonicMillis());
   }
 
+  /**
+   * Returns the median of this node's, the replica's and the coordinator's clocks. This node's
+   * stands in for an unknown one.
+   */
+  public long computeMedianMillis() {
+    long own = loop.currentTimeMillis();
+    long replica = estimateTime(Source.REPLICA).orElse(own);
+    return Math.clamp(
+        estimateTime(Source.COORDINATOR).orElse(own),
+        Math.min(own, replica),
+        Math.max(own, replica));
+  }
+
   public long getMonotonicMillis() {
     return loop.nanoTime() / 1_000_000;
   }

@@ -43,7 +43,8 @@ final class WriteGroup {
     this.copy = copy;
     this.receipts = receipts;
     tail = copy.getIndex().getTail();
-    timeMillis = copy.runtime().loop().currentTimeMillis();
+    // A node without a stored clock reading trusts the time of the last record.
+    timeMillis = copy.clocks().computeMedianMillis();
   }
 
   boolean isEmpty() {

@@ -144,8 +144,7 @@ final class ClockMonitor {
       // An early date would expire the batch as soon as the clocks are corrected.
       return millis < getTrustedMillis() - MAX_JUMP_MILLIS ? getTrustedMillis() : millis;
     }
-    long median =
-        Math.clamp(coordinator.getAsLong(), Math.min(own, replica), Math.max(own, replica));
+    long median = clocks.computeMedianMillis();
     return agreesWith(Source.COORDINATOR, median)
         ? median
         : selectNearerToTrusted(median, coordinator.getAsLong());

@@ -133,6 +133,16 @@ class AutomaticWindowTest {
   }
 
   @Test
+  void recordOfAWrongClockMisdatesNoBatchAfterTheStoredReadingIsLost() {
+    setClocks(87_600, 0);
+    assertDatedToday("wrong-clock");
+    site.primary.machine.setClockSkew(Duration.ZERO);
+    site.primary.restartWith(SimulatedDisk::wipe);
+    site.runSeconds(10);
+    assertDatedToday("no-coordinator");
+  }
+
+  @Test
   void copiesThatBothStartWithAResetClockMisdateNoBatch() {
     setClocks(0, 0);
     restartSiteAfterHours(-87_600);

@@ -351,6 +351,26 @@ class MembershipSimulationTest {
   }
 
   @Test
+  void lastReportOfAWipedSpareDoesNotDisplaceARestoredLog() {
+    client.insertBatch(0, "tea");
+    SimulatedDisk.Snapshot backup = firstReplica.machine.getDisk().takeSnapshot();
+    client.insertBatch(0, "jam");
+    replaceNode(firstPrimary);
+    waitForEpoch(2, MINUTE);
+    simulation.runFor(Duration.ofSeconds(5));
+    firstPrimary.machine.losePower();
+    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
+    restartWithEmptyDisk(spare.machine);
+    restartWithOldDisk(firstReplica.machine, backup);
+    simulation.runFor(Duration.ofSeconds(3));
+    restartWithEmptyDisk(firstPrimary.machine);
+    simulation.getNetwork().clearFaults();
+    simulation.runFor(Duration.ofSeconds(5));
+    callService(service -> service.restoreSite(site.id()));
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
   void restoredSiteIsRefusedUntilItJoinsAsNewMember() {
     client.insertBatch(0, "tea");
     SimulatedDisk.Snapshot backup = firstPrimary.machine.getDisk().takeSnapshot();
