@@ -67,19 +67,15 @@ final class BitmapWriter {
     }
   }
 
-  /** Keeps the last word, which is incomplete, as the first. */
   private void flushTile() {
     int wordCount = TILE_WORD_COUNT - 1;
     long[] words = target.words;
     for (int index = 0; index < selected.size; index++) {
-      int start = selected.ranks[index] * TILE_WORD_COUNT;
-      int targetStart = target.getOffset(index) + flushedWordCount;
-      for (int offset = 0; offset < wordCount; offset++) {
-        words[targetStart + offset] = tile[start + offset];
-        tile[start + offset] = 0;
-      }
-      tile[start] = tile[start + wordCount];
-      tile[start + wordCount] = 0;
+      primitives.flushColumn(
+          tile,
+          selected.ranks[index] * TILE_WORD_COUNT,
+          words,
+          target.getOffset(index) + flushedWordCount);
     }
     flushedWordCount += wordCount;
     tileBasketCount -= wordCount * Long.SIZE;

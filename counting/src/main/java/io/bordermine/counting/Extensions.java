@@ -19,6 +19,19 @@ final class Extensions {
     return size == 0 ? 1 : ranks[size - 1] + 1;
   }
 
+  /** Maps each rank to its index plus 1, in a mapping for {@link Entries#mapEntries}. */
+  void addToMapping(int[] mapping) {
+    for (int index = 0; index < size; index++) {
+      mapping[ranks[index]] = index + 1;
+    }
+  }
+
+  void removeFromMapping(int[] mapping) {
+    for (int index = 0; index < size; index++) {
+      mapping[ranks[index]] = -1;
+    }
+  }
+
   void add(int rank, int node) {
     if (size == ranks.length) {
       ranks = Arrays.copyOf(ranks, 2 * size);

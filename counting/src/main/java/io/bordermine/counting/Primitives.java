@@ -1,5 +1,6 @@
 package io.bordermine.counting;
 
+import static io.bordermine.counting.BitmapWriter.TILE_WORD_COUNT;
 import static io.bordermine.counting.MatchConditions.FILTER_LENGTH;
 import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
 
@@ -29,6 +30,11 @@ sealed class Primitives permits VectorPrimitives {
   /** Returns the time of intersecting 512 bits, relative to one vector population count. */
   int getIntersectionCost() {
     return 4;
+  }
+
+  /** Returns whether a {@link BitmapCompressor} costs less than the intersections that it saves. */
+  boolean isCompressionFaster() {
+    return false;
   }
 
   /**
@@ -92,6 +98,35 @@ sealed class Primitives permits VectorPrimitives {
     }
     writer.tileBasketCount = basket + 1;
     return end;
+  }
+
+  /** Moves one rank's words out of a tile, and keeps the incomplete last word as the first. */
+  void flushColumn(long[] tile, int start, long[] target, int offset) {
+    for (int index = 0; index < TILE_WORD_COUNT; index++) {
+      target[offset + index] = tile[start + index];
+      tile[start + index] = 0;
+    }
+    tile[start] = target[offset + TILE_WORD_COUNT - 1];
+  }
+
+  /**
+   * Lists the matrix cell of each entry's pairs with the earlier items of its basket. Returns
+   * {@code size}, or the index at which the list may be full.
+   */
+  int listPairs(int[] entries, int start, int size, PairMatrix matrix) {
+    int count = 0;
+    int index = start;
+    for (; index < size && count < PairMatrix.MAX_EXTENSION_COUNT; index++) {
+      if (entries[index] == ItemDictionary.SEPARATOR) {
+        matrix.basketStart = index + 1;
+      }
+      int offset = PairMatrix.getRowOffset(entries[index]);
+      for (int other = matrix.basketStart; other < index; other++) {
+        matrix.listedCells[count++] = offset + entries[other];
+      }
+    }
+    matrix.listedCount = count;
+    return index;
   }
 
   void copyValues(int[] source, int start, int[] target, int offset, int length) {

@@ -20,18 +20,14 @@ final class ProjectionReducer {
    */
   void reduceProjection(
       ProjectionReader reader, Extensions extensions, int minLength, Projection target) {
-    for (int index = 0; index < extensions.size; index++) {
-      mapping[extensions.ranks[index]] = index + 1;
-    }
+    extensions.addToMapping(mapping);
     target.size = 0;
     Projection batch = reader.batch;
     while (reader.readBatch()) {
       appendLongBaskets(
           batch.entries, Entries.mapEntries(batch.entries, batch.size, mapping), minLength, target);
     }
-    for (int index = 0; index < extensions.size; index++) {
-      mapping[extensions.ranks[index]] = -1;
-    }
+    extensions.removeFromMapping(mapping);
   }
 
   private void appendLongBaskets(int[] chunk, int chunkSize, int minLength, Projection target) {

@@ -80,7 +80,7 @@ final class ProjectionSearch<G extends SearchGuide> {
     }
     context.checkCancellation(basketCount);
     if (BitmapSearch.isFaster(extensions, basketCount, entryCount)) {
-      bitmapSearch.searchProjection(reader, basketCount, extensions);
+      bitmapSearch.searchProjection(reader, basketCount, entryCount, extensions);
     } else {
       reducer.reduceProjection(reader, extensions, findMinLength(extensions), level.projection);
       searchExtensions(depth);

@@ -1,5 +1,6 @@
 package io.bordermine.counting;
 
+import static io.bordermine.counting.BitmapWriter.TILE_WORD_COUNT;
 import static io.bordermine.counting.MatchConditions.FILTER_LENGTH;
 import static io.bordermine.counting.ProjectionStore.RANK_BIAS;
 
@@ -22,6 +23,10 @@ final class VectorPrimitives extends Primitives {
           ? ShortVector.SPECIES_256
           : ShortVector.SPECIES_128;
 
+  /** Has an instruction for {@link Long#compress}, but no vector population count. */
+  private static final boolean AVX2 =
+      INTS.vectorShape() == VectorShape.S_256_BIT && "amd64".equals(System.getProperty("os.arch"));
+
   private static final int[] LANE_INDEXES = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
   /** Has the bits of each lane and all lower lanes. */
@@ -29,6 +34,9 @@ final class VectorPrimitives extends Primitives {
     0x1, 0x3, 0x7, 0xF, 0x1F, 0x3F, 0x7F, 0xFF, 0x1FF, 0x3FF, 0x7FF, 0xFFF, 0x1FFF, 0x3FFF, 0x7FFF,
     0xFFFF
   };
+
+  /** Most baskets have at most this many entries. */
+  private static final int SHORT_RANGE_LENGTH = 16;
 
   private static final int TILE_SHIFT = Integer.numberOfTrailingZeros(BitmapWriter.TILE_SIZE);
 
@@ -45,6 +53,11 @@ final class VectorPrimitives extends Primitives {
   @Override
   int getIntersectionCost() {
     return LONGS.vectorShape() == VectorShape.S_512_BIT ? 1 : super.getIntersectionCost();
+  }
+
+  @Override
+  boolean isCompressionFaster() {
+    return AVX2;
   }
 
   @Override
@@ -128,6 +141,47 @@ final class VectorPrimitives extends Primitives {
     for (int index = 0; index < count; index++) {
       words[bitIndexes[index] >> 6] |= 1L << bitIndexes[index];
     }
+  }
+
+  @Override
+  void flushColumn(long[] tile, int start, long[] target, int offset) {
+    long lastWord = tile[start + TILE_WORD_COUNT - 1];
+    for (int index = 0; index < TILE_WORD_COUNT; index += LONGS.length()) {
+      LongVector.fromArray(LONGS, tile, start + index).intoArray(target, offset + index);
+      LongVector.zero(LONGS).intoArray(tile, start + index);
+    }
+    tile[start] = lastWord;
+  }
+
+  @Override
+  int listPairs(int[] entries, int start, int size, PairMatrix matrix) {
+    int[] cells = matrix.listedCells;
+    int basketStart = matrix.basketStart;
+    int count = 0;
+    int index = start;
+    for (; isBelow(index, size) && count < PairMatrix.MAX_EXTENSION_COUNT; index++) {
+      int entry = entries[index];
+      int separatorMask = Entries.getSeparatorMask(entry);
+      basketStart = Math.max(basketStart, (index + 1) & separatorMask);
+      int length = index - basketStart - separatorMask;
+      IntVector offset = IntVector.broadcast(INTS, PairMatrix.getRowOffset(entry));
+      int first = 0;
+      do {
+        IntVector.fromArray(INTS, entries, basketStart + first)
+            .add(offset)
+            .intoArray(cells, count + first);
+        if (INTS.length() < SHORT_RANGE_LENGTH) {
+          IntVector.fromArray(INTS, entries, basketStart + first + INTS.length())
+              .add(offset)
+              .intoArray(cells, count + first + INTS.length());
+        }
+        first += SHORT_RANGE_LENGTH;
+      } while (isBelow(first, length));
+      count += length;
+    }
+    matrix.basketStart = basketStart;
+    matrix.listedCount = count;
+    return index;
   }
 
   @Override
@@ -217,8 +271,10 @@ final class VectorPrimitives extends Primitives {
 
   @Override
   void copyValues(int[] source, int start, int[] target, int offset, int length) {
-    IntVector.fromArray(INTS, source, start).intoArray(target, offset);
-    if (length > INTS.length()) {
+    for (int index = 0; index < SHORT_RANGE_LENGTH; index += INTS.length()) {
+      IntVector.fromArray(INTS, source, start + index).intoArray(target, offset + index);
+    }
+    if (length > SHORT_RANGE_LENGTH) {
       super.copyValues(source, start, target, offset, length);
     }
   }

@@ -141,6 +141,27 @@ class PrimitivesTest {
     }
   }
 
+  @Test
+  void vectorPairsMatchScalar() {
+    for (int trial = 1; trial < 60; trial++) {
+      Projection batch = new Projection();
+      for (int basket = 0; basket < 20; basket++) {
+        int[] items = random.ints(random.nextInt(trial), 1, 99).sorted().distinct().toArray();
+        batch.appendEntries(new int[Primitives.PADDING], 0, 1);
+        batch.appendEntries(Arrays.copyOf(items, Primitives.PADDING), 0, items.length);
+      }
+      assertSameResult(primitives -> {
+        PairMatrix matrix = new PairMatrix(1);
+        IntStream.Builder cells = IntStream.builder();
+        for (int start = 0; start < batch.size; ) {
+          start = primitives.listPairs(batch.entries, start, batch.size, matrix);
+          Arrays.stream(matrix.listedCells, 0, matrix.listedCount).forEach(cells);
+        }
+        return cells.build().toArray();
+      });
+    }
+  }
+
   private static void assertSameResult(Function<Primitives, Object> operation) {
     assertArrayEquals(
         new Object[] {operation.apply(new Primitives())},
