@@ -17,12 +17,17 @@ final class EarlyPolls {
   /** More joins than this come from dense data, where polling early would multiply the plan. */
   private static final int MAX_JOIN_COUNT = 20_000;
 
-  final long minBound;
-  final SparseVector joins;
+  private static final double MAX_PLAN_GROWTH = 1.25;
+
+  private final int firstNewIndex;
+  private final long minBound;
+  private final SparseVector joins;
+  private final boolean enabled;
   private final boolean due;
 
   /** There are no early polls if {@code firstNewIndex} is above the plan's size. */
   EarlyPolls(CountSums sums, TierSnapshot snapshot, long minCount, int firstNewIndex) {
+    this.firstNewIndex = firstNewIndex;
     TierLayout layout = snapshot.getLayout();
     long quotaSum = layout.getPresentQuotaSum();
     long slack = Math.max(0, minCount - quotaSum);
@@ -31,12 +36,25 @@ final class EarlyPolls {
     minBound = quotaSum + 1 + (long) (TARGET * slack);
     joins = search.selectJoins(firstNewIndex, minBound);
     long trigger = quotaSum + 1 + (long) (TRIGGER * slack);
-    due =
+    enabled =
         firstNewIndex <= layout.settled().size()
             && joins.size() <= MAX_JOIN_COUNT
-            && layout.settled().size() < 1.25 * firstNewIndex
+            && layout.settled().size() < MAX_PLAN_GROWTH * firstNewIndex;
+    due =
+        enabled
             && (Arrays.stream(joins.values()).anyMatch(bound -> bound >= trigger)
                 || search.sumItemCaps().values().stream().anyMatch(cap -> cap >= trigger));
+  }
+
+  /**
+   * Returns the bound from which a step polls or expands the itemset at plan index {@code index}.
+   */
+  long lowerBound(int index, long ordinaryBound) {
+    return enabled && index >= firstNewIndex ? Math.min(minBound, ordinaryBound) : ordinaryBound;
+  }
+
+  SparseVector addJoins(SparseVector polled) {
+    return enabled ? polled.add(joins.removeKeys(polled.keys())) : polled;
   }
 
   boolean areDue() {

@@ -142,11 +142,14 @@ public final class StepPlanner {
         Math.min(
             requiredBound,
             Math.max(target, layout.getPresentQuotaSum() + 1 + (minCount - reservedCount) / 2));
+    EarlyPolls early =
+        new EarlyPolls(
+            sums, snapshot, Floor.toCount(goal.support(), basketCount), goal.firstNewIndex());
     if (snapshot.getPollableBound()
         < Math.max((double) target, goal.triggerFactor() * requiredBound)) {
-      EarlyPolls early = new EarlyPolls(sums, snapshot, minCount, goal.firstNewIndex());
+
       return early.areDue() && goal.maxExpansions() > 0
-          ? createStep(early.joins, early.minBound, minCount)
+          ? createStep(SparseVector.EMPTY, requiredBound, requiredBound, early)
           : new Complete(minCount, basketCount);
     }
     if (reservedCount > MAX_QUOTA_FRACTION * minCount) {
@@ -159,7 +162,7 @@ public final class StepPlanner {
       return new Step(
           createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))));
     }
-    return planPolls(target, requiredBound);
+    return planPolls(target, requiredBound, early);
   }
 
   private TooLarge describeRefusal() {
@@ -200,7 +203,7 @@ public final class StepPlanner {
   }
 
   /** Both bounds leave out the absent sites' widths. */
-  private Decision planPolls(long marginBound, long requiredBound) {
+  private Decision planPolls(long marginBound, long requiredBound, EarlyPolls early) {
     SparseVector joins = search.selectJoins(1, marginBound);
     // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
     long frequentCount =
@@ -225,15 +228,16 @@ public final class StepPlanner {
             || plan.size() + joins.size()
                 > Math.min(0.9 * computeMaxPlanSize(settings), (double) goal.siteCapacity())
             || goal.maxExpansions() == 0;
-    return createStep(joins, marginOmitted ? requiredBound : marginBound, requiredBound);
+    return createStep(joins, marginOmitted ? requiredBound : marginBound, requiredBound, early);
   }
 
-  private Decision createStep(SparseVector joins, long minBound, long requiredBound) {
+  private Decision createStep(
+      SparseVector joins, long minBound, long requiredBound, EarlyPolls early) {
     Map<String, Long> itemCaps = search.sumItemCaps();
 
     List<String> items =
         itemCaps.entrySet().stream()
-            .filter(entry -> entry.getValue() >= minBound)
+            .filter(entry -> entry.getValue() >= early.lowerBound(plan.size(), minBound))
             .sorted(
                 Comparator.<Map.Entry<String, Long>>comparingInt(
                         entry -> goal.itemRanks().getOrDefault(entry.getKey(), Integer.MAX_VALUE))
@@ -241,9 +245,10 @@ public final class StepPlanner {
                     .thenComparing(Map.Entry::getKey))
             .map(Map.Entry::getKey)
             .toList();
-    SparseVector polled = joins.mapValues((_, bound) -> bound >= minBound ? bound : 0);
+    SparseVector polled =
+        early.addJoins(joins.mapValues((_, bound) -> bound >= minBound ? bound : 0));
     long[] keys = polled.keys();
-    int[] expanded = selectExpansions(items, keys, minBound);
+    int[] expanded = selectExpansions(items, keys, minBound, early);
     if (items.isEmpty() && keys.length == 0 && expanded.length == 0) {
       return new Complete(minCount, basketCount);
     }
@@ -286,12 +291,12 @@ public final class StepPlanner {
     return count;
   }
 
-  private int[] selectExpansions(List<String> items, long[] keys, long minBound) {
+  private int[] selectExpansions(List<String> items, long[] keys, long minBound, EarlyPolls early) {
     int firstKeyIndex = plan.size() + items.size();
     IntPredicate isSelected =
         index -> {
           if (index < plan.size()) {
-            return snapshot.lowerBounds[index] >= minBound
+            return snapshot.lowerBounds[index] >= early.lowerBound(index, minBound)
                 && !plan.isExpanded(index)
                 && !search.isLeaf(index);
           }

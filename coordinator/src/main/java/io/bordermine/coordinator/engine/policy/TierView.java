@@ -40,7 +40,7 @@ public record TierView(
     @Nullable TierStatistics statistics,
     StepPlanner.@Nullable TooLarge failure) {
   /** Supports within this factor count as equal, because a {@code minCount} drifts as a support. */
-  static final double SUPPORT_TOLERANCE = 1.01;
+  public static final double SUPPORT_TOLERANCE = 1.01;
 
   /** What a tier's growth is doing. */
   public enum Activity {

@@ -18,7 +18,7 @@ final class PredictionBuilder {
   private final SampleSums.Selection selection;
   private final Prediction.Goal goal;
   private final Plan base;
-  private final double minExpandedSupport;
+  private final double minJoinedSupport;
   private final List<String> addedItems = new ArrayList<>();
   private final int[] itemIdsByCode;
   private final long[] itemHashes;
@@ -26,15 +26,14 @@ final class PredictionBuilder {
   private final float[] nodeSupports;
   private final DeltaBuilder builder;
 
-  /** For the expanded nodes of the previous level: the node in the upper half, and its item id. */
+  /** For the joined nodes of the previous level: the node in the upper half, and its item id. */
   private Long2LongOpenHashMap subsetsByHash = new Long2LongOpenHashMap();
 
-  /** Itemsets with a lower estimate than {@code minExpandedSupport} get no supersets. */
-  PredictionBuilder(
-      SampleSums.Selection selection, Prediction.Goal goal, double minExpandedSupport) {
+  /** Itemsets with a lower estimate than {@code minJoinedSupport} get no tracked supersets. */
+  PredictionBuilder(SampleSums.Selection selection, Prediction.Goal goal, double minJoinedSupport) {
     this.selection = selection;
     this.goal = goal;
-    this.minExpandedSupport = minExpandedSupport;
+    this.minJoinedSupport = minJoinedSupport;
     base = goal.base();
     nodeSupports = new float[base.size() + selection.size()];
     itemIdsByCode = new int[selection.itemNames().size()];
@@ -117,15 +116,16 @@ final class PredictionBuilder {
   private void addNode(int ordinal, int node, int item) {
     float support = selection.supports().getFloat(ordinal);
 
-    if (support >= minExpandedSupport
-        && !goal.space().isLeaf(selection.getLength(ordinal), builder.getItemName(item))) {
+    if (!goal.space().isLeaf(selection.getLength(ordinal), builder.getItemName(item))) {
       builder.expandNode(node);
-      subsetsByHash.put(selection.hashes().getLong(ordinal), Plan.createKey(node, item));
+      if (support >= minJoinedSupport) {
+        subsetsByHash.put(selection.hashes().getLong(ordinal), Plan.createKey(node, item));
+      }
     }
     nodeSupports[node] = support;
   }
 
-  /** Returns an itemset's key, or 0 if either side of its join is not an expanded node. */
+  /** Returns an itemset's key, or 0 if either side of its join is not in {@code subsetsByHash}. */
   private long findKey(int ordinal) {
     long hash = selection.hashes().getLong(ordinal);
     int knownItem = itemIdsByCode[selection.getItemCode(ordinal)];

@@ -104,6 +104,7 @@ final class SampleRound implements Call.Handler {
   @Override
   public void onRefusal(Refusal refusal, Site site) {
     LOGGER.debug("{} refused a sample: {}", site.getName(), refusal.getMessage());
+    call.removeSite(site);
     groupsByPendingSite.remove(site);
     finishIfComplete();
   }

@@ -59,7 +59,7 @@ public final class Speculation {
   private static final double MIN_QUOTA_RATIO = 1.1;
 
   /** The estimate of a regional itemset is less certain than its cap, so it gets this leeway. */
-  private static final double EXPANSION_RATIO = 0.85;
+  private static final double JOIN_RATIO = 0.85;
 
   private final EngineContext context;
   private final RequestDispatcher dispatcher;
@@ -201,8 +201,7 @@ public final class Speculation {
         || goal.base().size() + size > StepPlanner.computeMaxPlanSize(context.settings())) {
       return Optional.empty();
     }
-    return Optional.of(
-        new PredictionBuilder(selection, goal, EXPANSION_RATIO * minSupport).build());
+    return Optional.of(new PredictionBuilder(selection, goal, JOIN_RATIO * minSupport).build());
   }
 
   public void dropUnreachableSites() {

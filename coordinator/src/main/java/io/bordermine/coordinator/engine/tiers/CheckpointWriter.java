@@ -70,7 +70,8 @@ final class CheckpointWriter {
       }
       boolean isDue =
           saved.structureRevision != counts.getStructureRevision()
-              || (saved.revision != counts.getRevision()
+              || (tier.isServing()
+                  && saved.revision != counts.getRevision()
                   && context.nanoTime() >= saved.nextSaveNanos);
       if (isDue && !saved.saving) {
         saveSums(tier, saved);

@@ -245,7 +245,7 @@ public final class Tier {
             withMargin ? Floor.below(support) : support,
             computeAbsentChanges(inputs.getPublishedCut()),
             windowSizes,
-            background ? getFirstNewIndex() : Integer.MAX_VALUE,
+            getFirstNewIndex(),
             growth.getMaxExpansions(),
             inputs.getSiteCapacity(this),
             isServing() ? Map.of() : inputs.getItemRanks(this)),
@@ -362,7 +362,8 @@ public final class Tier {
     boolean lowered =
         isServing()
             && !background
-            && complete.minCount() < Floor.toCount(support, complete.basketCount());
+            && TierView.SUPPORT_TOLERANCE * complete.minCount()
+                < Floor.toCount(support, complete.basketCount());
     if (lowered) {
       support = Floor.toSupport(complete.minCount(), complete.basketCount());
     }
@@ -370,7 +371,7 @@ public final class Tier {
         || lowered
         || (marginPending && lastAttempt.purpose() == Purpose.MARGIN)) {
       marginPending = !isServing() || lowered;
-      freshSize = marginPending ? current.planSize() : freshSize;
+      freshSize = current.planSize();
       freshSizeRatio = current.computeSizeRatio(support);
     }
     long durationNanos = context.nanoTime() - growthStartNanos.orElse(context.nanoTime());
