@@ -137,3 +137,8 @@ server or log on disk, and runs one scan at a time. The live heap is 600 to 700 
 | Those options; a large update collects its counts in pages instead of sorting them (chosen) | 1,526 | |
 
 Wrong guess: that building the largest tier is the peak. It is the nightly expiry, whose 83,000 baskets change most counts.
+
+A real node with those options built tiers of 35,000, 1.1M and 6.3M itemsets and grew them, during one insert and one expiry a
+second (`IngestionBenchmark --rate 1 --supports 0.05%,0.005%,0.002% --turnovers 0.006`; one reported processor, not pinned).
+In three runs the primary peaked at 1,501 to 1,649 MiB and the replica at 1,148 to 1,280. Through the query at 0.005% the
+primary's peak was 1,122 MiB after a bulk load, and 749 and 817 MiB after a restart, so 1 GiB no longer holds reliably there.

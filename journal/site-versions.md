@@ -78,6 +78,14 @@ and the next recount reported its difference from the partial state. The test
 `refusedUpdateLeavesNoUnrecordedChange` got three excesses of -9 instead of none. Any failure during such an update now
 discards the counts.
 
+## The minimum quota and the bounds
+
+A real node made 24 suspect scans in 190 batches, which `TierBenchmark` did not show because its plans have no minimum quota.
+Wrong guess: a sketch that was sized for an early, small version. A log of each scan showed a watermark of 2,237 under a quota
+of 2,249 instead. An update omits candidates up to about its baskets' quota, and that had become the minimum of 16 for every
+batch. With the proportional quota alone, a similar run made no suspect scan. A recount now also starts once omissions have
+taken a quarter of the quota, and the sketch grows with its plan; neither gain was measured.
+
 ## Item codes and small batches
 
 A second dictionary with a reload of the window would stall the site for seconds, and mark and sweep races with forks of

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 
 /**
  * The counters of one plan: exact for tracked itemsets, untracked items and explicit candidates,
@@ -175,16 +176,32 @@ final class BorderCounts {
     quota = newQuota;
   }
 
-  /** Returns the number of candidates with an excess that have none in {@code base}. */
-  long countAddedExcesses(Plan base) {
+  /**
+   * Returns the number of candidates of {@code plan} with an excess that have none in {@code base}.
+   * A result of at most {@code limit} may be an upper bound, which is much cheaper.
+   */
+  long countAddedExcesses(Plan base, Plan plan, long limit) {
     long baseQuota =
         base.getVersion() == Plan.EMPTY.getVersion()
             ? Long.MAX_VALUE
             : base.getQuota(getTrackedCount(Plan.ROOT));
     long[] total = {0};
-    explicit.visitCountsAbove(
-        quota, (key, count) -> total[0] += count > baseQuota && base.isJoin(key) ? 0 : 1);
     untrackedItems.visitCountsAbove(quota, (_, count) -> total[0] += count > baseQuota ? 0 : 1);
+    if (total[0] + explicit.size() <= limit) {
+      return total[0] + explicit.size();
+    }
+    total[0] += explicit.countAbove(quota);
+    if (total[0] > limit) {
+      BitSet extendedPrefixes = new BitSet();
+      plan.findAddedExpansions(base).stream().map(plan::getParent).forEach(extendedPrefixes::set);
+      explicit.visitCountsAbove(
+          Math.max(quota, baseQuota),
+          (key, _) ->
+              total[0] -=
+                  !extendedPrefixes.get(plan.getParent(Plan.getKeyParent(key))) || base.isJoin(key)
+                      ? 1
+                      : 0);
+    }
     return total[0];
   }
 

@@ -76,6 +76,10 @@ final class CandidateTable {
     }
   }
 
+  long countAbove(long threshold) {
+    return Arrays.stream(blocks).mapToLong(block -> block.counts.countAbove(threshold)).sum();
+  }
+
   void visitCountsAbove(long threshold, CountVisitor visitor) {
     for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
       blocks[blockIndex].visitCountsAbove(blockIndex, threshold, visitor);
@@ -91,10 +95,7 @@ final class CandidateTable {
       Block block = getBlock(blockIndex);
       Block baseBlock = base.getBlock(blockIndex);
       if (quota != baseQuota || !block.hasSameBytes(baseBlock)) {
-        differences.addAll(
-            block
-                .listExcesses(blockIndex, quota)
-                .subtract(baseBlock.listExcesses(blockIndex, baseQuota)));
+        block.subtractExcesses(blockIndex, quota, baseBlock, baseQuota, differences);
       }
     }
     return differences.build();
@@ -226,11 +227,28 @@ final class CandidateTable {
           && offsets.hasSameBytes(other.offsets);
     }
 
-    SparseVector listExcesses(int blockIndex, long quota) {
-      VectorBuilder excesses = new VectorBuilder();
-      visitCountsAbove(
-          blockIndex, quota, (key, count) -> excesses.add(key, Plan.computeExcess(count, quota)));
-      return excesses.build();
+    /** Merges the rows of two blocks. A key that one of them lacks has no excess there. */
+    void subtractExcesses(
+        int blockIndex, long quota, Block base, long baseQuota, VectorBuilder differences) {
+      for (int row = 0, offset = 0, baseOffset = 0; row < BLOCK_ROWS; row++) {
+        int end = offsets.get(row + 1);
+        int baseEnd = base.offsets.get(row + 1);
+        while (true) {
+          offset = counts.findAbove(offset, end, quota);
+          baseOffset = base.counts.findAbove(baseOffset, baseEnd, baseQuota);
+          if (offset == end && baseOffset == baseEnd) {
+            break;
+          }
+          int item = offset < end ? items.get(offset) : Integer.MAX_VALUE;
+          int baseItem = baseOffset < baseEnd ? base.items.get(baseOffset) : Integer.MAX_VALUE;
+          long excess = item <= baseItem ? Plan.computeExcess(counts.get(offset++), quota) : 0;
+          long baseExcess =
+              baseItem <= item ? Plan.computeExcess(base.counts.get(baseOffset++), baseQuota) : 0;
+          differences.add(
+              Plan.createKey(blockIndex * BLOCK_ROWS + row, Math.min(item, baseItem)),
+              excess - baseExcess);
+        }
+      }
     }
 
     private void copyEntries(int start, int end, Block target, int displacement) {

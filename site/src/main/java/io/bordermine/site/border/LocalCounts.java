@@ -410,7 +410,12 @@ final class LocalCounts {
   }
 
   private void checkExcessCount(BorderCounts checked, Plan base, long maxExcessCount) {
-    long excessCount = checked.countAddedExcesses(base);
+    long excessCount =
+        checked.countAddedExcesses(
+            base,
+            getPlan(),
+            Math.min(
+                budget.getExcessLimit(), maxExcessCount > 0 ? maxExcessCount : Long.MAX_VALUE));
     budget.checkExcessCount(excessCount, checked.getQuota());
     if (maxExcessCount > 0 && excessCount > maxExcessCount) {
       throw new RefusalException(

@@ -84,7 +84,7 @@ final class MemoryBudget {
     }
   }
 
-  private long getExcessLimit() {
+  long getExcessLimit() {
     return Math.max(
         MIN_LIMIT, Math.max(budgetBytes, getProcessBytes() / parallelism) / BYTES_PER_EXCESS);
   }

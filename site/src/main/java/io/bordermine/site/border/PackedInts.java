@@ -107,6 +107,26 @@ final class PackedInts {
     return low;
   }
 
+  /**
+   * Returns the first index from {@code start} on with more than {@code threshold}, or {@code end}.
+   */
+  int findAbove(int start, int end, long threshold) {
+    for (int index = start; index < end; index++) {
+      if (get(index) > threshold) {
+        return index;
+      }
+    }
+    return end;
+  }
+
+  int countAbove(long threshold) {
+    int count = 0;
+    for (int index = 0, size = size(); index < size; index++) {
+      count += (int) ((threshold - get(index)) >>> 63);
+    }
+    return count;
+  }
+
   void writeTo(DataOutput output) throws IOException {
     output.writeInt(bytes.length);
     output.write(bytes);

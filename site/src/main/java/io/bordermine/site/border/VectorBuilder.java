@@ -27,12 +27,6 @@ final class VectorBuilder {
     }
   }
 
-  void addAll(SparseVector vector) {
-    for (int index = 0; index < vector.size(); index++) {
-      add(vector.keys()[index], vector.values()[index]);
-    }
-  }
-
   SparseVector build() {
     return new SparseVector(
         joinChunks(SparseVector::keys, keys), joinChunks(SparseVector::values, values));

@@ -159,6 +159,12 @@ class BorderPropertyTest {
       SitePosition to = choosePosition();
       countedPositions.put(step.plan().getVersion(), to);
       Request.Builder request = coordinator.createAdvance(base, from, step.plan(), to);
+      // The exact number must not be refused.
+      request
+          .getAdvanceBuilder()
+          .setMaxExcessCount(
+              ReferenceReport.countAddedExcesses(
+                  base, step.plan(), log.listBaskets(to, step.plan().getScope())));
       if (random.nextInt(3) == 0) {
         request.getAdvanceBuilder().clearDeltas();
       }

@@ -79,6 +79,16 @@ record ReferenceReport(
     return report.subtract(compute(Plan.EMPTY, base, before));
   }
 
+  static int countAddedExcesses(Plan base, Plan plan, List<Set<String>> baskets) {
+    ReferenceReport report = compute(Plan.EMPTY, plan, baskets);
+    if (base.getVersion() != 0) {
+      ReferenceReport earlier = compute(Plan.EMPTY, base, baskets);
+      report.excesses.keySet().removeAll(earlier.excesses.keySet());
+      report.itemExcesses.keySet().removeAll(earlier.itemExcesses.keySet());
+    }
+    return report.excesses.size() + report.itemExcesses.size();
+  }
+
   /** Subtracts in place. */
   ReferenceReport subtract(ReferenceReport other) {
     other.counts.forEach((key, value) -> addValue(counts, key, -value));
