@@ -21,11 +21,17 @@ acknowledged operation, although the "dead" copy may be paused and any disk may 
 
 | Rule | Failure | Now |
 |---|---|---|
-| A retired site is added again at sequence 0 | An approximate answer went from sequence 17 to 0 (seed 6) | The retirement stores the position |
+| A retired site is added again at sequence 0 | An approximate answer went from sequence 17 to 0 (seed 6) | The retirement stores the position, but only since 0.2.0 |
 | A coordinator without its disk infers the roles from who serves | It stalled when only the spare had received the newest epoch | Nodes report their assignment, and it is adopted as it is |
 | Adding a retired site starts a new epoch | A coordinator without its disk counted up from outdated roles, and a former primary overwrote two acknowledged writes (seed 735) | The epoch is unchanged, and every new epoch needs a report from the current one |
 
 The seeds refer to the code at the time of each failure.
+
+This table called the first fault fixed while it was not. `addSite` read `retired_position`, which `retireSite` never set. No
+row had a test of its own, and the simulation never combined a membership change with an election.
+The rows are now tested by
+`UncertainSitesTest.retiredSiteReturnsAtItsPublishedPosition` and by the cases `coordinatorWithEmptyDiskAdoptsAnEpoch...` and
+`coordinatorWithEmptyDiskAddsARetiredSite...` of `MembershipSimulationTest`.
 
 ## When a copy is dead
 

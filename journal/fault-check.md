@@ -49,8 +49,9 @@ and error codes, the last line of a stream, log reads, equal final logs on both 
 | 7 | When the write of its term file fails, Ratis renames the empty file into place. The log was then discarded as corrupt. With all three files empty, a test lost the whole coordinator state. | That run still discarded nine logs after fix 6, which was wrongly taken for the whole cause | Restore the term from the log; then none |
 | 8 | Ratis does not sync a snapshot that it receives. After a power loss, that coordinator discarded its log and recovered from its peers. | The run on separate machines | Sync it when it is loaded |
 
-Findings 1, 2, 3, 5 and 7 have regression tests. For 4 and 6, use `-Dfaults.pattern='FULL_DISK|PAUSE' -Dfaults.cycles=12`.
-Fix 8 has not been under a real power loss.
+Findings 1 to 7 have regression tests. Those of 4 and 6, in `RaftDiskErrorTest`, came only with 0.2.0 and inject the error; for a
+really full disk, use `-Dfaults.pattern='FULL_DISK|PAUSE' -Dfaults.cycles=12`. Fix 8 has no test and has not been under a
+real power loss, because Ratis writes that file outside the simulated disk.
 
 Javalin logged an `IllegalStateException` for aborted responses, with no effect seen on any client. After
 `ServletChannel.abort`, Jetty reports the request as asynchronous, and Javalin asks for an async context that does not exist.

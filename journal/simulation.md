@@ -50,7 +50,48 @@ All figures are from a 32-core machine with a load average of 25 to 125, so they
 With six threads, 22 of 36 sampled stacks were in `Segment.release`, probably because closing a shared
 arena synchronizes with every thread. A single thread's profile is flat: no method reaches 4%.
 
+## What the first simulation could not find
+
+Release 0.1.0 passed 100,000 seeds with a cut that went backwards and a replica that deleted the last copy. Three
+coordinators shared one stub store with a fixed membership, only one copy of a site had any damaged file, and no run was
+large enough for an eviction, a site checkpoint or a preemption.
+
+| Addition | Choice | Rejected |
+|---|---|---|
+| Raft | `RaftModelNode`: elections and replication over the simulated network and disk, behind the real `RecoveryGate`, `DiskWitness`, `LeadershipPolicy` and `CoordinatorStore`. An entry is an object with the state after it, so there is no log matching. | One shared log: no old disk, so the gate has nothing to do |
+| Restores | The history is split at the restore, and each part is checked against its own log of the site. | Exempting the site would hide a sequence that is assigned twice. |
+| Corrupt state files | They do not count as the site's one lost disk. | |
+| Progress during an outage | Within 10 s a query, a count and a watch must answer. Queries and watches must list every itemset that the reachable sites make frequent by themselves. | Only the flag `converged`: an empty list with a high bound would pass. |
+| Recovered errors | A logged `java.lang` exception fails the seed. | Checking only answers: the engine counts a failed tier again. |
+
+The two fixes were reverted on a258807, in `ClusterSimulationTest.everyPromiseHoldsThroughRetirements...`:
+
+| Reverted fix | Failing seeds | Symptom |
+|---|---|---|
+| The retirement stores the position | 26 of 0 to 59, first 0, 1, 2, 5 and 6 | `MONOTONIC_CUTS`: the site is at sequence 0 |
+| A node with a corrupt `assignment` keeps its log | 187, 188, 193 and 271 of 0 to 299 | `DURABILITY` violations, or a site that lacks its published sequence |
+
+Among the seeds of CI, seed 13 of `MembershipFaultsTest` finds the second. Seed 11 of the scenario above was first counted
+as a detection too, but it also failed without the revert: it is the last row below.
+
+## Faults in the code of 0.2.0
+
+No seed had a wrong count or an unsound bound.
+
+| Fault | Frequency | Fix |
+|---|---|---|
+| A converged answer from another tier widened 1032..1032 to 811..1152, because its plan lacked a listed itemset. A membership change forgot the previous answer. | Several in 100 seeds | Intersect on the union of both plans, and keep the answer in the request |
+| Answers of a wide and a restricted tier were intersected by plan index, although their rows mean different itemsets. The query failed with `INTERNAL`. | Several in 40 seeds; 2 in 2,800 after the first fix | Restrict both to the query's space. The first fix missed that a tier lists single items beyond `maxLength`. |
+| Steps only shrank after a refusal, so a build took thousands of steps of one itemset. | Several in 100 outage seeds | Double the limit after an accepted step |
+| A sampled site without baskets in the date range failed the tier, again and again. | 3 in 100 seeds | Skip the empty sample |
+| Times only rose, so after a fast clock was corrected, old sets and cuts had the age 0. | 3 in 500 seeds | Set them back with the clock |
+| A node that had lost its `clock` file trusted the time of the last record, which one wrong clock had written, and misdated batches. | 1 in 2,100 seeds | Records take the median of three clocks |
+| During a restore, the last heartbeat of a wiped spare made it the primary. `restore-site` then accepted 3 of the backup's 10 operations. | 1 in 2,200 seeds | Ignore a spare that reports following a copy, since none serves. A spare that is wiped within 5 s *after* it has noticed the copies' failure can still cause this. |
+
+Random seeds applied an expiry forecast in 2% of the runs, so `ForecastFaultsTest` draws only thresholds that permit one: 15
+a seed. Reclaimed history occurs in 3% of the outage seeds, and has a scripted case.
+
 ## Not covered
 
-Three coordinators are a model here, because Ratis has its own threads. Membership changes are
-simulated with one coordinator and one spare per site.
+Ratis itself and the threads that copy checkpoints and attachments are models here. Receipt replacement, top-k and counts at
+an earlier cut are not drawn. Each site has at most one spare.
