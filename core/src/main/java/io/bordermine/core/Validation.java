@@ -1,9 +1,12 @@
 package io.bordermine.core;
 
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks of request parameters, options and settings, which fail with {@code INVALID_ARGUMENT}. */
 public final class Validation {
@@ -53,6 +56,23 @@ public final class Validation {
         "name is '%.100s', expected a letter or digit, then up to 99 letters, digits, spaces, '-', '_' and '.'"
             .formatted(name));
     return name;
+  }
+
+  /** Returns null for a null {@code text}. */
+  public static @Nullable LocalDate parseDate(String name, @Nullable String text) {
+    try {
+      // Years with a sign exceed the range of the sites' dates.
+      return text == null ? null : LocalDate.parse(text.matches("\\d.*") ? text : "");
+    } catch (DateTimeParseException e) {
+      throw createError(
+          "%s must be a date in the form YYYY-MM-DD, but is '%.100s'".formatted(name, text));
+    }
+  }
+
+  public static void checkDateRange(@Nullable LocalDate fromDate, @Nullable LocalDate toDate) {
+    if (fromDate != null && toDate != null && fromDate.isAfter(toDate)) {
+      throw createError("fromDate %s is after toDate %s".formatted(fromDate, toDate));
+    }
   }
 
   public static void checkUnique(String name, Stream<String> values) {

@@ -2,29 +2,51 @@ package io.bordermine.counting;
 
 import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
+import io.bordermine.core.WeakCache;
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
 /** Applies the item mapping and the required items of a scope to segments. Thread-safe. */
 public final class ScopeFilter {
+  private static final WeakCache<ItemMapping, PackedMapping> PACKED_MAPPINGS =
+      new WeakCache<>(mapping -> PackedMapping.of(mapping.getValuesByItem()));
+
+  /** The items of a mapping, each with the index of its value among the distinct {@code values}. */
+  private record PackedMapping(PackedNames items, int[] valueIndexes, String[] values) {
+    static PackedMapping of(Map<String, String> valuesByItem) {
+      Map<String, Integer> indexes = new LinkedHashMap<>();
+      int[] valueIndexes =
+          valuesByItem.values().stream()
+              .mapToInt(value -> indexes.computeIfAbsent(value, _ -> indexes.size()))
+              .toArray();
+      return new PackedMapping(
+          PackedNames.of(valuesByItem.keySet().toArray(new String[0])),
+          valueIndexes,
+          indexes.keySet().toArray(new String[0]));
+    }
+  }
+
   private final PlanScope scope;
   private final ItemDictionary dictionary;
-  private final PackedNames mappedNames;
+  private final PackedMapping packed;
 
-  /** The code of the value of each of {@link #mappedNames}. */
+  /** The code of each value of {@link #packed}. */
   private final int[] valueCodes;
 
   public ScopeFilter(PlanScope scope, ItemDictionary dictionary) {
     this.scope = scope;
     this.dictionary = dictionary;
-    Map<String, String> values =
-        scope.mapping() == null ? Map.of() : scope.mapping().getValuesByItem();
-    mappedNames = PackedNames.of(values.keySet().toArray(new String[0]));
-    valueCodes = dictionary.encodeNames(values.values().toArray(new String[0]));
+    packed =
+        scope.mapping() == null
+            ? PackedMapping.of(Map.of())
+            : PACKED_MAPPINGS.getValue(scope.mapping());
+    valueCodes = dictionary.encodeNames(packed.values());
   }
 
   public PlanScope getScope() {
@@ -62,10 +84,10 @@ public final class ScopeFilter {
   }
 
   private int[] createMapping() {
-    int[] itemCodes = dictionary.findCodes(mappedNames);
+    int[] itemCodes = dictionary.findCodes(packed.items());
     int[] mapping = Entries.createMapping(dictionary.size() + 1);
     for (int index = 0; index < itemCodes.length; index++) {
-      mapping[itemCodes[index]] = valueCodes[index];
+      mapping[itemCodes[index]] = valueCodes[packed.valueIndexes()[index]];
     }
     mapping[SEPARATOR] = SEPARATOR;
     return mapping;

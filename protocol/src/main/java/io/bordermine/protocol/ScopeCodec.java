@@ -3,22 +3,40 @@ package io.bordermine.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.bordermine.core.WeakCache;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /** Encodes scopes. The scope of all baskets takes no bytes. */
 public final class ScopeCodec {
+  private static final int MAX_CACHED_MAPPINGS = 4;
+
+  /** Every count at a level sends the mapping, which takes 0.1 s to code for 100,000 items. */
+  private static final WeakCache<ItemMapping, ByteString> COMPRESSED_MAPPINGS =
+      new WeakCache<>(ScopeCodec::compressMapping);
+
+  /**
+   * The most recently used is last. Guarded by itself, so the sites of a process share one
+   * decoding.
+   */
+  private static final SequencedMap<ByteString, SoftReference<ItemMapping>> DECODED_MAPPINGS =
+      new LinkedHashMap<>();
+
   private ScopeCodec() {}
 
   public static ByteString encode(PlanScope scope) {
@@ -30,7 +48,7 @@ public final class ScopeCodec {
       output.writeSInt64NoTag(scope.toDate().toEpochDay());
       writeStrings(scope.requiredItems(), output);
       if (scope.mapping() != null) {
-        output.writeBytesNoTag(compressMapping(scope.mapping()));
+        output.writeBytesNoTag(COMPRESSED_MAPPINGS.getValue(scope.mapping()));
       }
     });
   }
@@ -46,13 +64,13 @@ public final class ScopeCodec {
           LocalDate fromDate = LocalDate.ofEpochDay(input.readSInt64());
           LocalDate toDate = LocalDate.ofEpochDay(input.readSInt64());
           List<String> requiredItems = readStrings(input);
-          ItemMapping mapping = input.isAtEnd() ? null : decompressMapping(input.readBytes());
+          ItemMapping mapping = input.isAtEnd() ? null : getMapping(input.readBytes());
           return new PlanScope(fromDate, toDate, mapping, requiredItems);
         });
   }
 
   /** Lists the items by value, so that each value is written once. */
-  private static ByteString compressMapping(ItemMapping mapping) throws IOException {
+  private static ByteString compressMapping(ItemMapping mapping) {
     Map<String, List<String>> itemsByValue = new TreeMap<>();
     mapping
         .getValuesByItem()
@@ -66,8 +84,23 @@ public final class ScopeCodec {
         writeStrings(entry.getValue(), output);
       }
       output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return compressed.toByteString();
+  }
+
+  private static ItemMapping getMapping(ByteString compressed) throws IOException {
+    synchronized (DECODED_MAPPINGS) {
+      SoftReference<ItemMapping> reference = DECODED_MAPPINGS.get(compressed);
+      ItemMapping cached = reference == null ? null : reference.get();
+      ItemMapping mapping = cached == null ? decompressMapping(compressed) : cached;
+      DECODED_MAPPINGS.putLast(compressed, new SoftReference<>(mapping));
+      if (DECODED_MAPPINGS.size() > MAX_CACHED_MAPPINGS) {
+        DECODED_MAPPINGS.pollFirstEntry();
+      }
+      return mapping;
+    }
   }
 
   private static ItemMapping decompressMapping(ByteString compressed) throws IOException {

@@ -71,10 +71,7 @@ final class ResultExport {
       description = "Read this saved result instead of querying.")
   private @Nullable String savedName;
 
-  @Option(
-      names = "--metadata",
-      description = "Add the cut, the scope and the threshold to the output.")
-  private boolean metadata;
+  
 
   @Mixin private OutputOptions output;
   @Mixin private ConnectionOptions connection;
@@ -178,7 +175,7 @@ final class ResultExport {
       BordermineClient client, String resultId, RowType type, Map<String, Object> parameters) {
     Map<String, Object> allParameters = new HashMap<>(parameters);
     allParameters.put("format", output.getFormat().name().toLowerCase(Locale.ROOT));
-    allParameters.put("metadata", metadata);
+    allParameters.put("metadata", output.hasMetadata());
     if (limit != null) {
       allParameters.put("limit", limit);
     } else if (output.isTerminalTable()) {

@@ -1,5 +1,7 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.cli.options.ScopeOptions;
+
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.ThresholdOptions;
 import java.util.ArrayList;
@@ -18,23 +20,10 @@ final class SelectionOptions {
   @Mixin private ScopeOptions scope;
   @Mixin private FilterOptions filter;
 
-  @Option(
-      names = "--include-category",
-      paramLabel = "NAME",
-      description = "Required catalog category; repeatable.")
-  private List<String> includeCategories = new ArrayList<>();
-
-  @Option(
-      names = "--exclude-category",
-      paramLabel = "NAME",
-      description = "Excluded catalog category; repeatable.")
-  private List<String> excludeCategories = new ArrayList<>();
-
-  @Option(names = "--names", description = "Add the item names of the catalog.")
-  private boolean names;
+  
 
   boolean hasNames() {
-    return names;
+    return filter.hasNames();
   }
 
   /** Returns a mutable map of the API fields for the threshold and the scope, where present. */
@@ -53,10 +42,6 @@ final class SelectionOptions {
 
   /** Returns a mutable map of the other API fields. */
   Map<String, Object> toFilterFields() {
-    Map<String, Object> fields = new HashMap<>(filter.toFields());
-    fields.put("includeCategory", includeCategories);
-    fields.put("excludeCategory", excludeCategories);
-    fields.put("names", names);
-    return fields;
+    return filter.toFields();
   }
 }

@@ -1,5 +1,8 @@
 package io.bordermine.cli.mine;
 
+import io.bordermine.counting.ScopeFilter;
+import io.bordermine.core.plan.PlanScope;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
@@ -30,11 +33,12 @@ final class LocalMiner {
 
   private final ItemDictionary dictionary = new ItemDictionary();
   private final List<CompletableFuture<Segment>> encodings = new ArrayList<>();
-  private final int maxItemsets;
+  private final int maxItemsets; private final ScopeFilter scopeFilter; private final ItemCatalog catalog;
   private final ScanContext context;
   private volatile boolean inputComplete;
 
-  LocalMiner(int maxItemsets, ScanContext context) {
+  /** {@code catalog} describes the items after the mapping of {@code scope}. */
+LocalMiner(int maxItemsets, PlanScope scope, ItemCatalog catalog, ScanContext context) { scopeFilter = new ScopeFilter(scope, dictionary); this.catalog = catalog;
     this.maxItemsets = maxItemsets;
     this.context = context;
   }
@@ -74,7 +78,10 @@ final class LocalMiner {
       Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
     inputComplete = true;
     List<Segment> segments = encodings.stream().map(CompletableFuture::join).toList();
-    long basketCount = Segment.countBaskets(segments);
+    return scopeFilter.readFiltered(segments, context, mapped -> mineSegments(mapped, threshold, filter, subsetsRequired)); }
+
+private ItemsetSelection mineSegments(List<Segment> segments, Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
+long basketCount = Segment.countBaskets(segments);
     long minCount = threshold.getMinCount(basketCount);
     ItemsetKind kind = filter.kind();
     // Whether an itemset is closed or maximal depends on longer ones.
@@ -103,7 +110,7 @@ final class LocalMiner {
     }
     return new FrequentItemsets(table, basketCount, minCount)
         .selectAll()
-        .filter(remainingFilter, ItemCatalog.EMPTY);
+        .filter(remainingFilter, catalog);
   }
 
   private static ItemsetFilter removeKind(ItemsetFilter filter) {

@@ -1,5 +1,13 @@
 package io.bordermine.cli.mine;
 
+import io.bordermine.core.Validation;
+import io.bordermine.cli.options.ScopeOptions;
+import io.bordermine.formats.CatalogReader;
+import io.bordermine.core.analysis.ItemCatalog;
+import java.util.TreeMap;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+
 import static io.bordermine.core.Validation.checkRange;
 
 import io.bordermine.cli.options.FilterOptions;
@@ -44,7 +52,11 @@ public final class MineCommand implements Runnable {
   private List<Path> files = new ArrayList<>();
 
   @Mixin private ThresholdOptions thresholdOptions = new ThresholdOptions();
-  @Mixin private FilterOptions filterOptions = new FilterOptions();
+  @Mixin private ScopeOptions scopeOptions = new ScopeOptions();
+@Mixin private FilterOptions filterOptions = new FilterOptions();
+
+@Option(names = "--catalog", paramLabel = "FILE", description = "CSV file with the items' names, categories and levels.")
+private @Nullable Path catalogFile;
 
   @Option(
       names = "--top-k",
@@ -89,31 +101,32 @@ public final class MineCommand implements Runnable {
   }
 
   private void mineFiles(ScanContext context) {
-    ItemsetFilter filter = filterOptions.toFilter();
+    ItemCatalog items = readCatalog();
+FileScope scope = new FileScope(scopeOptions, items);
+ItemCatalog catalog = items.selectLevel(scopeOptions.getLevel());
+ItemCatalog nameCatalog = filterOptions.hasNames() ? catalog : null;
+ItemsetFilter filter = filterOptions.toFilter().checkNames(catalog);
     // Which itemsets are maximal depends on the threshold, so --top-k cannot choose it.
     boolean thresholdRequired = topK == null || filter.kind() == ItemsetKind.MAXIMAL;
     Threshold threshold =
         thresholdRequired || thresholdOptions.isPresent() ? thresholdOptions.getThreshold() : null;
-    RuleQuery ruleQuery = rules ? ruleOptions.toQuery(limit) : null;
+    RuleQuery ruleQuery = rules ? ruleOptions.toQuery(limit).checkNames(catalog) : null;
     long startTime = System.nanoTime();
-    LocalMiner miner = new LocalMiner(maxItemsets, context);
-    for (BasketReader reader : inputOptions.createReaders(files, context)) {
-      reader.readBaskets(miner::addBatch);
-      reader.getReport().forEach(System.err::println);
-    }
+    LocalMiner miner = new LocalMiner(maxItemsets, scope.getBaskets(), catalog, context);
+scope.readBaskets(inputOptions.createReaders(files, context), miner::addBatch);
     long readTime = System.nanoTime();
     ItemsetSelection selection = selectItemsets(miner, threshold, filter);
     FrequentItemsets source = selection.getSource();
     ResultColumns result =
         ruleQuery != null
             ? ResultColumns.ofRules(
-                RuleGenerator.generateRules(selection, ruleQuery, _ -> {}), null)
+                RuleGenerator.generateRules(selection, ruleQuery, _ -> {}), nameCatalog)
             : ResultColumns.ofItemsets(
                 selection.keepTop(Math.max(1, limit)).getPage(0, limit).toTable(),
-                source.getBasketCount(),
-                null);
+                source.getBasketCount(), nameCatalog);
     long minedTime = System.nanoTime();
-    outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, output));
+    String metadata = outputOptions.hasMetadata() ? describeResult(source) : null;
+outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, metadata, output));
     System.err.println(
         result.getRowCount()
             + (rules ? " rules in " : " itemsets in ")
@@ -123,7 +136,26 @@ public final class MineCommand implements Runnable {
             + (", write " + formatSeconds(System.nanoTime() - minedTime) + ")"));
   }
 
-  /** Avoids {@link String#format}, whose first call loads locale data. */
+  private ItemCatalog readCatalog() {
+  if (catalogFile == null) {
+    Validation.checkArgument(scopeOptions.getLevel() == null && !filterOptions.hasNames(), "--level and --names require --catalog");
+    return ItemCatalog.EMPTY;
+  }
+  CatalogReader reader = inputOptions.createCatalogReader();
+  var catalog = new ItemCatalog(reader.readItems(catalogFile));
+  System.err.println(reader.getReport());
+  return catalog;
+}
+
+private String describeResult(FrequentItemsets source) {
+  Map<String, Object> query = new TreeMap<>(filterOptions.toFields());
+  query.putAll(thresholdOptions.isPresent() ? thresholdOptions.toFields() : Map.of());
+  query.putAll(topK == null ? Map.of() : Map.of("topK", topK));
+  record Metadata(List<String> files, Map<String, Object> query, Map<String, Object> scope, long basketCount, long minCount) {}
+  return JsonMapper.shared().writeValueAsString(new Metadata(files.stream().map(Path::toString).toList(), query, scopeOptions.toFields(), source.getBasketCount(), source.getMinCount()));
+}
+
+/** Avoids {@link String#format}, whose first call loads locale data. */
   private static String formatSeconds(long nanoseconds) {
     long hundredths = Math.round(nanoseconds / 1e7);
     return hundredths / 100 + "." + hundredths / 10 % 10 + hundredths % 10 + " s";

@@ -1,5 +1,7 @@
 package io.bordermine.cli.options;
 
+import java.util.HashMap;
+
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import java.util.ArrayList;
@@ -31,23 +33,47 @@ public final class FilterOptions {
       description = "Each word must occur in an item, ignoring case.")
   private String search = "";
 
+  @Option(
+      names = "--include-category",
+      paramLabel = "NAME",
+      description = "Required catalog category; repeatable.")
+  private List<String> includeCategories = new ArrayList<>();
+
+  @Option(
+      names = "--exclude-category",
+      paramLabel = "NAME",
+      description = "Excluded catalog category; repeatable.")
+  private List<String> excludeCategories = new ArrayList<>();
+
+  @Option(names = "--names", description = "Add the item names of the catalog.")
+  private boolean names;
+
+public boolean hasNames() { return names; }
+
   public void setKind(ItemsetKind kind) {
     this.kind = kind;
   }
 
-  public ItemsetFilter toFilter() {
-    return new ItemsetFilter(
-        kind, minLength, maxLength, include, exclude, List.of(), List.of(), search);
+  public ItemsetFilter toFilter() { return new ItemsetFilter(kind, minLength, maxLength, include, exclude, includeCategories, excludeCategories, search);
   }
 
-  /** Returns the filter as fields of an API request. */
-  public Map<String, Object> toFields() {
+  /** Returns a mutable map of the API fields that differ from their defaults. */
+public Map<String, Object> toFields() {
+  Map<String, Object> fields = new HashMap<>(listAllFields());
+  fields.entrySet().removeAll(new FilterOptions().listAllFields().entrySet());
+  return fields;
+}
+
+private Map<String, Object> listAllFields() {
     return Map.of(
         "kind", kind.name().toLowerCase(Locale.ROOT),
         "minLength", minLength,
         "maxLength", maxLength,
         "include", include,
         "exclude", exclude,
-        "search", search);
+        "includeCategory", includeCategories,
+"excludeCategory", excludeCategories,
+"names", names,
+"search", search);
   }
 }

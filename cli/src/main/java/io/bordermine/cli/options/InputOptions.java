@@ -1,5 +1,7 @@
 package io.bordermine.cli.options;
 
+import io.bordermine.formats.CatalogReader;
+
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
@@ -149,7 +151,9 @@ public final class InputOptions {
     return new BasketReader(path, toSettings(), context);
   }
 
-  private InputSettings toSettings() {
+  public CatalogReader createCatalogReader() { return new CatalogReader(Map.of(), List.of(), encoding, exponentsAllowed); }
+
+private InputSettings toSettings() {
     Map<ColumnRole, List<String>> columns = new HashMap<>();
     columns.put(ColumnRole.BASKET, basketColumns);
     columns.put(ColumnRole.ITEM, itemColumns);

@@ -22,7 +22,7 @@ public final class OutputOptions {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "table, ndjson, csv or parquet. Default: the extension of --output, or table.")
+      description = "table, ndjson, csv, excel (CSV for Excel) or parquet. Default: the extension of --output, or table.")
   private @Nullable OutputFormat format;
 
   @Option(
@@ -30,6 +30,9 @@ public final class OutputOptions {
       paramLabel = "FILE",
       description = "Default: standard output.")
   private @Nullable Path file;
+
+@Option(names = "--metadata", description = "Add the scope, the threshold and any cut to the output.")
+private boolean metadata;
 
   /** Writes a whole result. */
   @FunctionalInterface
@@ -45,7 +48,9 @@ public final class OutputOptions {
     this.format = format;
   }
 
-  public OutputFormat getFormat() {
+  public boolean hasMetadata() { return metadata; }
+
+public OutputFormat getFormat() {
     if (format != null) {
       return format;
     }

@@ -31,6 +31,7 @@ record CountEndpoint(ApiServices services) {
     ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
     ItemCatalog nameCatalog = parameters.getBoolean("names") ? scope.catalog() : null;
     parameters.rejectUnknownNames();
+    itemsets.forEach(items -> scope.catalog().checkItems("an itemset", items));
     long startMillis = System.currentTimeMillis();
     QueryEngine.ItemsetCounts counts =
         ClientConnection.of(context)

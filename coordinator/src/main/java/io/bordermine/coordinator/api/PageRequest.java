@@ -74,6 +74,10 @@ record PageRequest(
     return includeNames ? catalog : null;
   }
 
+  long getEndRow() {
+    return (long) offset + limit;
+  }
+
   ItemCatalog getSortCatalog() {
     return includeNames ? catalog : ItemCatalog.EMPTY;
   }

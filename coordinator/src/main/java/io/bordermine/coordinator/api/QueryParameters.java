@@ -58,24 +58,19 @@ final class QueryParameters {
 
   static ItemsetFilter readFilter(RequestParameters parameters, ItemCatalog catalog) {
     return new ItemsetFilter(
-        parameters.getEnum("kind", ItemsetKind.ALL),
-        parameters.getInt("minLength", 1, 1),
-        parameters.getInt("maxLength", 1, Integer.MAX_VALUE),
-        parameters.getStrings("include"),
-        parameters.getStrings("exclude"),
-        readCategories(parameters, "includeCategory", catalog),
-        readCategories(parameters, "excludeCategory", catalog),
-        parameters.findText("search").orElse(""));
+            parameters.getEnum("kind", ItemsetKind.ALL),
+            parameters.getInt("minLength", 1, 1),
+            parameters.getInt("maxLength", 1, Integer.MAX_VALUE),
+            parameters.getStrings("include"),
+            parameters.getStrings("exclude"),
+            parameters.getStrings("includeCategory"),
+            parameters.getStrings("excludeCategory"),
+            parameters.findText("search").orElse(""))
+        .checkNames(catalog);
   }
 
-  private static List<String> readCategories(
-      RequestParameters parameters, String name, ItemCatalog catalog) {
-    List<String> categories = parameters.getStrings(name);
-    categories.forEach(category -> catalog.checkCategory(name, category));
-    return categories;
-  }
-
-  static RuleQuery readRuleQuery(RequestParameters parameters, int offset, int limit) {
+  static RuleQuery readRuleQuery(
+      RequestParameters parameters, ItemCatalog catalog, int offset, int limit) {
     Map<RuleMeasure, BigDecimal> minimums = new EnumMap<>(RuleMeasure.class);
     BiConsumer<String, RuleMeasure> readMinimum =
         (name, measure) ->
@@ -85,15 +80,16 @@ final class QueryParameters {
     readMinimum.accept("minLeverage", RuleMeasure.LEVERAGE);
     readMinimum.accept("minConviction", RuleMeasure.CONVICTION);
     return new RuleQuery(
-        minimums,
-        parameters.findDecimal("maxLift").orElse(null),
-        parameters.getStrings("antecedent"),
-        parameters.getStrings("consequent"),
-        parameters.getInt("maxAntecedentLength", 1, Integer.MAX_VALUE),
-        parameters.getInt("maxConsequentLength", 1, Integer.MAX_VALUE),
-        parameters.getEnum("sort", RuleMeasure.LIFT),
-        parameters.getEnum("order", SortOrder.DESC),
-        offset,
-        limit);
+            minimums,
+            parameters.findDecimal("maxLift").orElse(null),
+            parameters.getStrings("antecedent"),
+            parameters.getStrings("consequent"),
+            parameters.getInt("maxAntecedentLength", 1, Integer.MAX_VALUE),
+            parameters.getInt("maxConsequentLength", 1, Integer.MAX_VALUE),
+            parameters.getEnum("sort", RuleMeasure.LIFT),
+            parameters.getEnum("order", SortOrder.DESC),
+            offset,
+            limit)
+        .checkNames(catalog);
   }
 }

@@ -10,8 +10,6 @@ import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.time.LocalDate;
-import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -135,18 +133,6 @@ final class RequestParameters {
             return RuleQuery.parseMinimum(text);
           } catch (NumberFormatException e) {
             throw createTypeError(name, "a number or a percentage", fields.get(name));
-          }
-        });
-  }
-
-  Optional<LocalDate> findDate(String name) {
-    return findText(name)
-        .map(text -> {
-          try {
-            // Years with a sign exceed the range of the sites' dates.
-            return LocalDate.parse(text.matches("\\d.*") ? text : "");
-          } catch (DateTimeParseException e) {
-            throw createTypeError(name, "a date in the form YYYY-MM-DD", fields.get(name));
           }
         });
   }

@@ -24,7 +24,7 @@ record ResolvedScope(
     long catalogVersion,
     Optional<SiteGroupEndpoints.SiteGroup> group) {
   ResultView createView(ItemsetFilter filter, int topK) {
-    return new ResultView(filter, catalog, request.level() != null, topK);
+    return new ResultView(filter, catalog, topK);
   }
 
   /** Returns the fields with which a reply repeats the scope. */

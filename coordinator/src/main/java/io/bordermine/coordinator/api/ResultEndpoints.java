@@ -97,7 +97,8 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       PageRequest request =
           PageRequest.readParameters(parameters, ItemsetSort.RESULT_DEFAULT, download.getCatalog());
       RuleQuery query =
-          QueryParameters.readRuleQuery(parameters, request.offset(), request.limit());
+          QueryParameters.readRuleQuery(
+              parameters, request.catalog(), request.offset(), request.limit());
       parameters.rejectUnknownNames();
       Validation.checkArgument(
           !download.isComparison(), "a comparison has no rules; query one of its scopes");
@@ -140,7 +141,7 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
     }
 
     ItemCatalog getCatalog() {
-      return lease != null && lease.getResult().view().mapped()
+      return lease != null && lease.getResult().view().catalog().hasLevelValues()
           ? lease.getResult().view().catalog()
           : services.scopes().catalogs().getCatalog().items();
     }

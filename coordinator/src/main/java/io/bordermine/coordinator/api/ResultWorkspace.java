@@ -153,7 +153,7 @@ final class ResultWorkspace {
                     List.of(
                         request
                             .sort()
-                            .sortItemsets(selected, request.getSortCatalog())
+                            .sortItemsets(selected, request.getSortCatalog(), request.getEndRow())
                             .getPage(request.offset(), request.limit())
                             .toTable()),
                     null);
@@ -183,7 +183,11 @@ final class ResultWorkspace {
                         ? selected
                         : request
                             .sort()
-                            .sortComparison(selected, comparison, request.getSortCatalog());
+                            .sortComparison(
+                                selected,
+                                comparison,
+                                request.getSortCatalog(),
+                                request.getEndRow());
                 return new Page(
                     selected.getRowCount(),
                     0,

@@ -28,17 +28,14 @@ record ScopeRequest(
         new ScopeRequest(
             fields.findField("sites").map(_ -> fields.getStrings("sites")).orElse(null),
             fields.findText("siteGroup").orElse(null),
-            fields.findDate("fromDate").orElse(null),
-            fields.findDate("toDate").orElse(null),
+            Validation.parseDate("fromDate", fields.findText("fromDate").orElse(null)),
+            Validation.parseDate("toDate", fields.findText("toDate").orElse(null)),
             fields.findText("level").orElse(null));
     fields.rejectUnknownNames();
     Validation.checkArgument(
         scope.sites == null || !scope.sites.isEmpty(),
         "sites must name at least one site; omit it for all sites");
-    if (scope.fromDate != null && scope.toDate != null && scope.fromDate.isAfter(scope.toDate)) {
-      throw Validation.createError(
-          "fromDate %s is after toDate %s".formatted(scope.fromDate, scope.toDate));
-    }
+    Validation.checkDateRange(scope.fromDate, scope.toDate);
     return scope;
   }
 

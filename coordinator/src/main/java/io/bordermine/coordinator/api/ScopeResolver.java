@@ -3,10 +3,8 @@ package io.bordermine.coordinator.api;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
-import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.plan.PlanScope;
 import io.javalin.http.Context;
-import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -24,8 +22,7 @@ record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
   ResolvedScope resolveScope(ClientConnection connection, ScopeRequest request)
       throws InterruptedException, ExecutionException {
     CatalogEndpoints.VersionedCatalog catalog = catalogs.getCatalog();
-    ItemCatalog.Level level =
-        request.level() == null ? null : catalog.items().getLevel(request.level());
+
     List<String> namedSites = Objects.requireNonNullElse(request.sites(), List.of());
     Set<String> sites = new HashSet<>(namedSites);
     Optional<SiteGroupEndpoints.SiteGroup> group = findGroup(request);
@@ -42,16 +39,12 @@ record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
               .formatted(
                   request.siteGroup(), namedSites.isEmpty() ? "still a member" : "in sites"));
     }
-    var baskets =
-        new PlanScope(
-            Objects.requireNonNullElse(request.fromDate(), LocalDate.MIN),
-            Objects.requireNonNullElse(request.toDate(), LocalDate.MAX),
-            level == null ? null : level.mapping(),
-            List.of());
+    PlanScope baskets =
+        catalog.items().createScope(request.fromDate(), request.toDate(), request.level());
     return new ResolvedScope(
         request,
         new QueryEngine.Scope(Set.copyOf(sites), baskets),
-        level == null ? catalog.items() : level.values(),
+        catalog.items().selectLevel(request.level()),
         catalog.version(),
         group);
   }

@@ -101,8 +101,10 @@ public final class ResultArchive {
         result.searchedLength(),
         result.rows().exact(),
         view.filter(),
-        view.mapped() || view.filter().needsCatalog() ? view.catalog().getItems() : List.of(),
-        view.mapped(),
+        view.catalog().hasLevelValues() || view.filter().needsCatalog()
+            ? view.catalog().getItems()
+            : List.of(),
+        view.catalog().hasLevelValues(),
         view.topK(),
         List.of(result.rows().itemNames()),
         hasSubsets,
@@ -134,7 +136,7 @@ public final class ResultArchive {
         header.searchedLength(),
         header.hasSubsets() ? new Result.StoredSubsets(subsets) : null,
         new ResultView(
-            header.filter(), new ItemCatalog(header.catalog()), header.mapped(), header.topK()),
+            header.filter(), new ItemCatalog(header.catalog(), header.mapped()), header.topK()),
         header.hasBase() ? decodeResult(input, writer) : null);
   }
 

@@ -11,12 +11,11 @@ import java.util.stream.Stream;
  * The part of the frequent itemsets that a request asked for.
  *
  * @param catalog the catalog at the time of the request, so that its result never changes
- * @param mapped whether the items, and {@code catalog}, are the values of a catalog level
  */
-public record ResultView(ItemsetFilter filter, ItemCatalog catalog, boolean mapped, int topK) {
+public record ResultView(ItemsetFilter filter, ItemCatalog catalog, int topK) {
   public static final int NO_TOP_K = 0;
   public static final ResultView ALL =
-      new ResultView(ItemsetFilter.NONE, ItemCatalog.EMPTY, false, NO_TOP_K);
+      new ResultView(ItemsetFilter.NONE, ItemCatalog.EMPTY, NO_TOP_K);
   private static final int STRING_OVERHEAD_BYTES = 48;
 
   public boolean keepsAll() {

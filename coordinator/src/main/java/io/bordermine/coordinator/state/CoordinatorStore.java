@@ -2,8 +2,6 @@ package io.bordermine.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import io.bordermine.coordinator.CatalogStore;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.wire.StateChange;
@@ -31,8 +29,8 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.jspecify.annotations.Nullable;
 
 /** The state store of one coordinator, alone or in a group of three. Thread-safe. */
-public final class CoordinatorStore implements ClusterStateStore, CatalogStore, AutoCloseable {
-  public static final int MAX_CATALOG_BYTES = DocumentStore.MAX_DOCUMENT_BYTES;
+public final class CoordinatorStore implements ClusterStateStore, AutoCloseable {
+
   private static final String NOT_LEADER = "this coordinator is not the leader";
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -49,8 +47,6 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
   private volatile @Nullable LeaderTerm leaderTerm;
   private volatile long leadershipId;
   private boolean membershipComplete;
-  private ByteString catalogContent = ByteString.EMPTY;
-  private byte[] catalogBytes = {};
 
   private record Subscription(Executor executor, Listener listener) {}
 
@@ -196,27 +192,6 @@ public final class CoordinatorStore implements ClusterStateStore, CatalogStore, 
     return log.getState()
         .findAssignment(site)
         .map(assignment -> assignment.toBuilder().setLeadershipId(leadershipId).build());
-  }
-
-  /** Durably replaces the item catalog. Fails with {@code UNAVAILABLE} on a follower. */
-  @Override
-  public CompletableFuture<Void> saveCatalog(byte[] catalog) {
-    return documents.saveDocument(DocumentStore.CATALOG_NAME, catalog).thenAccept(_ -> {});
-  }
-
-  /** Returns the catalog, as the same instance until it changes; empty if there is none. */
-  @Override
-  public synchronized byte[] getCatalog() {
-    ByteString content =
-        documents
-            .findDocument(DocumentStore.CATALOG_NAME)
-            .map(DocumentStore.Document::content)
-            .orElse(ByteString.EMPTY);
-    if (!content.equals(catalogContent)) {
-      catalogBytes = content.toByteArray();
-    }
-    catalogContent = content;
-    return catalogBytes;
   }
 
   public DocumentStore getDocuments() {

@@ -65,7 +65,7 @@ class DocumentStoreTest {
                 .addSite(StoreFixtures.createSite("new"))
                 .setCatalog(ByteString.copyFrom(createBytes(9)))));
     fixture.restartStore();
-    assertArrayEquals(createBytes(9), fixture.store.getCatalog());
+    assertArrayEquals(createBytes(9), StoreFixtures.getCatalog(fixture.store));
     assertEquals(
         2,
         fixture

@@ -82,7 +82,7 @@ class FailoverTest {
       long term = leader.findState().orElseThrow().term();
       byte[] catalog = new byte[3 << 20];
       new Random(1).nextBytes(catalog);
-      CompletableFuture<Void> save = leader.getStore().saveCatalog(catalog);
+      CompletableFuture<?> save = StoreFixtures.saveCatalog(leader.getStore(), catalog);
       int publicationCount = 0;
       for (; !save.isDone(); publicationCount++) {
         group.publishNextCut();
@@ -91,7 +91,8 @@ class FailoverTest {
       assertTrue(publicationCount > 10, "publicationCount " + publicationCount);
       waitUntil(() ->
           group.members.stream()
-              .allMatch(member -> Arrays.equals(catalog, member.getStore().getCatalog())));
+              .allMatch(
+                  member -> Arrays.equals(catalog, StoreFixtures.getCatalog(member.getStore()))));
       assertEquals(Optional.of(term), leader.findState().map(LeaderState::term));
     }
   }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.ClusterStateStore.LeaderState;
+import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
 import io.bordermine.core.Cut;
 import java.io.IOException;
@@ -59,12 +60,12 @@ class ReplicatedStoreTest {
   void isolatedLeaderConfirmsNothingAndItsSuccessorHasAllState() throws Exception {
     try (var group = new RaftGroupFixture(directory, 3)) {
       group.waitUntilReady();
-      byte[] catalog = new byte[CoordinatorStore.MAX_CATALOG_BYTES];
+      byte[] catalog = new byte[DocumentStore.MAX_DOCUMENT_BYTES];
       byte[] checkpoint = new byte[2 * Frames.CHUNK_BYTES + 1];
       new Random(1).nextBytes(catalog);
       new Random(2).nextBytes(checkpoint);
       Member leader = group.waitForLeader();
-      leader.getStore().saveCatalog(catalog).join();
+      StoreFixtures.saveCatalog(leader.getStore(), catalog).join();
       leader.getStore().saveCheckpoint("key", checkpoint).join();
       Cut cut = group.publishNextCut();
       for (Member follower : group.getOthers(leader)) {
@@ -79,7 +80,7 @@ class ReplicatedStoreTest {
       assertEquals(cut, state.published());
       assertFalse(state.possiblyStale());
       CoordinatorStore successor = group.waitForLeader().getStore();
-      assertArrayEquals(catalog, successor.getCatalog());
+      assertArrayEquals(catalog, StoreFixtures.getCatalog(successor));
       assertArrayEquals(checkpoint, successor.loadCheckpoint("key").join().orElseThrow());
       leader.isolated = false;
       waitUntil(() -> leader.getStore().getLeaderId().equals(successor.getLeaderId()));
@@ -117,7 +118,7 @@ class ReplicatedStoreTest {
     try (var group = new RaftGroupFixture(directory, 3)) {
       group.waitUntilReady();
       byte[] catalog = {1, 2, 3};
-      group.waitForLeader().getStore().saveCatalog(catalog).join();
+      StoreFixtures.saveCatalog(group.waitForLeader().getStore(), catalog).join();
       Cut cut = group.publishNextCut();
       group.members.forEach(Member::stop);
       for (Member member : group.members) {
@@ -125,7 +126,7 @@ class ReplicatedStoreTest {
         member.start();
       }
       assertEquals(cut, waitForState(group).published());
-      assertArrayEquals(catalog, group.waitForLeader().getStore().getCatalog());
+      assertArrayEquals(catalog, StoreFixtures.getCatalog(group.waitForLeader().getStore()));
     }
   }
 

@@ -106,12 +106,12 @@ class SingleCoordinatorTest {
     byte[] content = {1, 2, 3};
     for (long seed = 0; seed < 300; seed++) {
       SingleStoreFixture fixture = new SingleStoreFixture(seed, 1);
-      fixture.simulation.waitFor(fixture.store.saveCatalog(content), TIMEOUT);
+      fixture.simulation.waitFor(StoreFixtures.saveCatalog(fixture.store, content), TIMEOUT);
       fixture.simulation.waitFor(fixture.store.saveCheckpoint("key", content), TIMEOUT);
       fixture.publishCut(createCut(1, 1));
       fixture.node.getDisk().corruptRandomFile();
       fixture.restartStore();
-      assertArrayEquals(content, fixture.store.getCatalog());
+      assertArrayEquals(content, StoreFixtures.getCatalog(fixture.store));
       assertTrue(Set.of(createCut(1, 0), createCut(1, 1)).contains(fixture.getState().published()));
       assertArrayEquals(
           content,

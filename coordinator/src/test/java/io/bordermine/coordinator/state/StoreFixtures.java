@@ -1,17 +1,31 @@
 package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Sites, cuts and a listener for the tests of this package. */
 final class StoreFixtures {
   private StoreFixtures() {}
+
+  static CompletableFuture<?> saveCatalog(CoordinatorStore store, byte[] catalog) {
+    return store.getDocuments().saveDocument(DocumentStore.CATALOG_NAME, catalog);
+  }
+
+  static byte[] getCatalog(CoordinatorStore store) {
+    return store
+        .getDocuments()
+        .findDocument(DocumentStore.CATALOG_NAME)
+        .map(document -> document.content().toByteArray())
+        .orElse(new byte[0]);
+  }
 
   static NodeEndpoint createEndpoint(String id) {
     return NodeEndpoint.newBuilder()

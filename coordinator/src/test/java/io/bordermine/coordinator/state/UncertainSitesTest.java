@@ -65,7 +65,7 @@ class UncertainSitesTest {
     memory.wipe();
     fixture.restartStore();
     assertEquals(ALL_SITES, fixture.getState().uncertainSites());
-    fixture.waitFor(fixture.store.saveCatalog(new byte[1]));
+    fixture.waitFor(StoreFixtures.saveCatalog(fixture.store, new byte[1]));
     fixture.restartStore();
     assertEquals(ALL_SITES, fixture.getState().uncertainSites());
     fixture.waitFor(fixture.store.confirmCut());

@@ -3,6 +3,8 @@ package io.bordermine.core.analysis;
 import io.bordermine.core.Validation;
 import io.bordermine.core.WeakCache;
 import io.bordermine.core.plan.ItemMapping;
+import io.bordermine.core.plan.PlanScope;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ public final class ItemCatalog {
   private final Map<String, Item> itemsByCode = new LinkedHashMap<>();
   private final WeakCache<String[], String[]> namesByCodes =
       new WeakCache<>(codes -> Arrays.stream(codes).map(this::getName).toArray(String[]::new));
+  private final boolean levelValues;
   private final Set<String> categories = new HashSet<>();
 
   private final SortedSet<String> levelNames = new TreeSet<>();
@@ -64,6 +67,12 @@ public final class ItemCatalog {
   public record Level(ItemMapping mapping, ItemCatalog values) {}
 
   public ItemCatalog(List<Item> items) {
+    this(items, false);
+  }
+
+  /** With {@code levelValues}, the {@code items} are all values of a level. */
+  public ItemCatalog(List<Item> items, boolean levelValues) {
+    this.levelValues = levelValues;
     for (Item item : items) {
       if (item.category() != null && !item.category().isEmpty()) {
         categories.add(item.category());
@@ -80,6 +89,10 @@ public final class ItemCatalog {
 
   public List<Item> getItems() {
     return List.copyOf(itemsByCode.values());
+  }
+
+  public boolean hasLevelValues() {
+    return levelValues;
   }
 
   public int getItemCount() {
@@ -101,6 +114,21 @@ public final class ItemCatalog {
     return levelsByName.computeIfAbsent(name, this::createLevel);
   }
 
+  /** Null stands for no limit, and for the items themselves. */
+  public PlanScope createScope(
+      @Nullable LocalDate fromDate, @Nullable LocalDate toDate, @Nullable String level) {
+    return new PlanScope(
+        Objects.requireNonNullElse(fromDate, LocalDate.MIN),
+        Objects.requireNonNullElse(toDate, LocalDate.MAX),
+        level == null ? null : getLevel(level).mapping(),
+        List.of());
+  }
+
+  /** Returns the catalog of the values of {@code level}, or this one for null. */
+  public ItemCatalog selectLevel(@Nullable String level) {
+    return level == null ? this : getLevel(level).values();
+  }
+
   private Level createLevel(String name) {
     Map<String, String> valuesByCode = new HashMap<>();
     Map<String, Item> values = new LinkedHashMap<>();
@@ -114,7 +142,8 @@ public final class ItemCatalog {
             (first, second) -> first.equals(second) ? first : new Item(value, value, null));
       }
     }
-    return new Level(new ItemMapping(valuesByCode), new ItemCatalog(List.copyOf(values.values())));
+    return new Level(
+        new ItemMapping(valuesByCode), new ItemCatalog(List.copyOf(values.values()), true));
   }
 
   /** Returns the display name of an item, which is its code if it has no name. */
@@ -133,26 +162,43 @@ public final class ItemCatalog {
     return item == null || item.category() == null ? "" : item.category();
   }
 
-  /** Fails unless an item has {@code category}, and suggests those that start most like it. */
+  /** Fails unless an item has {@code category}. */
   public void checkCategory(String parameterName, String category) {
-    if (categories.contains(category)) {
-      return;
+    if (!categories.contains(category)) {
+      throw Validation.createError(
+          "%s is '%.100s', but the catalog has %s"
+              .formatted(
+                  parameterName,
+                  category,
+                  categories.isEmpty()
+                      ? "no categories"
+                      : "no such category; its categories include "
+                          + findSuggestions(categories, category)));
     }
-    List<String> suggestions =
-        categories.stream()
-            .sorted(
-                Comparator.comparingInt((String known) -> -getCommonPrefixLength(known, category))
-                    .thenComparing(Comparator.naturalOrder()))
-            .limit(MAX_SUGGESTION_COUNT)
-            .toList();
-    throw Validation.createError(
-        "%s is '%.100s', but the catalog has %s"
-            .formatted(
-                parameterName,
-                category,
-                categories.isEmpty()
-                    ? "no categories"
-                    : "no such category; its categories include " + suggestions));
+  }
+
+  /**
+   * Fails if one of {@code codes} is not a value of this level. Baskets may have items outside any
+   * other catalog.
+   */
+  public void checkItems(String parameterName, List<String> codes) {
+    for (String code : codes) {
+      if (levelValues && !itemsByCode.containsKey(code)) {
+        throw Validation.createError(
+            "%s has '%.100s', but the level has no such value; its values include %s"
+                .formatted(parameterName, code, findSuggestions(itemsByCode.keySet(), code)));
+      }
+    }
+  }
+
+  /** Returns the {@code values} that start most like {@code text}. */
+  private static List<String> findSuggestions(Set<String> values, String text) {
+    return values.stream()
+        .sorted(
+            Comparator.comparingInt((String known) -> -getCommonPrefixLength(known, text))
+                .thenComparing(Comparator.naturalOrder()))
+        .limit(MAX_SUGGESTION_COUNT)
+        .toList();
   }
 
   private static int getCommonPrefixLength(String first, String second) {

@@ -54,6 +54,17 @@ public record ItemsetFilter(
         && search.isEmpty();
   }
 
+  /**
+   * Returns this filter, unless it names a category or a level's value that {@code catalog} lacks.
+   */
+  public ItemsetFilter checkNames(ItemCatalog catalog) {
+    catalog.checkItems("include", include);
+    catalog.checkItems("exclude", exclude);
+    includeCategories.forEach(category -> catalog.checkCategory("includeCategory", category));
+    excludeCategories.forEach(category -> catalog.checkCategory("excludeCategory", category));
+    return this;
+  }
+
   public boolean needsCatalog() {
     return !includeCategories.isEmpty() || !excludeCategories.isEmpty() || !search.isEmpty();
   }

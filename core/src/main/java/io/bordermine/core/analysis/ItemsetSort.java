@@ -2,6 +2,7 @@ package io.bordermine.core.analysis;
 
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
+import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
@@ -22,15 +23,20 @@ public record ItemsetSort(Key key, SortOrder order) {
     RATIO
   }
 
-  /** The key {@code ITEMS} compares the names in {@code catalog}. */
-  public ItemsetSelection sortItemsets(ItemsetSelection itemsets, ItemCatalog catalog) {
+  /**
+   * Returns at least the first {@code rowLimit} rows. The key {@code ITEMS} compares the names in
+   * {@code catalog}.
+   */
+  public ItemsetSelection sortItemsets(
+      ItemsetSelection itemsets, ItemCatalog catalog, long rowLimit) {
     ItemsetTable table = itemsets.getSource().getTable();
     return switch (key) {
       case COUNT ->
           order == SortOrder.DESC
               ? itemsets
-              : sortByValue(itemsets, row -> (double) table.counts()[row]);
-      case LENGTH -> sortByValue(itemsets, row -> table.offsets()[row + 1] - table.offsets()[row]);
+              : sortByValue(itemsets, rowLimit, row -> (double) table.counts()[row]);
+      case LENGTH ->
+          sortByValue(itemsets, rowLimit, row -> table.offsets()[row + 1] - table.offsets()[row]);
       case ITEMS -> sortRows(itemsets, createNameComparator(table, catalog));
       case BASE_COUNT, CHANGE, ABSOLUTE_CHANGE, RATIO ->
           throw Validation.createError(
@@ -40,23 +46,47 @@ public record ItemsetSort(Key key, SortOrder order) {
 
   /** Sorts {@code itemsets}, which are rows of {@code comparison}. */
   public ItemsetSelection sortComparison(
-      ItemsetSelection itemsets, ItemsetComparison comparison, ItemCatalog catalog) {
+      ItemsetSelection itemsets, ItemsetComparison comparison, ItemCatalog catalog, long rowLimit) {
     ItemsetComparison.Bound bound =
         order == SortOrder.DESC ? comparison.getLowerBound() : comparison.getUpperBound();
     return switch (key) {
-      case LENGTH, ITEMS -> sortItemsets(itemsets, catalog);
-      case COUNT -> sortByValue(itemsets, row -> (double) bound.getCounts()[row]);
-      case BASE_COUNT -> sortByValue(itemsets, row -> (double) bound.getBaseCounts()[row]);
-      case CHANGE -> sortByValue(itemsets, bound::computeChange);
-      case ABSOLUTE_CHANGE -> sortByValue(itemsets, bound::computeAbsoluteChange);
-      case RATIO -> sortByValue(itemsets, bound::computeRatio);
+      case LENGTH, ITEMS -> sortItemsets(itemsets, catalog, rowLimit);
+      case COUNT -> sortByValue(itemsets, rowLimit, row -> (double) bound.getCounts()[row]);
+      case BASE_COUNT ->
+          sortByValue(itemsets, rowLimit, row -> (double) bound.getBaseCounts()[row]);
+      case CHANGE -> sortByValue(itemsets, rowLimit, bound::computeChange);
+      case ABSOLUTE_CHANGE -> sortByValue(itemsets, rowLimit, bound::computeAbsoluteChange);
+      case RATIO -> sortByValue(itemsets, rowLimit, bound::computeRatio);
     };
   }
 
-  private ItemsetSelection sortByValue(ItemsetSelection itemsets, IntToDoubleFunction getValue) {
-    double[] values = new double[itemsets.getSource().getTable().getRowCount()];
-    Arrays.setAll(values, getValue);
-    return sortRows(itemsets, (first, second) -> Double.compare(values[first], values[second]));
+  private ItemsetSelection sortByValue(
+      ItemsetSelection itemsets, long rowLimit, IntToDoubleFunction getValue) {
+    int[] rows = itemsets.copyRows(0, itemsets.getRowCount());
+    double[] keys = new double[itemsets.getSource().getTable().getRowCount()];
+    for (int row : rows) {
+      keys[row] = (order == SortOrder.DESC ? 1 : -1) * getValue.applyAsDouble(row);
+    }
+    if (rowLimit < rows.length) {
+      double cutoff = findCutoff(rows, keys, (int) rowLimit + 1);
+      rows = Arrays.stream(rows).filter(row -> keys[row] >= cutoff).toArray();
+    }
+    IntArrays.stableSort(rows, (first, second) -> Double.compare(keys[second], keys[first]));
+    return new ItemsetSelection(itemsets.getSource(), rows);
+  }
+
+  /** Returns the lowest of the {@code count} highest keys of {@code rows}. */
+  private static double findCutoff(int[] rows, double[] keys, int count) {
+    var highest = new DoubleHeapPriorityQueue(count);
+    for (int row : rows) {
+      if (highest.size() == count && keys[row] > highest.firstDouble()) {
+        highest.dequeueDouble();
+      }
+      if (highest.size() < count) {
+        highest.enqueue(keys[row]);
+      }
+    }
+    return highest.firstDouble();
   }
 
   private ItemsetSelection sortRows(ItemsetSelection itemsets, IntComparator ascending) {

@@ -38,6 +38,13 @@ public record RuleQuery(
     }
   }
 
+  /** Returns this query, unless it names a level's value that {@code catalog} lacks. */
+  public RuleQuery checkNames(ItemCatalog catalog) {
+    catalog.checkItems("antecedent", antecedent);
+    catalog.checkItems("consequent", consequent);
+    return this;
+  }
+
   /** Parses a number or a percentage, or throws {@link NumberFormatException}. */
   public static BigDecimal parseMinimum(String text) {
     return new BigDecimal(text.strip().replaceFirst(" ?%$", "e-2"));

@@ -1,4 +1,9 @@
-package io.bordermine.cli.client;
+package io.bordermine.cli.options;
+
+import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.plan.PlanScope;
+import java.time.LocalDate;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which baskets a command counts, and at which catalog level. */
-final class ScopeOptions {
+public final class ScopeOptions {
   @Option(
       names = "--sites",
       split = "\\s*,\\s*",
@@ -39,11 +44,23 @@ final class ScopeOptions {
   private @Nullable String level;
 
   /** Returns a mutable map of the fields of the API's {@code scope}. */
-  Map<String, Object> toFields() {
+  public Map<String, Object> toFields() {
     return createFields(sites, siteGroup, fromDate, toDate, level);
   }
 
-  static Map<String, Object> createFields(
+  public @Nullable List<String> getSites() { return sites; }
+
+public @Nullable String getLevel() { return level; }
+
+/** Returns the dates and the level. */
+public PlanScope toPlanScope(ItemCatalog catalog) {
+  LocalDate first = Validation.parseDate("fromDate", fromDate);
+  LocalDate last = Validation.parseDate("toDate", toDate);
+  Validation.checkDateRange(first, last);
+  return catalog.createScope(first, last, level);
+}
+
+public static Map<String, Object> createFields(
       @Nullable List<String> sites,
       @Nullable String siteGroup,
       @Nullable String fromDate,

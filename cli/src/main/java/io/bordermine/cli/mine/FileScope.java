@@ -1,0 +1,59 @@
+package io.bordermine.cli.mine;
+
+import java.util.Set;
+import io.bordermine.cli.options.ScopeOptions;
+import java.util.HashSet;
+import io.bordermine.core.Validation;
+import io.bordermine.formats.BasketReader;
+import io.bordermine.counting.BasketBatch;
+import java.util.function.Consumer;
+import io.bordermine.core.analysis.ItemCatalog;
+import java.util.TreeSet;
+import io.bordermine.core.plan.PlanScope;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.time.LocalDate;
+import java.util.Objects;
+
+/** The baskets of the input files that are in a scope. */
+final class FileScope {
+  private final @Nullable Set<String> sites;
+  private final PlanScope baskets;
+  private final Set<String> foundSites = new HashSet<>();
+
+  FileScope(ScopeOptions options, ItemCatalog catalog) {
+    Validation.checkArgument(!options.toFields().containsKey("siteGroup"), "--site-group needs a cluster; pass --sites");
+    sites = options.getSites() == null ? null : new TreeSet<>(options.getSites());
+    baskets = options.toPlanScope(catalog);
+  }
+
+  PlanScope getBaskets() { return baskets; }
+
+  void readBaskets(List<BasketReader> readers, Consumer<BasketBatch> consumer) {
+    for (BasketReader reader : readers) {
+      if (sites == null && !baskets.limitsDates()) {
+        reader.readBaskets(consumer);
+      } else {
+        reader.readChunks(chunk -> {
+          if (includesSite(chunk.site()) && includesDate(chunk.date())) { consumer.accept(chunk.baskets()); }
+        });
+      }
+      reader.getReport().forEach(System.err::println);
+    }
+    for (String site : Objects.requireNonNullElse(sites, Set.<String>of())) {
+      Validation.checkArgument(foundSites.contains(site), "--sites names '" + site + "', which the input lacks");
+    }
+  }
+
+  private boolean includesSite(@Nullable String site) {
+    if (sites == null) { return true; }
+    if (site == null) { throw Validation.createError("--sites needs an input with a site column"); }
+    foundSites.add(site);
+    return sites.contains(site);
+  }
+
+  private boolean includesDate(@Nullable LocalDate date) {
+    Validation.checkArgument(date != null || !baskets.limitsDates(), "--from-date and --to-date need an input with a date column");
+    return date == null || !(date.isBefore(baskets.fromDate()) || date.isAfter(baskets.toDate()));
+  }
+}
