@@ -146,13 +146,15 @@ final class ScopesTest {
   }
 
   @Test
-void refusesAnUnknownValueOfALevel() throws Exception {
-  runCommand("count", "--level=category", "Drinks").assertFailure(2, "include [drinks, spreads]");
-  var query = parseFields("{'topK': 1, 'exclude': 'tea', 'scope': {'level': 'category'}}");
-  assertEquals(ErrorCode.INVALID_ARGUMENT, assertThrows(BordermineException.class, () -> client.runQuery(query, _ -> {})).getCode());
-}
+  void refusesAnUnknownValueOfALevel() throws Exception {
+    runCommand("count", "--level=category", "Drinks").assertFailure(2, "include [drinks, spreads]");
+    var query = parseFields("{'topK': 1, 'exclude': 'tea', 'scope': {'level': 'category'}}");
+    assertEquals(
+        ErrorCode.INVALID_ARGUMENT,
+        assertThrows(BordermineException.class, () -> client.runQuery(query, _ -> {})).getCode());
+  }
 
-@Test
+  @Test
   void watchFollowsItsGroupAndTheCatalog() {
     sendRequest("PUT", "/v1/site-groups/watched", "{'sites': ['site-002']}");
     var request =

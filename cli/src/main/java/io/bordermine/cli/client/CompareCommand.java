@@ -1,5 +1,6 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.SortOrder;
 import java.util.List;

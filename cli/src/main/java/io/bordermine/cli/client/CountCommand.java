@@ -1,6 +1,7 @@
 package io.bordermine.cli.client;
 
 import io.bordermine.cli.options.OutputOptions;
+import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.client.ApiRequest;
 import java.util.HashMap;
 import java.util.List;

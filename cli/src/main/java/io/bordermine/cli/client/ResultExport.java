@@ -71,8 +71,6 @@ final class ResultExport {
       description = "Read this saved result instead of querying.")
   private @Nullable String savedName;
 
-  
-
   @Mixin private OutputOptions output;
   @Mixin private ConnectionOptions connection;
 

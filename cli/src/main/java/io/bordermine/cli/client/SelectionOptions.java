@@ -1,15 +1,11 @@
 package io.bordermine.cli.client;
 
-import io.bordermine.cli.options.ScopeOptions;
-
 import io.bordermine.cli.options.FilterOptions;
+import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.cli.options.ThresholdOptions;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /**
  * The threshold, the scope and the filters of a command that queries a cluster, which has a
@@ -19,8 +15,6 @@ final class SelectionOptions {
   @Mixin private ThresholdOptions threshold;
   @Mixin private ScopeOptions scope;
   @Mixin private FilterOptions filter;
-
-  
 
   boolean hasNames() {
     return filter.hasNames();

@@ -1,19 +1,19 @@
 package io.bordermine.cli.mine;
 
-import java.util.Set;
 import io.bordermine.cli.options.ScopeOptions;
-import java.util.HashSet;
 import io.bordermine.core.Validation;
-import io.bordermine.formats.BasketReader;
-import io.bordermine.counting.BasketBatch;
-import java.util.function.Consumer;
 import io.bordermine.core.analysis.ItemCatalog;
-import java.util.TreeSet;
 import io.bordermine.core.plan.PlanScope;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.formats.BasketReader;
 import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The baskets of the input files that are in a scope. */
 final class FileScope {
@@ -22,12 +22,15 @@ final class FileScope {
   private final Set<String> foundSites = new HashSet<>();
 
   FileScope(ScopeOptions options, ItemCatalog catalog) {
-    Validation.checkArgument(!options.toFields().containsKey("siteGroup"), "--site-group needs a cluster; pass --sites");
+    Validation.checkArgument(
+        !options.toFields().containsKey("siteGroup"), "--site-group needs a cluster; pass --sites");
     sites = options.getSites() == null ? null : new TreeSet<>(options.getSites());
     baskets = options.toPlanScope(catalog);
   }
 
-  PlanScope getBaskets() { return baskets; }
+  PlanScope getBaskets() {
+    return baskets;
+  }
 
   void readBaskets(List<BasketReader> readers, Consumer<BasketBatch> consumer) {
     for (BasketReader reader : readers) {
@@ -35,25 +38,34 @@ final class FileScope {
         reader.readBaskets(consumer);
       } else {
         reader.readChunks(chunk -> {
-          if (includesSite(chunk.site()) && includesDate(chunk.date())) { consumer.accept(chunk.baskets()); }
+          if (includesSite(chunk.site()) && includesDate(chunk.date())) {
+            consumer.accept(chunk.baskets());
+          }
         });
       }
       reader.getReport().forEach(System.err::println);
     }
     for (String site : Objects.requireNonNullElse(sites, Set.<String>of())) {
-      Validation.checkArgument(foundSites.contains(site), "--sites names '" + site + "', which the input lacks");
+      Validation.checkArgument(
+          foundSites.contains(site), "--sites names '" + site + "', which the input lacks");
     }
   }
 
   private boolean includesSite(@Nullable String site) {
-    if (sites == null) { return true; }
-    if (site == null) { throw Validation.createError("--sites needs an input with a site column"); }
+    if (sites == null) {
+      return true;
+    }
+    if (site == null) {
+      throw Validation.createError("--sites needs an input with a site column");
+    }
     foundSites.add(site);
     return sites.contains(site);
   }
 
   private boolean includesDate(@Nullable LocalDate date) {
-    Validation.checkArgument(date != null || !baskets.limitsDates(), "--from-date and --to-date need an input with a date column");
+    Validation.checkArgument(
+        date != null || !baskets.limitsDates(),
+        "--from-date and --to-date need an input with a date column");
     return date == null || !(date.isBefore(baskets.fromDate()) || date.isAfter(baskets.toDate()));
   }
 }

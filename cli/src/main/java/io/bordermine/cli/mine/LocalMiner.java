@@ -1,8 +1,5 @@
 package io.bordermine.cli.mine;
 
-import io.bordermine.counting.ScopeFilter;
-import io.bordermine.core.plan.PlanScope;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
@@ -12,11 +9,13 @@ import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ClosedItemsetMiner;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ItemsetMiner;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,12 +32,16 @@ final class LocalMiner {
 
   private final ItemDictionary dictionary = new ItemDictionary();
   private final List<CompletableFuture<Segment>> encodings = new ArrayList<>();
-  private final int maxItemsets; private final ScopeFilter scopeFilter; private final ItemCatalog catalog;
+  private final int maxItemsets;
+  private final ScopeFilter scopeFilter;
+  private final ItemCatalog catalog;
   private final ScanContext context;
   private volatile boolean inputComplete;
 
   /** {@code catalog} describes the items after the mapping of {@code scope}. */
-LocalMiner(int maxItemsets, PlanScope scope, ItemCatalog catalog, ScanContext context) { scopeFilter = new ScopeFilter(scope, dictionary); this.catalog = catalog;
+  LocalMiner(int maxItemsets, PlanScope scope, ItemCatalog catalog, ScanContext context) {
+    scopeFilter = new ScopeFilter(scope, dictionary);
+    this.catalog = catalog;
     this.maxItemsets = maxItemsets;
     this.context = context;
   }
@@ -78,10 +81,13 @@ LocalMiner(int maxItemsets, PlanScope scope, ItemCatalog catalog, ScanContext co
       Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
     inputComplete = true;
     List<Segment> segments = encodings.stream().map(CompletableFuture::join).toList();
-    return scopeFilter.readFiltered(segments, context, mapped -> mineSegments(mapped, threshold, filter, subsetsRequired)); }
+    return scopeFilter.readFiltered(
+        segments, context, mapped -> mineSegments(mapped, threshold, filter, subsetsRequired));
+  }
 
-private ItemsetSelection mineSegments(List<Segment> segments, Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
-long basketCount = Segment.countBaskets(segments);
+  private ItemsetSelection mineSegments(
+      List<Segment> segments, Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
+    long basketCount = Segment.countBaskets(segments);
     long minCount = threshold.getMinCount(basketCount);
     ItemsetKind kind = filter.kind();
     // Whether an itemset is closed or maximal depends on longer ones.

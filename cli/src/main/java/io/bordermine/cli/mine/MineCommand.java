@@ -1,22 +1,17 @@
 package io.bordermine.cli.mine;
 
-import io.bordermine.core.Validation;
-import io.bordermine.cli.options.ScopeOptions;
-import io.bordermine.formats.CatalogReader;
-import io.bordermine.core.analysis.ItemCatalog;
-import java.util.TreeMap;
-import java.util.Map;
-import tools.jackson.databind.json.JsonMapper;
-
 import static io.bordermine.core.Validation.checkRange;
 
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.RuleOptions;
+import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.cli.options.ThresholdOptions;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
@@ -25,10 +20,12 @@ import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.export.ResultColumns;
-import io.bordermine.formats.BasketReader;
+import io.bordermine.formats.CatalogReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -37,6 +34,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Mines files with the counting code of a site. */
 @Command(
@@ -53,10 +51,13 @@ public final class MineCommand implements Runnable {
 
   @Mixin private ThresholdOptions thresholdOptions = new ThresholdOptions();
   @Mixin private ScopeOptions scopeOptions = new ScopeOptions();
-@Mixin private FilterOptions filterOptions = new FilterOptions();
+  @Mixin private FilterOptions filterOptions = new FilterOptions();
 
-@Option(names = "--catalog", paramLabel = "FILE", description = "CSV file with the items' names, categories and levels.")
-private @Nullable Path catalogFile;
+  @Option(
+      names = "--catalog",
+      paramLabel = "FILE",
+      description = "CSV file with the items' names, categories and levels.")
+  private @Nullable Path catalogFile;
 
   @Option(
       names = "--top-k",
@@ -102,10 +103,10 @@ private @Nullable Path catalogFile;
 
   private void mineFiles(ScanContext context) {
     ItemCatalog items = readCatalog();
-FileScope scope = new FileScope(scopeOptions, items);
-ItemCatalog catalog = items.selectLevel(scopeOptions.getLevel());
-ItemCatalog nameCatalog = filterOptions.hasNames() ? catalog : null;
-ItemsetFilter filter = filterOptions.toFilter().checkNames(catalog);
+    FileScope scope = new FileScope(scopeOptions, items);
+    ItemCatalog catalog = items.selectLevel(scopeOptions.getLevel());
+    ItemCatalog nameCatalog = filterOptions.hasNames() ? catalog : null;
+    ItemsetFilter filter = filterOptions.toFilter().checkNames(catalog);
     // Which itemsets are maximal depends on the threshold, so --top-k cannot choose it.
     boolean thresholdRequired = topK == null || filter.kind() == ItemsetKind.MAXIMAL;
     Threshold threshold =
@@ -113,7 +114,7 @@ ItemsetFilter filter = filterOptions.toFilter().checkNames(catalog);
     RuleQuery ruleQuery = rules ? ruleOptions.toQuery(limit).checkNames(catalog) : null;
     long startTime = System.nanoTime();
     LocalMiner miner = new LocalMiner(maxItemsets, scope.getBaskets(), catalog, context);
-scope.readBaskets(inputOptions.createReaders(files, context), miner::addBatch);
+    scope.readBaskets(inputOptions.createReaders(files, context), miner::addBatch);
     long readTime = System.nanoTime();
     ItemsetSelection selection = selectItemsets(miner, threshold, filter);
     FrequentItemsets source = selection.getSource();
@@ -123,10 +124,11 @@ scope.readBaskets(inputOptions.createReaders(files, context), miner::addBatch);
                 RuleGenerator.generateRules(selection, ruleQuery, _ -> {}), nameCatalog)
             : ResultColumns.ofItemsets(
                 selection.keepTop(Math.max(1, limit)).getPage(0, limit).toTable(),
-                source.getBasketCount(), nameCatalog);
+                source.getBasketCount(),
+                nameCatalog);
     long minedTime = System.nanoTime();
     String metadata = outputOptions.hasMetadata() ? describeResult(source) : null;
-outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, metadata, output));
+    outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, metadata, output));
     System.err.println(
         result.getRowCount()
             + (rules ? " rules in " : " itemsets in ")
@@ -137,25 +139,39 @@ outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, meta
   }
 
   private ItemCatalog readCatalog() {
-  if (catalogFile == null) {
-    Validation.checkArgument(scopeOptions.getLevel() == null && !filterOptions.hasNames(), "--level and --names require --catalog");
-    return ItemCatalog.EMPTY;
+    if (catalogFile == null) {
+      Validation.checkArgument(
+          scopeOptions.getLevel() == null && !filterOptions.hasNames(),
+          "--level and --names require --catalog");
+      return ItemCatalog.EMPTY;
+    }
+    CatalogReader reader = inputOptions.createCatalogReader();
+    var catalog = new ItemCatalog(reader.readItems(catalogFile));
+    System.err.println(reader.getReport());
+    return catalog;
   }
-  CatalogReader reader = inputOptions.createCatalogReader();
-  var catalog = new ItemCatalog(reader.readItems(catalogFile));
-  System.err.println(reader.getReport());
-  return catalog;
-}
 
-private String describeResult(FrequentItemsets source) {
-  Map<String, Object> query = new TreeMap<>(filterOptions.toFields());
-  query.putAll(thresholdOptions.isPresent() ? thresholdOptions.toFields() : Map.of());
-  query.putAll(topK == null ? Map.of() : Map.of("topK", topK));
-  record Metadata(List<String> files, Map<String, Object> query, Map<String, Object> scope, long basketCount, long minCount) {}
-  return JsonMapper.shared().writeValueAsString(new Metadata(files.stream().map(Path::toString).toList(), query, scopeOptions.toFields(), source.getBasketCount(), source.getMinCount()));
-}
+  private String describeResult(FrequentItemsets source) {
+    Map<String, Object> query = new TreeMap<>(filterOptions.toFields());
+    query.putAll(thresholdOptions.isPresent() ? thresholdOptions.toFields() : Map.of());
+    query.putAll(topK == null ? Map.of() : Map.of("topK", topK));
+    record Metadata(
+        List<String> files,
+        Map<String, Object> query,
+        Map<String, Object> scope,
+        long basketCount,
+        long minCount) {}
+    return JsonMapper.shared()
+        .writeValueAsString(
+            new Metadata(
+                files.stream().map(Path::toString).toList(),
+                query,
+                scopeOptions.toFields(),
+                source.getBasketCount(),
+                source.getMinCount()));
+  }
 
-/** Avoids {@link String#format}, whose first call loads locale data. */
+  /** Avoids {@link String#format}, whose first call loads locale data. */
   private static String formatSeconds(long nanoseconds) {
     long hundredths = Math.round(nanoseconds / 1e7);
     return hundredths / 100 + "." + hundredths / 10 % 10 + hundredths % 10 + " s";

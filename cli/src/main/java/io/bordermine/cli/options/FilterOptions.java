@@ -1,10 +1,9 @@
 package io.bordermine.cli.options;
 
-import java.util.HashMap;
-
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,32 +47,45 @@ public final class FilterOptions {
   @Option(names = "--names", description = "Add the item names of the catalog.")
   private boolean names;
 
-public boolean hasNames() { return names; }
+  public boolean hasNames() {
+    return names;
+  }
 
   public void setKind(ItemsetKind kind) {
     this.kind = kind;
   }
 
-  public ItemsetFilter toFilter() { return new ItemsetFilter(kind, minLength, maxLength, include, exclude, includeCategories, excludeCategories, search);
+  public ItemsetFilter toFilter() {
+    return new ItemsetFilter(
+        kind, minLength, maxLength, include, exclude, includeCategories, excludeCategories, search);
   }
 
   /** Returns a mutable map of the API fields that differ from their defaults. */
-public Map<String, Object> toFields() {
-  Map<String, Object> fields = new HashMap<>(listAllFields());
-  fields.entrySet().removeAll(new FilterOptions().listAllFields().entrySet());
-  return fields;
-}
+  public Map<String, Object> toFields() {
+    Map<String, Object> fields = new HashMap<>(listAllFields());
+    fields.entrySet().removeAll(new FilterOptions().listAllFields().entrySet());
+    return fields;
+  }
 
-private Map<String, Object> listAllFields() {
+  private Map<String, Object> listAllFields() {
     return Map.of(
-        "kind", kind.name().toLowerCase(Locale.ROOT),
-        "minLength", minLength,
-        "maxLength", maxLength,
-        "include", include,
-        "exclude", exclude,
-        "includeCategory", includeCategories,
-"excludeCategory", excludeCategories,
-"names", names,
-"search", search);
+        "kind",
+        kind.name().toLowerCase(Locale.ROOT),
+        "minLength",
+        minLength,
+        "maxLength",
+        maxLength,
+        "include",
+        include,
+        "exclude",
+        exclude,
+        "includeCategory",
+        includeCategories,
+        "excludeCategory",
+        excludeCategories,
+        "names",
+        names,
+        "search",
+        search);
   }
 }

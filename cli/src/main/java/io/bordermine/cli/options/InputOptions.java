@@ -1,11 +1,10 @@
 package io.bordermine.cli.options;
 
-import io.bordermine.formats.CatalogReader;
-
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.BasketReader.Grouping;
+import io.bordermine.formats.CatalogReader;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputFormat;
 import io.bordermine.formats.InputSettings;
@@ -151,9 +150,11 @@ public final class InputOptions {
     return new BasketReader(path, toSettings(), context);
   }
 
-  public CatalogReader createCatalogReader() { return new CatalogReader(Map.of(), List.of(), encoding, exponentsAllowed); }
+  public CatalogReader createCatalogReader() {
+    return new CatalogReader(Map.of(), List.of(), encoding, exponentsAllowed);
+  }
 
-private InputSettings toSettings() {
+  private InputSettings toSettings() {
     Map<ColumnRole, List<String>> columns = new HashMap<>();
     columns.put(ColumnRole.BASKET, basketColumns);
     columns.put(ColumnRole.ITEM, itemColumns);

@@ -22,7 +22,8 @@ public final class OutputOptions {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "table, ndjson, csv, excel (CSV for Excel) or parquet. Default: the extension of --output, or table.")
+      description =
+          "table, ndjson, csv, excel (CSV for Excel) or parquet. Default: the extension of --output, or table.")
   private @Nullable OutputFormat format;
 
   @Option(
@@ -31,8 +32,10 @@ public final class OutputOptions {
       description = "Default: standard output.")
   private @Nullable Path file;
 
-@Option(names = "--metadata", description = "Add the scope, the threshold and any cut to the output.")
-private boolean metadata;
+  @Option(
+      names = "--metadata",
+      description = "Add the scope, the threshold and any cut to the output.")
+  private boolean metadata;
 
   /** Writes a whole result. */
   @FunctionalInterface
@@ -48,9 +51,11 @@ private boolean metadata;
     this.format = format;
   }
 
-  public boolean hasMetadata() { return metadata; }
+  public boolean hasMetadata() {
+    return metadata;
+  }
 
-public OutputFormat getFormat() {
+  public OutputFormat getFormat() {
     if (format != null) {
       return format;
     }

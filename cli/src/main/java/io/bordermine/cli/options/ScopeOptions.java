@@ -4,7 +4,6 @@ import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.plan.PlanScope;
 import java.time.LocalDate;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,19 +47,23 @@ public final class ScopeOptions {
     return createFields(sites, siteGroup, fromDate, toDate, level);
   }
 
-  public @Nullable List<String> getSites() { return sites; }
+  public @Nullable List<String> getSites() {
+    return sites;
+  }
 
-public @Nullable String getLevel() { return level; }
+  public @Nullable String getLevel() {
+    return level;
+  }
 
-/** Returns the dates and the level. */
-public PlanScope toPlanScope(ItemCatalog catalog) {
-  LocalDate first = Validation.parseDate("fromDate", fromDate);
-  LocalDate last = Validation.parseDate("toDate", toDate);
-  Validation.checkDateRange(first, last);
-  return catalog.createScope(first, last, level);
-}
+  /** Returns the dates and the level. */
+  public PlanScope toPlanScope(ItemCatalog catalog) {
+    LocalDate first = Validation.parseDate("fromDate", fromDate);
+    LocalDate last = Validation.parseDate("toDate", toDate);
+    Validation.checkDateRange(first, last);
+    return catalog.createScope(first, last, level);
+  }
 
-public static Map<String, Object> createFields(
+  public static Map<String, Object> createFields(
       @Nullable List<String> sites,
       @Nullable String siteGroup,
       @Nullable String fromDate,

@@ -56,21 +56,30 @@ class MineCommandTest {
   }
 
   @ParameterizedTest
-@CsvSource(delimiter = '|', textBlock = """
-    --sites=north | tea:2,ale:1,jam:1
-    --from-date=2026-03-09 | tea:1,jam:2,bag:1
-    --level=category | drinks:2,spreads:2
-    --level=category --sites=north --to-date=2026-03-02 | drinks:1
-    --exclude-category=drinks | jam:2,bag:1
-    """)
-void countsOnlyTheScope(String options, String expected) throws IOException {
-  Path catalog = Files.writeString(directory.resolve("catalog.csv"), "code,category\ntea,drinks\nale,drinks\njam,spreads\n");
-  String lines = "store,date,receipt,item/north,2026-03-02,1,tea/north,2026-03-02,1,ale/north,2026-03-09,2,tea/"
-      + "north,2026-03-09,2,jam/south,2026-03-09,3,jam/south,2026-03-09,3,bag";
-  assertEquals(Set.of(expected.split(",")), mineItemsets(lines, "--min-count=1 --max-length=1 --catalog=" + catalog + " " + options));
-}
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --sites=north | tea:2,ale:1,jam:1
+          --from-date=2026-03-09 | tea:1,jam:2,bag:1
+          --level=category | drinks:2,spreads:2
+          --level=category --sites=north --to-date=2026-03-02 | drinks:1
+          --exclude-category=drinks | jam:2,bag:1
+          """)
+  void countsOnlyTheScope(String options, String expected) throws IOException {
+    Path catalog =
+        Files.writeString(
+            directory.resolve("catalog.csv"),
+            "code,category\ntea,drinks\nale,drinks\njam,spreads\n");
+    String lines =
+        "store,date,receipt,item/north,2026-03-02,1,tea/north,2026-03-02,1,ale/north,2026-03-09,2,tea/"
+            + "north,2026-03-09,2,jam/south,2026-03-09,3,jam/south,2026-03-09,3,bag";
+    assertEquals(
+        Set.of(expected.split(",")),
+        mineItemsets(lines, "--min-count=1 --max-length=1 --catalog=" + catalog + " " + options));
+  }
 
-@Test
+  @Test
   void findsTopItemsetsWithoutThreshold() throws IOException {
     assertEquals(
         Set.of("rye:7", "tea:5", "rye tea:3"),

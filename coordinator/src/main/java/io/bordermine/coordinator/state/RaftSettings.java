@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,7 +80,7 @@ public record RaftSettings(String id, List<NodeEndpoint> peers, Path directory) 
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setBufferByteLimit(
-        properties, SizeInBytes.valueOf(CoordinatorStore.MAX_CATALOG_BYTES + 1024L));
+        properties, SizeInBytes.valueOf(DocumentStore.MAX_DOCUMENT_BYTES + 1024L));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(Frames.CHUNK_BYTES));
     // A dead coordinator must not keep the log from being compacted.
     Log.setPurgeUptoSnapshotIndex(properties, true);
