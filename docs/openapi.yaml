@@ -698,7 +698,7 @@ components:
       allOf: [{$ref: "#/components/schemas/AnswerFields"}]
       required: [status, resultId, base, hasIntervals, itemsetCount, itemsets]
       properties:
-        status: {const: exact}
+        status: {enum: [approximate, exact]}
         resultId: {type: string}
         base: {$ref: "#/components/schemas/AnswerFields"}
         hasIntervals: {type: boolean}

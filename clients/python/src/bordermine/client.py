@@ -296,7 +296,8 @@ class Client(DocumentClient):
                 if line["status"] == "heartbeat":
                     continue
                 yield (answer := parse_answer(line, self._coordinators))
-                if answer.is_exact or (answer.is_converged and request.get("stopWhenConverged")):
+                stop_when_converged = answer.base or request.get("stopWhenConverged")
+                if answer.is_exact or (answer.is_converged and stop_when_converged):
                     return
 
         return self._coordinators.stream_values(

@@ -117,8 +117,13 @@ final class ScopesTest {
             .sorted()
             .collect(Collectors.joining(", ")));
     assertEquals(scope.contains("level"), answer.catalogVersion() > 0);
+    String item = itemsets.isEmpty() ? "tea" : answer.itemsets().getFirst().items().getFirst();
     JsonNode counts =
-        sendRequest("POST", "/v1/counts", "{'itemsets': [['tea']], 'scope': {" + scope + "}}");
+        sendRequest(
+            "POST", "/v1/counts", "{'itemsets': [['%s']], 'scope': {%s}}".formatted(item, scope));
+    assertEquals(
+        itemsets.isEmpty() ? 0 : answer.itemsets().getFirst().count(),
+        counts.at("/itemsets/0/count").asLong());
     assertEquals(basketCount, counts.path("basketCount").asLong());
     assertEquals(sites, String.join(" ", counts.path("cut").propertyNames()));
     assertEquals(

@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
     sortOptions = false,
     description = "Prints the exact count of one itemset, frequent or not, per site and in total.")
 public final class CountCommand implements Runnable {
-  private static final String ROW_FORMAT = "%-16s %12s %12s   %s%n";
+  private static final String ROW_FORMAT = "%-16s %12s %12s   %8s%n";
 
   @Parameters(paramLabel = "ITEM", arity = "1..*", description = "The items of the itemset.")
   private List<String> items;

@@ -143,7 +143,7 @@ final class ResultExport {
     }
     Validation.checkArgument(
         !stopWhenConverged && !approximateAllowed,
-        "--stop-when-converged and --allow-approximate apply to neither compare nor --saved");
+        "--stop-when-converged and --allow-approximate need a new query; compare takes --allow-lag unreachable");
     JsonNode answer =
         savedName == null
             ? client.runComparison(fields)

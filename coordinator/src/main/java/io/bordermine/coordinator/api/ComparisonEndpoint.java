@@ -14,6 +14,7 @@ import io.bordermine.server.ErrorResponses;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -78,8 +79,10 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     }
 
     private Map<String, Object> joinAnswers(Answer answer, Answer base) {
-      Map<String, Object> fields = ReplyFields.describeAnswer(answer, request.scope());
-      fields.put("base", ReplyFields.describeAnswer(base, request.baseScope()));
+      boolean exact = answer.isExact() && base.isExact();
+      Map<String, Object> fields = ReplyFields.createLine(exact ? "exact" : "approximate");
+      fields.putAll(describeAnswer(answer, request.scope(), exact));
+      fields.put("base", describeAnswer(base, request.baseScope(), exact));
       try (var session = services.workspace().openSession(connection)) {
         ItemsetSelection matches = selectMatches(answer, request.scope(), 0, session);
         int rowCount = matches.getSource().getTable().getRowCount();
@@ -96,7 +99,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
             .results()
             .addResult(
                 resultId,
-                ResultDescription.encodeFields(true, request.selection(), fields),
+                ResultDescription.encodeFields(exact, request.selection(), fields),
                 session.getExecutor(),
                 writer -> {
                   ResultRows rows = writer.storeTables(itemsets.itemNames(), List.of(table), false);
@@ -105,12 +108,30 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
                   return Result.ofRows(
                       rows,
                       answer.basketCount(),
+                      answer.getBasketCountBounds(request.scope().engineScope()),
                       answer.minCount(),
                       allRows,
                       Result.ofRows(
-                          baseRows, base.basketCount(), base.minCount(), ResultView.ALL, null));
+                          baseRows,
+                          base.basketCount(),
+                          base.getBasketCountBounds(request.baseScope().engineScope()),
+                          base.minCount(),
+                          ResultView.ALL,
+                          null));
                 })
             .close();
+      }
+      return fields;
+    }
+
+    private static Map<String, Object> describeAnswer(
+        Answer answer, ResolvedScope scope, boolean bothExact) {
+      Map<String, Object> fields = ReplyFields.describeAnswer(answer, scope);
+      if (!bothExact) {
+        fields.put("converged", true);
+        // A lower value could be a small count for a later reader.
+        fields.put(
+            "unlistedUpperBound", Math.max(answer.minCount() - 1, answer.unlistedUpperBound()));
       }
       return fields;
     }
@@ -152,9 +173,8 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
           var session = services.workspace().openSession(connection)) {
         Result result = lease.getResult().applyDisclosure(disclosure);
         ResultWorkspace.Page page = session.readPage(result, request.inlinePage());
-        Map<String, Object> line = ReplyFields.createLine("exact");
+        Map<String, Object> line = new LinkedHashMap<>(fields);
         line.put("resultId", resultId);
-        line.putAll(fields);
         line.putAll(ResultDescription.describeSize(result, page));
         stream.writeLine(
             line, Map.of("itemsets", request.inlinePage().toColumns(page, result.basketCount())));

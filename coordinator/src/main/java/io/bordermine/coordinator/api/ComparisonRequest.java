@@ -71,7 +71,7 @@ record ComparisonRequest(
         allowLag,
         timeout,
         true,
-        false,
+        allowLag == QueryEngine.AllowLag.UNREACHABLE,
         queriedScope.engineScope(),
         QueryRequest.toRestriction(filter));
   }

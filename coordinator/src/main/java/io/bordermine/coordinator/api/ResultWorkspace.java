@@ -174,9 +174,9 @@ final class ResultWorkspace {
                 var comparison =
                     ItemsetComparison.ofTables(
                         rows.toTable(),
-                        result.basketCount(),
+                        result.basketCountBounds(),
                         readItemsets(base).getTable(),
-                        base.basketCount());
+                        base.basketCountBounds());
                 ItemsetSelection selected = rows.filter(request.filter(), request.catalog());
                 ItemsetSelection sorted =
                     request.limit() == 0

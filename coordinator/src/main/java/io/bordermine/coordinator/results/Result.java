@@ -34,17 +34,14 @@ public record Result(
 
   /** Returns a result that needs neither further subsets nor supersets. */
   public static Result ofRows(
-      ResultRows rows, long basketCount, long minCount, ResultView view, @Nullable Result base) {
+      ResultRows rows,
+      long basketCount,
+      CountInterval basketCountBounds,
+      long minCount,
+      ResultView view,
+      @Nullable Result base) {
     return new Result(
-        rows,
-        basketCount,
-        CountInterval.ofCount(basketCount),
-        minCount,
-        0,
-        Integer.MAX_VALUE,
-        null,
-        view,
-        base);
+        rows, basketCount, basketCountBounds, minCount, 0, Integer.MAX_VALUE, null, view, base);
   }
 
   /** Where to count the subsets of the rows. */

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.results;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.result.CountSnapshot;
@@ -184,6 +185,7 @@ public final class ResultStore implements AutoCloseable {
             Result.ofRows(
                 writer.storeTables(table.itemNames(), List.of(table), true),
                 0,
+                CountInterval.ofCount(0),
                 0,
                 ResultView.ALL,
                 null));

@@ -186,6 +186,28 @@ class ConvergedAnswerTest {
   }
 
   @Test
+  void comparisonOfConvergedAnswersHasIntervals() throws Exception {
+    var counts =
+        new CountSnapshot(
+            ApiFixture.createPlan(1), new long[] {0, 6}, new long[] {0, 5}, new long[] {0, 10});
+    api.onSubmit =
+        listener ->
+            listener.onAnswer(
+                ApiFixture.createAnswer(
+                    new ItemsetListing(counts, 5, new int[0], false), 20, true));
+    JsonNode reply =
+        api.openStream(
+                "/v1/comparisons",
+                "{'minCount': 5, 'allowLag': 'unreachable', 'scope': {'sites': ['site-000']}}")
+            .next();
+    assertTrue(api.queries.stream().allMatch(QueryEngine.Query::stopWhenConverged));
+    assertEquals("approximate", reply.get("status").asString());
+    assertEquals(4, reply.at("/base/unlistedUpperBound").asInt());
+    assertEquals(-0.25, reply.at("/itemsets/0/changeLowerBound").asDouble());
+    assertEquals(2, reply.at("/itemsets/0/ratioUpperBound").asDouble());
+  }
+
+  @Test
   void countThatLacksASiteIsAnInterval() throws Exception {
     var counts =
         Map.of(

@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -14,20 +15,24 @@ import java.util.stream.Stream;
  */
 public record ItemsetComparison(
     ItemsetTable table,
-    long basketCount,
+    CountInterval basketCount,
     ItemsetTable baseTable,
-    long baseBasketCount,
+    CountInterval baseBasketCount,
     boolean hasIntervals) {
 
   public static ItemsetComparison ofTables(
-      ItemsetTable table, long basketCount, ItemsetTable baseTable, long baseBasketCount) {
+      ItemsetTable table,
+      CountInterval basketCount,
+      ItemsetTable baseTable,
+      CountInterval baseBasketCount) {
     return new ItemsetComparison(
         table,
         basketCount,
         baseTable,
         baseBasketCount,
-        Stream.of(table.getIntervals(), baseTable.getIntervals())
-            .anyMatch(bounds -> !Arrays.equals(bounds.lower(), bounds.upper())));
+        basketCount.add(baseBasketCount).computeWidth() > 0
+            || Stream.of(table.getIntervals(), baseTable.getIntervals())
+                .anyMatch(bounds -> !Arrays.equals(bounds.lower(), bounds.upper())));
   }
 
   /**
@@ -54,10 +59,7 @@ public record ItemsetComparison(
         names, offsets.toIntArray(), items.toIntArray(), new long[offsets.size() - 1], null);
   }
 
-  /**
-   * Returns {@code itemsets} with their counts in the exact table {@code known}, or else in {@code
-   * source}.
-   */
+  /** Returns {@code itemsets} with their counts in {@code known}, or else in {@code source}. */
   public static ItemsetTable fillCounts(
       ItemsetTable itemsets, ItemsetTable known, CountSource source) {
     int[] knownRows = RowIndex.findRows(itemsets, known);
@@ -75,8 +77,8 @@ public record ItemsetComparison(
         lower[row] = counted.lower()[countedIndex];
         upper[row] = counted.upper()[countedIndex++];
       } else {
-        lower[row] = known.counts()[knownRows[row]];
-        upper[row] = lower[row];
+        lower[row] = known.getIntervals().lower()[knownRows[row]];
+        upper[row] = known.getIntervals().upper()[knownRows[row]];
       }
     }
     return new ItemsetTable(
@@ -131,7 +133,8 @@ public record ItemsetComparison(
     }
 
     public double computeRatio(int row) {
-      return computeSupport(row) / getOpposite().computeBaseSupport(row);
+      double support = computeSupport(row);
+      return support == 0 ? 0 : support / getOpposite().computeBaseSupport(row);
     }
 
     double computeAbsoluteChange(int row) {
@@ -147,8 +150,9 @@ public record ItemsetComparison(
     }
 
     /** A masked upper bound can exceed the basket count. */
-    private static double divideCount(long count, long basketCount) {
-      return (double) Math.min(count, basketCount) / Math.max(1, basketCount);
+    private double divideCount(long count, CountInterval basketCount) {
+      long total = Math.max(1, upper ? basketCount.lowerBound() : basketCount.upperBound());
+      return Math.min(1, (double) Math.min(count, basketCount.upperBound()) / total);
     }
   }
 }

@@ -5,6 +5,7 @@ import static io.bordermine.core.analysis.RandomBaskets.toMasks;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,10 +35,8 @@ class ItemsetComparisonTest {
     ItemsetTable itemsets = ItemsetComparison.unionItemsets(mineTable(baskets), mineTable(base));
     var comparison =
         ItemsetComparison.ofTables(
-            fillCounts(itemsets, baskets, exact),
-            baskets.baskets().length,
-            fillCounts(itemsets, base, exact),
-            base.baskets().length);
+            fillCounts(itemsets, baskets, exact), boundBasketCount(baskets, exact),
+            fillCounts(itemsets, base, exact), boundBasketCount(base, exact));
 
     assertEquals(expected.stream().sorted().toList(), toMasks(itemsets).stream().sorted().toList());
     ItemsetSelection rows = new FrequentItemsets(comparison.table(), 0, 0).selectAll();
@@ -81,6 +80,11 @@ class ItemsetComparisonTest {
 
   private static double computeSupport(RandomBaskets baskets, int mask) {
     return (double) baskets.countItemset(mask) / Math.max(1, baskets.baskets().length);
+  }
+
+  private static CountInterval boundBasketCount(RandomBaskets baskets, boolean exact) {
+    long count = baskets.baskets().length;
+    return exact ? CountInterval.ofCount(count) : new CountInterval(count / 2, count + 3);
   }
 
   private static ItemsetTable mineTable(RandomBaskets baskets) {
