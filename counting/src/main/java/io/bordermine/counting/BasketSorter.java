@@ -29,12 +29,18 @@ final class BasketSorter {
     return size;
   }
 
-  /** Adds the selected baskets to {@code store}. */
-  void storeBaskets(ProjectionStore store) {
-    // Two loops, because a vector load stalls on values that were just stored one by one.
+  /** Sorts the selected baskets, and returns their entries. */
+  int[] sortBaskets() {
     for (int basket = 0; basket < basketCount; basket++) {
       sortBasket(basket);
     }
+    return entries;
+  }
+
+  /** Adds the selected baskets to {@code store}. */
+  void storeBaskets(ProjectionStore store) {
+    // Two loops, because a vector load stalls on values that were just stored one by one.
+    sortBaskets();
     for (int basket = 0; basket < basketCount; basket++) {
       int length = basketStarts[basket + 1] - basketStarts[basket];
       if (length > 2) {

@@ -82,7 +82,7 @@ final class BitmapSearch {
     while (reader.readBatch()) {
       writer.writeBaskets(reader.batch);
       if (matrixUsed) {
-        matrix.addBaskets(reader.batch);
+        matrix.addBaskets(reader.batch.entries, reader.batch.size);
       }
     }
     writer.finishBitmaps();

@@ -45,7 +45,10 @@ public final class ItemsetMiner {
     }
     List<ThresholdGuide> guides =
         scan.searchItemsets(
-            items, codes, () -> new ThresholdGuide(codes.length, (int) minCount, maxLength, limit));
+            items,
+            codes,
+            maxLength == 2,
+            () -> new ThresholdGuide(codes.length, (int) minCount, maxLength, limit));
 
     int size = codes.length;
     for (ThresholdGuide guide : guides) {

@@ -42,14 +42,19 @@ final class PairMatrix {
     Arrays.fill(cells, 0, cellCount, 0);
   }
 
-  /** Counts the pairs in {@code batch}, and overwrites it. */
-  void addBaskets(Projection batch) {
-    int size = Entries.mapEntries(batch.entries, batch.size, mapping);
+  /** Counts the pairs in {@code entries}, and overwrites them. */
+  void addBaskets(int[] entries, int entryCount) {
+    int size = Entries.mapEntries(entries, entryCount, mapping);
     basketStart = 0;
     for (int start = 0; start < size; ) {
-      start = PRIMITIVES.listPairs(batch.entries, start, size, this);
+      start = PRIMITIVES.listPairs(entries, start, size, this);
       Entries.addToHistogram(listedCells, listedCount, cells);
     }
+  }
+
+  /** Adds the counts of a matrix with the same extensions. */
+  void addCounts(PairMatrix other) {
+    Arrays.setAll(cells, cell -> cells[cell] + other.cells[cell]);
   }
 
   void finishPairs(Extensions extensions) {

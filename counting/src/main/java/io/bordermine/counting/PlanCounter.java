@@ -1,6 +1,8 @@
 package io.bordermine.counting;
 
 import io.bordermine.core.plan.Plan;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -15,6 +17,9 @@ public final class PlanCounter {
 
   /** The dictionary code of each rank. */
   final int[] codes;
+
+  /** Weak, because it holds a base plan that the copies soon release. */
+  private WeakReference<PreparedStep> lastStep = new WeakReference<>(null);
 
   public PlanCounter(Plan plan, ItemDictionary dictionary) {
     this.plan = plan;
@@ -53,14 +58,26 @@ public final class PlanCounter {
       CandidateSink sink,
       ScanContext context) {
     return countStep(
-        base, trackedIndexes, new long[0], new Scan(segments, dictionary, context), sink);
+        prepareStep(base, trackedIndexes), new Scan(segments, dictionary, context), sink);
+  }
+
+  private synchronized PreparedStep prepareStep(Plan base, int[] trackedIndexes) {
+    PreparedStep step = lastStep.get();
+    if (step == null || !step.hasArguments(base, trackedIndexes)) {
+      step = new PreparedStep(base, plan, codes, trackedIndexes, new long[0]);
+      lastStep = new WeakReference<>(step);
+    }
+    return step;
   }
 
   /** Returns the non-zero counts of the candidates with {@code candidateKeys}, which ascend. */
   public CountList countCandidates(
       long[] candidateKeys, List<Segment> segments, ScanContext context) {
     CandidateCollector collector = new CandidateCollector(0);
-    countStep(plan, new int[0], candidateKeys, new Scan(segments, dictionary, context), collector);
+    countStep(
+        new PreparedStep(plan, plan, codes, new int[0], candidateKeys),
+        new Scan(segments, dictionary, context),
+        collector);
     return collector.getCandidates();
   }
 
@@ -79,13 +96,28 @@ public final class PlanCounter {
     return Arrays.stream(codes, 1, codes.length).map(code -> itemCounts[code]).toArray();
   }
 
-  private PlanCounts countStep(
-      Plan base, int[] trackedIndexes, long[] candidateKeys, Scan scan, CandidateSink sink) {
-    SmallStep step = SmallStep.create(base, plan, codes, trackedIndexes, candidateKeys);
-    PlanCounts counts = step == null ? null : step.count(scan, sink);
-    return counts != null
-        ? counts
-        : countScope(scan, new IncrementalScope(base, plan, trackedIndexes, candidateKeys), sink);
+  private PlanCounts countStep(PreparedStep step, Scan scan, CandidateSink sink) {
+    try {
+      SmallStep smallStep = step.getSmallStep();
+      PlanCounts counts = smallStep == null ? null : smallStep.count(scan, sink);
+      return counts != null ? counts : countScope(scan, step.getScope(), sink);
+    } finally {
+      Reference.reachabilityFence(step);
+    }
+  }
+
+  private boolean hasExpandedPair() {
+    for (int offset = plan.getChildStart(Plan.ROOT);
+        offset < plan.getChildEnd(Plan.ROOT);
+        offset++) {
+      int item = plan.getChild(offset);
+      for (int pair = plan.getChildStart(item); pair < plan.getChildEnd(item); pair++) {
+        if (plan.isExpanded(plan.getChild(pair))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   PlanCounts countScope(Scan scan, ScanScope scope, CandidateSink sink) {
@@ -108,7 +140,8 @@ public final class PlanCounter {
       total.addOperand(index, rank, items);
     }
     for (PlanGuide guide :
-        scan.searchItemsets(items, codes, () -> new PlanGuide(plan, scope, sink))) {
+        scan.searchItemsets(
+            items, codes, !hasExpandedPair(), () -> new PlanGuide(plan, scope, sink))) {
       total.tracked.addAll(guide.tracked);
       guide.flushCandidates();
     }

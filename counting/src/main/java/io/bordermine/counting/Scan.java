@@ -96,9 +96,10 @@ final class Scan {
    * Searches the itemsets of two or more {@code items}, and returns the guides that it created.
    *
    * @param codes the dictionary code of each rank
+   * @param pairsOnly true if no guide extends a pair
    */
   <G extends SearchGuide> List<G> searchItemsets(
-      Extensions items, int[] codes, Supplier<G> guideFactory) {
+      Extensions items, int[] codes, boolean pairsOnly, Supplier<G> guideFactory) {
     List<G> guides = new ArrayList<>();
     if (items.size < 2 || pages.isEmpty()) {
       return guides;
@@ -106,6 +107,11 @@ final class Scan {
     int[] ranks = Entries.createMapping(codeCount);
     for (int index = 0; index < items.size; index++) {
       ranks[codes[items.ranks[index]]] = items.ranks[index];
+    }
+    if (pairsOnly && PairScan.isFaster(items, pages)) {
+      guides.add(guideFactory.get());
+      PairScan.countPairs(pages, items, ranks, guides.getFirst(), context);
+      return guides;
     }
     ProjectionStore[] stores =
         new StoreLoader(pages, ranks, items.getRankLimit(), context).loadStores();

@@ -51,6 +51,15 @@ class ItemsetMinerTest {
     }
     assertArrayEquals(mineBaskets(baskets, minCount, SEQUENTIAL).toTable().items(), table.items());
 
+    int maxLength = 1 + random.nextInt(3);
+    Map<Set<String>, Long> expectedShort = new HashMap<>(expected);
+    expectedShort.keySet().removeIf(itemset -> itemset.size() > maxLength);
+    ScanContext context = TestBaskets.createContext(random);
+    ItemsetTree shortTree =
+        ItemsetMiner.mine(
+            baskets.segments, baskets.dictionary, minCount, maxLength, MAX_ITEMSETS, context);
+    assertEquals(expectedShort, TestBaskets.toMap(shortTree.toTable()));
+
     ItemsetTree.CountedPlan counted = tree.toPlan();
     Plan plan = Plan.EMPTY.extend(counted.delta());
     Map<Set<String>, Long> actual = new HashMap<>();

@@ -65,19 +65,22 @@ class PlanCounterTest {
 
       int[] indexes =
           random.ints(random.nextInt(1 << random.nextInt(9)), 0, plan.size()).distinct().toArray();
-      assertStep(baskets, base, plan, indexes, watermark, context);
+      // A counter shares its last step, so each call differs from the previous in one argument.
+      assertStep(baskets, counter, base, plan, indexes, watermark, context);
+      assertStep(baskets, counter, plan, plan, indexes, watermark, context);
+      assertStep(baskets, counter, plan, plan, new int[] {plan.size() - 1}, watermark, context);
     }
   }
 
   /** Checks the method that {@link PlanCounter#countAdded} selects, and the search. */
   private static void assertStep(
       TestBaskets baskets,
+      PlanCounter counter,
       Plan base,
       Plan plan,
       int[] indexes,
       int watermark,
       ScanContext context) {
-    PlanCounter counter = new PlanCounter(plan, baskets.dictionary);
     for (boolean search : new boolean[] {false, true}) {
       CandidateCollector collector = new CandidateCollector(watermark);
       PlanCounts added =

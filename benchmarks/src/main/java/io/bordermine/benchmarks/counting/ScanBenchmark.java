@@ -15,6 +15,7 @@ import io.bordermine.counting.Segment;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,9 @@ public final class ScanBenchmark implements Runnable {
   @Option(names = "--min-support")
   private String minSupport = "0.005%";
 
+  @Option(names = "--model")
+  private Chain.Model model = Chain.Model.LOCAL;
+
   @Option(names = "--seed")
   private long seed = 1;
 
@@ -52,12 +56,15 @@ public final class ScanBenchmark implements Runnable {
   private long minCount;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new ScanBenchmark()).execute(arguments));
+    System.exit(
+        new CommandLine(new ScanBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
   public void run() {
-    Chain chain = new Chain(seed, 1, basketCount);
+    Chain chain = new Chain(model, seed, 1, basketCount);
     window =
         IntStream.range(0, Chain.WINDOW_INTERVALS)
             .parallel()
@@ -102,7 +109,7 @@ public final class ScanBenchmark implements Runnable {
                 .untrackedItems());
     while (delta.expandedIndexes().length > 0) {
       Plan plan = base.extend(delta);
-      SparseVector candidates = countRound(base, plan, delta.expandedIndexes()).toVector();
+      SparseVector candidates = countRound("level", base, plan, delta.expandedIndexes()).toVector();
       long[] keys =
           IntStream.range(0, candidates.size())
               .filter(index -> candidates.values()[index] >= minCount)
@@ -130,10 +137,10 @@ public final class ScanBenchmark implements Runnable {
     return new PlanDelta(0, names, new long[0], IntStream.rangeClosed(1, names.size()).toArray());
   }
 
-  private CountList countRound(Plan base, Plan plan, int[] addedIndexes) {
+  private CountList countRound(String kind, Plan base, Plan plan, int[] addedIndexes) {
     CandidateCollector collector = new CandidateCollector(minCount / 2);
     measureOnce(
-        "round that expands " + addedIndexes.length,
+        kind + " that expands " + addedIndexes.length,
         () ->
             new PlanCounter(plan, dictionary)
                 .countAdded(base, addedIndexes, window, collector, context));
@@ -142,9 +149,10 @@ public final class ScanBenchmark implements Runnable {
 
   private void measurePlan(Plan plan) {
     PlanCounter counter = new PlanCounter(plan, dictionary);
+    CandidateCollector collector = new CandidateCollector(minCount / 2);
     measureOnce(
-        "scan of a plan of " + plan.size(),
-        () -> counter.count(window, new CandidateCollector(minCount / 2), context));
+        "scan of a plan of " + plan.size(), () -> counter.count(window, collector, context));
+    measureSteps(plan, collector.getCandidates());
     for (int pollSize : new int[] {5000, 20}) {
       int[] indexes = new Random(seed).ints(pollSize, 0, plan.size()).toArray();
       measureOnce(
@@ -167,6 +175,23 @@ public final class ScanBenchmark implements Runnable {
                 List.of(Segment.sample(List.of(window.get(index)), 1)),
                 new CandidateCollector(0),
                 ScanContext.SEQUENTIAL));
+  }
+
+  /** Polls and expands some of the candidates that a threshold 20% lower would make frequent. */
+  private void measureSteps(Plan base, CountList candidates) {
+    long[] keys =
+        IntStream.range(0, candidates.size())
+            .filter(index -> 5 * candidates.getCount(index) >= 4 * minCount)
+            .mapToLong(candidates::getKey)
+            .sorted()
+            .toArray();
+    LongArrays.shuffle(keys, new Random(seed));
+    for (int stepSize : new int[] {keys.length, 20_000, 5000, 1000, 100}) {
+      long[] stepKeys = Arrays.stream(keys).limit(stepSize).sorted().toArray();
+      int[] indexes = IntStream.range(base.size(), base.size() + stepKeys.length).toArray();
+      countRound(
+          "step", base, base.extend(new PlanDelta(0, List.of(), stepKeys, indexes)), indexes);
+    }
   }
 
   private static <T> T measureOnce(String label, Supplier<T> action) {
