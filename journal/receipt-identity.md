@@ -71,5 +71,8 @@ Side by side with 0.1.0, unpinned, on the same busy machine, one run each:
 | `ingest` of 2M FIMI baskets: wall and client CPU seconds | 8.5, 9.8 | 9.2, 9.3 |
 | `ingest` of 1M receipts in CSV | 13.1, 21.1 | 15.9, 23.8 |
 
+Two further runs without a baseline, at load averages of 45 to 80, had p99 values of 66 to 126 ms, so the 50 ms target needs
+a measurement on an idle machine.
+
 Reading no longer overlaps sending, which is the price of inserting nothing from a bad file. The first spool quoted every name
 as a string, and took 21% more client CPU time than 0.1.0 for the FIMI file.
