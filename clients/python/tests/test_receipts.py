@@ -34,7 +34,7 @@ def test_receipts_of_the_command_line_count_once(
     replies = insert_frame(frame, batch_id="same")
     assert [(reply.basket_count, reply.skipped_count) for reply in replies] == [(0, 1), (0, 1)]
 
-    corrected = frame.assign(quantity=[1, -1, 2], receipt=[1, 1, 2])
+    corrected = frame.iloc[[0, 1, 1, 2]].assign(quantity=[1, 1, -1, 2], receipt=[1, 1, 1, 2])
     with pytest.raises(InvalidInputError, match="BATCH_CONFLICT"):
         insert_frame(corrected, batch_id="corrected", quantity_column="quantity")
     assert list(client.count_itemsets([["tea"], ["jam"]]).counts.values()) == [3, 1]

@@ -88,17 +88,26 @@ def group_receipt_lines(
     item_column: str,
     sites: Iterable[str],
     dates: Iterable[datetime.date | None],
+    quantities: Iterable[int],
 ) -> dict[tuple[str, datetime.date | None], list[tuple[str, list[str]]]]:
     """Return the ids and items of the receipts of each site and date, sorted by id."""
-    groups: dict[tuple[str, datetime.date | None], dict[str, list[str]]] = defaultdict(dict)
+    groups: dict[tuple[str, datetime.date | None], dict[str, dict[str, int]]] = defaultdict(dict)
     if not basket_columns:
         raise create_input_error("basket_column must name at least one column")
     id_columns = [read_text_column(frame, name, required=True) for name in basket_columns]
     basket_ids = map(_ID_SEPARATOR.join, zip(*id_columns, strict=True))
     items = read_text_column(frame, item_column, required=False)
-    for site, date, basket_id, item in zip(sites, dates, basket_ids, items, strict=False):
-        groups[site, date].setdefault(basket_id, []).append(item)
-    return {key: sorted(group.items()) for key, group in groups.items()}
+    rows = zip(sites, dates, basket_ids, items, quantities, strict=False)
+    for site, date, basket_id, item, quantity in rows:
+        sums = groups[site, date].setdefault(basket_id, {})
+        sums[item] = sums.get(item, 0) + quantity
+    return {
+        key: [
+            (name, [item for item in sums if sums[item] > 0])
+            for name, sums in sorted(group.items())
+        ]
+        for key, group in groups.items()
+    }
 
 
 def read_text_column(frame: pd.DataFrame, name: str, *, required: bool) -> list[str]:
@@ -111,14 +120,14 @@ def read_text_column(frame: pd.DataFrame, name: str, *, required: bool) -> list[
     return cells
 
 
-def select_purchases(frame: pd.DataFrame, quantity_column: str) -> pd.DataFrame:
-    """Return the rows with a positive quantity."""
+def read_quantity_column(frame: pd.DataFrame, quantity_column: str) -> list[int]:
+    """Return the quantities in millionths, so that a return cancels a weighed sale exactly."""
     quantities = pd.to_numeric(_get_column(frame, quantity_column), errors="coerce")
     if quantities.isna().any():
         raise create_input_error(
             f"column {quantity_column!r} has no number at index {quantities.isna().idxmax()}"
         )
-    return frame[quantities > 0]
+    return [round(quantity * 1_000_000) for quantity in quantities.tolist()]
 
 
 def read_date_column(frame: pd.DataFrame, name: str, time_zone: str | None) -> list[datetime.date]:

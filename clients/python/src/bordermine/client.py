@@ -25,8 +25,8 @@ from bordermine.baskets import (
     format_items,
     group_receipt_lines,
     read_date_column,
+    read_quantity_column,
     read_text_column,
-    select_purchases,
 )
 from bordermine.concurrency import run_sequences
 from bordermine.documents import DocumentClient
@@ -166,8 +166,6 @@ class Client(DocumentClient):
         if (site is None) == (site_column is None):
             raise create_input_error("pass exactly one of site and site_column")
         frame = frame.dropna(how="all")
-        if quantity_column:
-            frame = select_purchases(frame, quantity_column)
         groups = group_receipt_lines(
             frame,
             [basket_column] if isinstance(basket_column, str) else basket_column,
@@ -176,6 +174,7 @@ class Client(DocumentClient):
             if site_column
             else repeat(site or ""),
             read_date_column(frame, date_column, time_zone) if date_column else repeat(None),
+            read_quantity_column(frame, quantity_column) if quantity_column else repeat(1),
         )
         bodies = {
             (group_site, date, f"{batch_id}.{date}" if date else batch_id): encode_batches(receipts)
