@@ -115,10 +115,12 @@ is_cache_current() {
 
 # Creates the cache $1 with the JVM option named $2 and a training run with the other arguments. The
 # temporary directory is a lock, and after a failure it keeps the log and prevents further attempts.
+# Cached adapters would tie the AOT cache to one processor model.
 create_cache() {
   local directory=$1.tmp
   mkdir "$directory" 2>/dev/null &&
-    "$JAVA_HOME/bin/java" "${options[@]}" "${mine_compiler_options[@]}" -XX:+UseSerialGC \
+    "$JAVA_HOME/bin/java" "${options[@]}" -XX:+UseSerialGC \
+      -XX:+IgnoreUnrecognizedVMOptions -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
       "-XX:$2=$directory/new" -cp "$jar" "${@:3}" "$directory" </dev/null &>"$directory/log" &&
     touch -c -r "$jar" "$directory/new" && mv -f "$directory/new" "$1" && rm -rf "$directory"
 }
@@ -129,23 +131,10 @@ add_vector_module() {
   options+=(--add-modules=jdk.incubator.vector)
 }
 
-# Makes compilation cheaper, and compiles a method with long loops when it is called again instead
-# of once for each loop. Cached adapters would tie the AOT cache to one processor model.
-mine_compiler_options=(-XX:+IgnoreUnrecognizedVMOptions -XX:+UnlockDiagnosticVMOptions
-  -XX:CompileCommand=quiet -XX:+SkipTier2IfPossible -XX:-AOTAdapterCaching
-  -XX:InlineSmallCode=600 -XX:-PartialPeelLoop -XX:LoopMaxUnroll=8
-  -XX:Tier0InvokeNotifyFreqLog=3 -XX:Tier2InvokeNotifyFreqLog=8 -XX:Tier3InvokeNotifyFreqLog=8
-  -XX:Tier0BackedgeNotifyFreqLog=14 -XX:Tier2BackedgeNotifyFreqLog=20
-  -XX:Tier3BackedgeNotifyFreqLog=20
-  -XX:Tier3InvocationThreshold=2000 -XX:Tier3MinInvocationThreshold=2
-  -XX:Tier3CompileThreshold=10000 -XX:Tier4InvocationThreshold=100000
-  -XX:Tier4MinInvocationThreshold=2 -XX:Tier4CompileThreshold=200000
-  -XX:Tier4BackEdgeThreshold=1000000)
-
 # Appends to $options the JVM options that suit the arguments of `mine`, and may change
 # $cache_option. Compiling takes much of a short run; see journal/mine-command.md.
 add_mine_options() {
-  local argument core_count previous='' byte_count=0 small_input_bytes=$((100 << 20))
+  local argument previous='' byte_count=0 small_input_bytes=$((100 << 20))
   for argument in "$@"; do
     if [[ $previous == -o || $previous == --output ]]; then
       :
@@ -159,27 +148,13 @@ add_mine_options() {
     fi
     previous=$argument
   done
-  core_count=$(nproc 2>/dev/null || echo 2)
-  options+=("${mine_compiler_options[@]}")
+  options+=(-XX:InlineSmallCode=600)
   if ((byte_count < small_input_bytes)); then
     # shellcheck disable=SC2034 # The launcher reads it.
     cache_option=-XX:AOTCache=${mine_cache:?}
-    options+=(-XX:-SplitIfBlocks -XX:Tier0ProfileDelayFactor=2)
-    # The recorded profiles trigger compilations that a tiny input does not need.
-    ((byte_count > 1 << 20)) || options+=(-XX:-AOTReplayTraining)
   else
     add_vector_module
-    options+=('-XX:CompileCommand=CompileThresholdScaling,*.VectorPrimitives::*,0.002'
-      -XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
-  fi
-  # Reusing a small young generation avoids page faults.
-  options+=("-Xmn$((16 * (core_count < 8 ? core_count : 8)))m")
-  if ((core_count == 1)); then
-    options+=(-Xbatch -XX:-UseParallelGC -XX:+UseSerialGC)
-  elif ((core_count > 4)); then
-    # Threads in profiled code contend for its counters, so C2 must replace it early.
-    options+=(-XX:Tier3InvokeNotifyFreqLog=5 -XX:Tier4InvocationThreshold=3000
-      -XX:Tier4CompileThreshold=15000 -XX:Tier4LoadFeedback=1000
-      -XX:CICompilerCount=8 -XX:-UseDynamicNumberOfCompilerThreads)
+    options+=(-XX:CompileCommand=quiet
+      '-XX:CompileCommand=CompileThresholdScaling,*.VectorPrimitives::*,0.002')
   fi
 }

@@ -275,3 +275,27 @@ mining 1.1 s and writing 0.13 s. User time is nearly twice that of one core.
 
 Also alternated with `3ba1386`: kosarak at 0.2% fell from 2.86 to 1.34 s, retail at 0.005% from 3.86 to 1.41 s, and 20
 baskets from 1.02 to 0.21 s.
+
+## Only options that gain 5% by themselves
+
+The launcher had 31 `-XX` options. Each row below adds one to the parallel collector, the class archive and the vector module.
+The figures are the mean CPU time of three paired runs of release 0.1.0 on one core and 7.5M baskets (seed 31), at a load of
+37 to 60. The baseline took 10.6 s and 15.6 s.
+
+| Change | 0.05% | 0.005% | Decision |
+|---|---|---|---|
+| No vector module | +3% | +32% | Module kept |
+| `InlineSmallCode=600` | -5% | -8% | Kept |
+| Early compilation of `VectorPrimitives` | -6% | -3% | Kept |
+| All 21 compiler options, including `InlineSmallCode` | 0% | -8% | Removed: no better than that one |
+| `-Xbatch` | +6% | -4% | Removed |
+| `-Xmn16m` | -2% | -1% | Removed |
+| Serial collector | +1% | -1% | Removed |
+| Transparent huge pages | +24% | +7% | Removed |
+| All options of 0.1.0 | -22% | -23% | |
+
+The options gain more together than apart. In two further paired runs for each threshold, the kept set took 6 to 32% longer than
+the full set, 16% on average. We accept that for a launcher that does not depend on one JIT version. Peak memory and the options
+for more than four cores, which were removed too, were not measured again. The AOT cache stays for its 10% on small files.
+
+The second option parser is gone, which by the table under "Startup" costs 0.5 s a run. `mine` now sorts ties by length and items.

@@ -17,14 +17,6 @@ public final class ThresholdOptions {
   @Option(names = "--min-count", paramLabel = "N", description = "Number of baskets.")
   private @Nullable Long minCount;
 
-  public void setMinSupport(String minSupport) {
-    this.minSupport = minSupport;
-  }
-
-  public void setMinCount(long minCount) {
-    this.minCount = minCount;
-  }
-
   public boolean isPresent() {
     return minSupport != null || minCount != null;
   }
