@@ -1,8 +1,13 @@
 package io.bordermine.formats;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,8 @@ final class TableReader {
   /** The last validated value of each key column. */
   private final String[] keyValues;
 
+  private final Set<String> sites = new HashSet<>();
+  private final Map<String, String> sitesByFoldedName = new HashMap<>();
   private String dateText = "";
   private int dateCode = DateParser.NO_DATE;
   private long quantity;
@@ -261,7 +268,25 @@ final class TableReader {
               .formatted(role.getLabel(), previous, value));
     }
     keyCheck.addCode(value);
+    checkSpelling(value, role);
     keyValues[column] = value;
     return value;
+  }
+
+  /** A second spelling of a site or basket id would divide its receipts. */
+  private void checkSpelling(String value, ColumnRole role) {
+    if (role == ColumnRole.SITE && sites.add(value)) {
+      String folded = Normalizer.normalize(value, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+      String other = sitesByFoldedName.put(folded.replaceFirst("\\.$", ""), value);
+      if (other != null) {
+        throw new InputException(
+            "the site column has both '%s' and '%s'; use one spelling".formatted(other, value));
+      }
+    }
+    for (int index = 0; role == ColumnRole.BASKET && index < value.length(); index++) {
+      if (value.charAt(index) > '9' && Character.isDigit(value.charAt(index))) {
+        throw new InputException("the basket id '" + value + "' has non-ASCII digits; use 0 to 9");
+      }
+    }
   }
 }

@@ -92,6 +92,13 @@ final class InputOptionsTest {
   }
 
   @Test
+  void rejectsSecondSpellingOfKey() throws IOException {
+    assertRefused(
+        "line 3: the site column", writeFile("a", "Shop,Bill,SKU~east,1,egg~East.,1,ham"));
+    assertRefused("non-ASCII digits", writeFile("a", "Bill,SKU~1,egg~１,ham"));
+  }
+
+  @Test
   void namesUnsupportedFormats() throws IOException {
     assertRefused("workbook", writeFile("export", "PK\3\4"));
     assertRefused("ARFF", writeFile("export", "% sales~@RELATION r~@ATTRIBUTE egg {t}~@DATA~t"));
