@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,9 +13,14 @@ import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What lowering, launches, expiries and watches cost, in steps, refreshes and bytes. */
@@ -85,6 +91,38 @@ class IncrementalWorkTest extends SimulatedClusterTest {
       }
       assertEquals(18, query.getCounts().get("rye"));
     }
+  }
+
+  @Test
+  void tierIsBuiltAtOnePositionWhileBatchesArrive() {
+    startCluster(1);
+    client.insertBatch(0, "30x a b c d / 10x rye");
+    Set<Long> sequences = new HashSet<>();
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(60));
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message -> {
+          if (message.service().equals(Uplink.SERVICE) && message.target().startsWith("site-")) {
+            Request request =
+                assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
+                    .getRequest();
+            if (request.getAdvance().getBaseVersion() != request.getAdvance().getPlanVersion()) {
+              sequences.add(request.getRanges(0).getTo().getSequence());
+            }
+          }
+          return false;
+        });
+    var query =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new Threshold.MinCount(8),
+            QueryEngine.AllowLag.NONE,
+            SimulatedCluster.TIMEOUT);
+    while (!query.hasEnded()) {
+      client.insertBatch(0, "rye");
+    }
+    assertEquals(1, sequences.size());
   }
 
   @Test

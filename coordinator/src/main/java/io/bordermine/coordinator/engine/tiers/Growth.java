@@ -247,7 +247,9 @@ final class Growth {
                     && contribution.getSummedState().version().equals(base)
                     && !site.isUnreachable()) {
                   call.addSite(
-                      site, contribution.state().position(), site.getVerified().getPosition());
+                      site,
+                      contribution.state().position(),
+                      advancer.selectTarget(site, contribution).getPosition());
                 }
               });
           call.start();

@@ -56,6 +56,7 @@ final class SiteAdvancer {
   private final Map<String, String> preferredNodes = new HashMap<>();
   private final Map<Site, Advance> advances = new LinkedHashMap<>();
   private long preparedVersion;
+  private boolean holdsCut;
   private @Nullable String refusal;
 
   private record Advance(
@@ -118,6 +119,7 @@ final class SiteAdvancer {
    * Asks the sites that lack the newest version and, if {@code refreshes}, those with new commits.
    */
   void advanceSites(boolean refreshes, boolean holdsCut, Priority priority) {
+    this.holdsCut = holdsCut;
     abandonAdvances(Site::isUnreachable);
     if (priority != Priority.BACKGROUND) {
       advances.values().forEach(advance -> advance.call().prioritize());
@@ -130,10 +132,7 @@ final class SiteAdvancer {
     for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
       Site site = entry.getKey();
       SiteState from = entry.getValue().getSummedState();
-      VerifiedPosition to =
-          holdsCut && !from.version().isEmpty() && !from.version().isBefore(counts.getSettled())
-              ? entry.getValue().position()
-              : site.getVerified();
+      VerifiedPosition to = selectTarget(site, entry.getValue());
       boolean isDue =
           from.version().isBefore(newest)
               ? to.getSequence() > 0
@@ -162,6 +161,15 @@ final class SiteAdvancer {
       }
     }
     callsByBase.values().forEach(Call::start);
+  }
+
+  /** Returns the position to which the next advance of {@code site} leads. */
+  VerifiedPosition selectTarget(Site site, Contribution contribution) {
+    return holdsCut
+            && !contribution.state().version().isEmpty()
+            && !counts.lacksSettledVersion(contribution)
+        ? contribution.position()
+        : site.getVerified();
   }
 
   /** Drops the advances of some sites, so that each later catches up in one step. */

@@ -240,7 +240,7 @@ public final class Tier {
         new StepPlanner.Goal(
             id,
             threshold,
-            purpose == Purpose.MARGIN && isServing() ? BACKGROUND_TRIGGER : 1,
+            selectTriggerFactor(purpose),
             support,
             withMargin ? Floor.below(support) : support,
             computeAbsentChanges(inputs.getPublishedCut()),
@@ -265,7 +265,7 @@ public final class Tier {
         isServing()
             ? repeatedLevelCount >= MAX_REPEATED_LEVELS
                 && growth.getPriority() != Priority.BACKGROUND
-            : counts.getPlan().getVersion().ordinal() > firstOrdinal + 1;
+            : counts.getSettled().ordinal() > firstOrdinal;
     advancer.advanceSites(refreshes, holdsCut, growth.getPriority());
   }
 
@@ -319,6 +319,14 @@ public final class Tier {
           },
           _ -> {});
     }
+  }
+
+  private double selectTriggerFactor(Purpose purpose) {
+    if (!isServing()) {
+      // The query for which the tier is built may round its threshold to a lower count.
+      return 1 / TierView.SUPPORT_TOLERANCE;
+    }
+    return purpose == Purpose.MARGIN ? BACKGROUND_TRIGGER : 1;
   }
 
   private final class GrowthListener implements Growth.Listener {
