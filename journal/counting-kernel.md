@@ -7,7 +7,8 @@ runs differed by up to 30%. Ratios marked "alternated" come from variants in one
 a warm-up. Even there, 5% is noise.
 
 The sections up to "Closed itemsets" describe the first kernel. "The second kernel" replaced its projection, its
-signature filter and its thread phases, and has the current figures.
+signature filter and its thread phases. "AVX2 and the full scan" has the latest changes, and
+[small-steps.md](small-steps.md) replaced the filter of incremental scans.
 
 ## Roofline
 
@@ -257,3 +258,59 @@ by one scan with its result, which bounds its peak. The baskets take another 22 
 Ten times the baskets take 14 to 17 times as long. We did not profile that. Projections and bitmaps no longer fit the L2
 cache there, so blocks of rows, which gained nothing at 7.5M, deserve another trial. Without a vector population count,
 intersections dominate, and the second kernel is no faster than the first.
+
+## AVX2 and the full scan
+
+Figures are thread CPU time for site 73 of the local model (7.5M baskets, 84M entries), with plans mined from a sample of
+all 600 sites: 1,473,732 itemsets, or 35,957 for 0.05%. The load was 30 to 90 on 32 virtual cores, and equal runs differed
+by up to 50%. So a loop's time is its `perf` samples in two or three scans. Every variant gave the same digest of all counts.
+AVX2 means `-XX:UseAVX=2` on an EPYC that has AVX-512; no older processor was available.
+
+### AVX2
+
+The large plan took 12.2 s, against 5.7 s with AVX-512. The emulated population count makes an intersection about five
+times as slow (3.9 s), and the cost estimate avoided more of them by the sparse recursion (3.6 s). The steps that both
+paths share took about 4.3 s, which is the floor of this work.
+
+| Change | Own effect on AVX2 | With AVX-512 |
+|---|---|---|
+| A triangular matrix for the first joins of a wide projection; copies of 16 entries without a call | 12.2 to 10.0 s. The sparse recursion left the profile | Equal: a matrix entry costs about five intersections |
+| `Long.compress` of three or more bitmaps to their prefix's baskets | 10.0 to 7.5 s, side by side | Costs 0.55 s and saves less, so it is off |
+| Vector moves when a tile is flushed | About 0.1 s | The same |
+| Keeping the compressed word in a register | Within noise | Unused |
+
+Rejected on operation counts, and not built: carry-save adders (at most 1.7 times as fast, and only for intersections),
+and upper bounds from folded bitmaps (they would exclude about half of the joins at a quarter of the cost).
+
+### Forwarding
+
+It takes 33 to 45% of a scan: 90M records at about 20 ns. The first trials compared whole scans or profiles and showed only
+noise. **What worked** was to put all variants in one scan, choose one at random for each chunk, and sum each one's time.
+Two copies of one variant then agreed within 2%.
+
+| Variant | Time of forwarding | Decision |
+|---|---|---|
+| Copy the second 16 values only for a long record | 0.80 to 0.83 | Kept. We had assumed that the mispredictions cost more |
+| The same without a branch, by redirecting the store | 0.87 | |
+| A loop without groups for ranks below 1,024, on top of the kept one | 0.73 to 0.80 | Too little for a second loop |
+| A masked store of the exact length | 0.95 to 1.0 | |
+| Three loops: parse, assign offsets, copy | 0.97; they take 28, 13 and 55% | |
+| The same, reading all targets before the copy | 1.11 | |
+| Prefetching by chunk, or not at all, against by bucket | 0.98, 0.97 | Unchanged |
+
+By profile or alternated scans, these gained nothing: write-combining buffers of 256 or 768 bytes, reading 1 to 8 lines
+ahead of each bucket's end, 512-bit record copies, and disabling the bounds checks. About 90 or 430 buckets in place of
+1,500 cost 0.8 to 1.0 s more. So our guess that DRAM latency limits the loop was wrong; the number of stores and written
+cache lines does. Huge pages gain 13% of forwarding, and stay off because their effect on a site's resident memory is
+unmeasured. A sorting network takes 30 ns a basket against 42, or 3% of a scan, and was rejected again.
+
+### Pairs of categories
+
+All pairs of 300 categories took 3.8 s, nearly all for projections that only fed one histogram each. Adding the sorted
+baskets to a triangular matrix takes 1.1 s (alternated).
+
+### Samples
+
+After a first plan scan in the process, a sample of 495,000 baskets at count 19 (1.8M itemsets) takes 0.08 s to draw, 0.81 s
+to mine, 0.10 s to convert and 0.77 s to encode. A second one takes 0.05, 0.64, 0.06 and 0.24 s. The profile of mining is
+flat, and we changed nothing for it. The largest avoidable part is the encoder's compilation.
