@@ -91,6 +91,13 @@ No seed had a wrong count or an unsound bound.
 Random seeds applied an expiry forecast in 2% of the runs, so `ForecastFaultsTest` draws only thresholds that permit one: 15
 a seed. Reclaimed history occurs in 3% of the outage seeds, and has a scripted case.
 
+After these fixes, the four scenarios of `ClusterSimulationTest` had no failure:
+
+| Commit | Seeds of each | Exact answers | Approximate answers |
+|---|---|---|---|
+| 4b62365 | 0 to 499 | 44,178 | 47,403 |
+| cd3ba59 | 5,000 to 5,349 | 30,704 | 32,713 |
+
 ## Not covered
 
 Ratis itself and the threads that copy checkpoints and attachments are models here. Receipt replacement, top-k and counts at
