@@ -5,15 +5,27 @@ import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Connection;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** The connection from one site copy or one aggregator. */
 public final class ChildLink {
+  private static final int LARGE_MESSAGE_BYTES = 64 << 10;
+
+  /** The rate of a 1 Mbit/s link. */
+  private static final long TRANSIT_NANOS_PER_BYTE = 8_000;
+
+  private static final int SENT_CHAIN_CAPACITY = 8;
+
   private final Connection connection;
+  private final LongSupplier clock;
+  private final Map<Integer, Long> arrivalNanosByHash = new RecentMap<>(SENT_CHAIN_CAPACITY);
   private final Map<Long, Boolean> sentTaskIds = new RecentMap<>(Uplink.SHARED_TASK_CAPACITY);
   private boolean open = true;
 
-  ChildLink(Connection connection) {
+  ChildLink(Connection connection, LongSupplier clock) {
+    this.clock = clock;
     this.connection = connection;
   }
 
@@ -25,8 +37,31 @@ public final class ChildLink {
     connection.send(message);
   }
 
+  /** Sends a plan chain, unless an equal one is presumably still in transit. */
   public void sendBulk(byte[] message) {
-    connection.sendBulk(message);
+    if (message.length >= LARGE_MESSAGE_BYTES) {
+      int hash = Arrays.hashCode(message);
+      long now = clock.getAsLong();
+      if (now - arrivalNanosByHash.getOrDefault(hash, now) < 0) {
+        return;
+      }
+      arrivalNanosByHash.put(hash, now + message.length * TRANSIT_NANOS_PER_BYTE);
+    }
+    connection.sendBulk(message, selectPriority(message));
+  }
+
+  /** Sends {@code task} unless the child has it, and then {@code request} in the same lane. */
+  void sendWithSharedTask(long taskId, byte[] task, byte[] request) {
+    if (sentTaskIds.put(taskId, true) == null) {
+      connection.sendBulk(task, selectPriority(task));
+    }
+    connection.sendBulk(request, selectPriority(task));
+  }
+
+  /** Shorter messages go first. The priorities are 4 times apart, from 16 KiB on. */
+  private static int selectPriority(byte[] message) {
+    int bitLength = Integer.SIZE - Integer.numberOfLeadingZeros(message.length >> 13);
+    return Math.min(bitLength / 2, Connection.PRIORITY_COUNT - 1);
   }
 
   public void sendCancellation(long requestId) {
@@ -39,11 +74,6 @@ public final class ChildLink {
 
   boolean mayReportFor(String site) {
     return connection.getPeer().hasRole("aggregator") || connection.getPeer().hostsSite(site);
-  }
-
-  /** Records that the child has a shared task, and returns whether that is new. */
-  boolean addSharedTask(long taskId) {
-    return sentTaskIds.put(taskId, true) == null;
   }
 
   void clearSharedTasks() {

@@ -102,7 +102,7 @@ public final class ChildRegistry {
     private final Map<String, String> nodesBySite = new LinkedHashMap<>();
 
     LinkHandler(Connection connection) {
-      link = new ChildLink(connection);
+      link = new ChildLink(connection, runtime.loop()::nanoTime);
       links.add(link);
     }
 

@@ -37,10 +37,6 @@ public final class OutgoingRequest {
       link.send(message);
       return;
     }
-    if (link.addSharedTask(header.getSharedTaskId())) {
-      link.sendBulk(sharedTaskMessage);
-    }
-    // As a bulk message, the request cannot overtake its task.
-    link.sendBulk(message);
+    link.sendWithSharedTask(header.getSharedTaskId(), sharedTaskMessage, message);
   }
 }
