@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 
 /** Grants a fixed number of turns on the cores, in round-robin order among the waiting clients. */
 final class FairScheduler {
+  private final int turnCount;
   private final Executor threads;
   private final SequencedMap<String, Queue<Runnable>> waitersByClient = new LinkedHashMap<>();
   private int freeTurnCount;
@@ -18,6 +19,7 @@ final class FairScheduler {
   FairScheduler(int turnCount, Executor threads) {
     this.freeTurnCount = turnCount;
     this.threads = threads;
+    this.turnCount = turnCount;
   }
 
   /** Returns an executor that runs each task in one turn of {@code clientId}. */
@@ -53,6 +55,12 @@ final class FairScheduler {
     } finally {
       awaitTurn(clientId);
     }
+  }
+
+  /** Returns the queued tasks of {@code clientId} for each turn. */
+  synchronized int getBacklog(String clientId) {
+    Queue<Runnable> waiters = waitersByClient.get(clientId);
+    return waiters == null ? 0 : waiters.size() / turnCount;
   }
 
   private void awaitTurn(String clientId) {

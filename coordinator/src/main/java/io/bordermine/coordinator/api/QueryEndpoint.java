@@ -180,6 +180,7 @@ final class QueryEndpoint {
       String description =
           ResultDescription.encodeFields(answer.isExact(), request.selection(), fields);
       try (var session = services.workspace().openSession(connection)) {
+        session.admitAnswer(answer.listing(), stream::keepAlive);
         services
             .results()
             .addAnswer(

@@ -14,6 +14,7 @@ import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.RuleGenerator;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.RuleTable;
+import io.bordermine.core.result.ItemsetListing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -109,6 +110,15 @@ final class ResultWorkspace {
       ruleBytes = ruleMemory.createReservation(connection);
     }
 
+    /** Calls {@code onIdle} while it waits for the capacity to store and send {@code listing}. */
+    void admitAnswer(ItemsetListing listing, Runnable onIdle) {
+      BacklogLimit.ANSWERS.awaitAdmission(this::getBacklog, listing::countRows, onIdle);
+    }
+
+    private int getBacklog() {
+      return blockScheduler.getBacklog(connection.getClientId());
+    }
+
     Executor getExecutor() {
       return blockScheduler.getExecutor(connection.getClientId());
     }
@@ -119,6 +129,7 @@ final class ResultWorkspace {
     }
 
     void writeNdjson(ResultRows rows, boolean zstd, OutputStream output) throws IOException {
+      BacklogLimit.DOWNLOADS.awaitAdmission(this::getBacklog, rows::getRowCount, () -> {});
       ndjsonWriter.writeRows(rows, zstd, getExecutor(), output);
     }
 

@@ -1,10 +1,16 @@
 package io.bordermine.coordinator.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FairSchedulerTest {
@@ -21,5 +27,23 @@ class FairSchedulerTest {
       started.remove().run();
     }
     assertEquals("aabcabaa", order.toString());
+  }
+
+  @Test
+  void onlyLargeResultsOfAClientWithALongBacklogAreRefused() {
+    Queue<Runnable> started = new ArrayDeque<>();
+    var scheduler = new FairScheduler(1, started::add);
+    IntStream.range(0, 100).forEach(_ -> scheduler.getExecutor("a").execute(() -> {}));
+    BiConsumer<String, Integer> admit =
+        (client, rowCount) ->
+            new BacklogLimit(32, Duration.ZERO)
+                .awaitAdmission(() -> scheduler.getBacklog(client), () -> rowCount, () -> {});
+    admit.accept("a", 17_000);
+    assertEquals(
+        ErrorCode.OVERLOADED,
+        assertThrows(BordermineException.class, () -> admit.accept("a", 700_000)).getCode());
+    admit.accept("b", 700_000);
+    IntStream.range(0, 90).forEach(_ -> started.remove().run());
+    admit.accept("a", 700_000);
   }
 }
