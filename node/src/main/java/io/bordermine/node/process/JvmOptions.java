@@ -88,7 +88,7 @@ public final class JvmOptions {
 
   /**
    * Page faults inside a collection can outlast the election timeout, and delay a site's
-   * acknowledgements; see result-delivery.md and acknowledgement-latency.md.
+   * acknowledgements; see shared-results.md and acknowledgement-latency.md.
    */
   private static final List<String> FIXED_HEAP_OPTIONS =
       List.of("-XX:MaxHeapFreeRatio=100", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages");
