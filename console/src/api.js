@@ -64,6 +64,7 @@ export async function sendRequest(path, options, readResponse) {
     } catch (error) {
       signal.throwIfAborted();
       if (!(error instanceof ApiError) || hasErrorCode(error, "UNAVAILABLE", "OVERLOADED")) {
+        console.warn(`Repeating ${method} ${path} after`, error);
         await locateLeader();
         if (getLeader().url === leader.url) await sleep(RETRY_DELAY_MS);
       } else if (!isTokenRefusal(error) || options.token) {

@@ -1,5 +1,5 @@
 /** The view of itemsets in a scope and in a baseline. */
-import { COUNT, PERCENT, RATIO, SIGNED_PERCENT } from "./format.js";
+import { COUNT, PERCENT, RATIO, PERCENTAGE_POINTS } from "./format.js";
 import { createIntervalBar, createMeasureColumn, readInterval } from "./interval.js";
 import { ITEM_COLUMNS } from "./itemsets.js";
 
@@ -45,7 +45,7 @@ export const COMPARISON_VIEW = {
       createMeasureColumn(
         "Change",
         "change",
-        SIGNED_PERCENT,
+        PERCENTAGE_POINTS,
         "Support minus baseline support, in percentage points",
       ),
       {

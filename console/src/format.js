@@ -3,11 +3,16 @@
 /** @typedef {Record<"nearest" | "floor" | "ceil", (value: number) => string>} NumberStyle */
 
 /** @param {Intl.NumberFormatOptions} options @returns {NumberStyle} */
-function createNumberStyle(options) {
+function createNumberStyle(options, percentSign = "%") {
+  /** @param {Intl.NumberFormatOptions["roundingMode"]} roundingMode @returns {(value: number) => string} */
+  const createFormatter = (roundingMode) => {
+    const { format } = new Intl.NumberFormat("en", { ...options, roundingMode });
+    return (value) => format(value).replace("%", percentSign);
+  };
   return {
-    nearest: new Intl.NumberFormat("en", options).format,
-    floor: new Intl.NumberFormat("en", { ...options, roundingMode: "floor" }).format,
-    ceil: new Intl.NumberFormat("en", { ...options, roundingMode: "ceil" }).format,
+    nearest: createFormatter("halfExpand"),
+    floor: createFormatter("floor"),
+    ceil: createFormatter("ceil"),
   };
 }
 
@@ -17,11 +22,10 @@ export const RATIO = createNumberStyle({
   maximumSignificantDigits: 3,
 });
 export const PERCENT = createNumberStyle({ style: "percent", maximumSignificantDigits: 3 });
-export const SIGNED_PERCENT = createNumberStyle({
-  style: "percent",
-  maximumSignificantDigits: 3,
-  signDisplay: "exceptZero",
-});
+export const PERCENTAGE_POINTS = createNumberStyle(
+  { style: "percent", maximumSignificantDigits: 3, signDisplay: "exceptZero" },
+  " pts",
+);
 export const formatCount = COUNT.nearest;
 export const formatRatio = RATIO.nearest;
 export const formatPercent = PERCENT.nearest;

@@ -29,7 +29,7 @@ const COLUMNS = [
     render: (row) => formatInterval(row.count, COUNT),
   },
   {
-    title: "Out of",
+    title: "Out\u00a0of",
     sort: "basketCount",
     numeric: true,
     render: (row) => formatInterval(row.baskets, COUNT),

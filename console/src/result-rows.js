@@ -29,7 +29,7 @@ const TOP_RULE_COUNT = 2000;
 /** The server refuses a page of rules beyond this offset. */
 const MAX_RULE_OFFSET = 5_000_000 - 2 * PAGE_SIZE;
 
-let topRuleCache = { key: "", rows: /** @type {unknown[]} */ ([]) };
+let topRuleCache = { key: "", topRules: /** @type {unknown[]} */ ([]), hasMore: false };
 
 /** Reads which rows the controls select, in which order. @param {View<any>} view */
 export function readSelection(view) {
@@ -69,10 +69,15 @@ export async function fetchRulePage(answer, selection, offset, signal) {
     selection.parameters,
     directory.catalog.catalogVersion,
   ]);
-  if (topRuleCache.key !== key)
-    topRuleCache = { key, rows: await fetchRules(0, TOP_RULE_COUNT + 1) };
-  const topRules = topRuleCache.rows.slice(0, TOP_RULE_COUNT);
-  const hasMore = topRuleCache.rows.length > TOP_RULE_COUNT;
+  if (topRuleCache.key !== key) {
+    const rules = await fetchRules(0, TOP_RULE_COUNT + 1);
+    topRuleCache = {
+      key,
+      topRules: rules.slice(0, TOP_RULE_COUNT),
+      hasMore: rules.length > TOP_RULE_COUNT,
+    };
+  }
+  const { topRules, hasMore } = topRuleCache;
   if (offset < TOP_RULE_COUNT || !hasMore) {
     return {
       topRules,

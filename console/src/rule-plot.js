@@ -9,6 +9,9 @@ import { formatInterval, readInterval } from "./interval.js";
 
 const TICK_FRACTIONS = [0, 0.25, 0.5, 0.75, 1];
 
+/** Every page of one selection has the same array. @type {Rule[]} */
+let plottedRules = [];
+
 /** Maps the range of positive `values` to 0..1 and back. @param {number[]} values */
 function createLogScale(values) {
   const minimum = Math.min(...values) / 1.03;
@@ -78,6 +81,8 @@ function drawPlot(points, width, onSelect) {
 
 /** @param {Rule[]} rules @param {(rule: Rule) => void} onSelect */
 export function renderRulePlot(rules, onSelect) {
+  if (rules === plottedRules) return;
+  plottedRules = rules;
   // A logarithmic scale has no position for a lower bound of 0.
   const points = rules
     .map(createPoint)

@@ -118,6 +118,19 @@ test("reports an unknown name, and exports nothing until it is corrected", async
   assert.equal((await downloadFile("NDJSON")).lines.length, 131);
 });
 
+test("takes a column that is pasted from a spreadsheet", async () => {
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await openConsole("threshold=10%");
+  await getField("Exclude items").focus();
+  await page.evaluate(() => navigator.clipboard.writeText("4011\r\nThé vert, loose\r\n\r\n"));
+  await page.keyboard.press("ControlOrMeta+V");
+
+  await waitForText("#page-summary", "of 2 itemsets");
+  await clickButton("Copy link");
+  await waitForText("#share", "Copied");
+  assert.match(await page.evaluate(() => navigator.clipboard.readText()), /exclude=4011%2C\+tea$/);
+});
+
 test("includes and excludes categories, also from the URL", async () => {
   await openConsole("threshold=10%&excludeCategory=Fruit&excludeCategory=Drinks");
   await waitForText("#page-summary", "of 2 itemsets");

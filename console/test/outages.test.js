@@ -108,7 +108,10 @@ test("compares with intervals while a site is absent, beyond the server's timeou
   await page.waitForRequest("**/v1/comparisons");
 
   resumeSite();
-  await waitForText("#result-table", "Bananas 4011 1 0 – 4 20 0% – 8% 40% 5.00 – ∞ +32% – +40%");
+  await waitForText(
+    "#result-table",
+    "Bananas 4011 1 0 – 4 20 0% – 8% 40% 5.00 – ∞ +32 pts – +40 pts",
+  );
   await waitForText("#answer", /^Exact.* s Small counts are hidden from analysts/);
 });
 
@@ -176,6 +179,17 @@ test("works from a follower's URL without leaving it", async () => {
   await enterText("Analyst token", readToken("analyst"));
   await waitForText("#page-summary", "of 6 itemsets");
   assert.equal(page.url(), url);
+});
+
+test("moves to the leader from a follower's other host name", async () => {
+  const leader = await findLeader();
+  const url = QUERY_URLS.find((other) => other !== leader.url)?.replace(
+    "127.0.0.1",
+    "alias.localhost",
+  );
+  await page.goto(`${url}/?threshold=10%25`, { waitUntil: "commit" });
+  await page.waitForURL(`${leader.url}/?threshold=10%25`);
+  await waitForText("#sign-in", "This cluster requires a token");
 });
 
 // After this test the cluster tolerates no other fault of a coordinator.

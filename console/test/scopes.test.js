@@ -70,8 +70,8 @@ test("compares a week with the previous one", async () => {
 
   await waitForText("#answer-facts", /Baseline All sites, 4 ?– ?10 Mar 2024.*Baskets 50 vs 50/);
   await clickButton("Change");
-  await waitForText("#result-table tbody tr:first-child", "jam 1 30 45 60% 90% 1.50 +30%");
-  await waitForText("#result-table", "Bananas 4011 1 20 0 40% 0% 0.00 -40%");
+  await waitForText("#result-table tbody tr:first-child", "jam 1 30 45 60% 90% 1.50 +30 pts");
+  await waitForText("#result-table", "Bananas 4011 1 20 0 40% 0% 0.00 -40 pts");
   const { name, lines } = await downloadFile("NDJSON");
   assert.equal(name, "comparison-2024-03-11-2024-03-17-exact.ndjson");
   assert.deepEqual([lines.length, JSON.parse(lines[0]).items], [6, ["jam"]]);
@@ -79,7 +79,7 @@ test("compares a week with the previous one", async () => {
 
 for (const [kind, query, expectedRow] of [
   ["an answer", "", "Drinks ?Spreads 2 30 60%"],
-  ["a comparison", "&compare=true", "Drinks ?Spreads 2 40 30 40% 60% 1.50 \\+20%"],
+  ["a comparison", "&compare=true", "Drinks ?Spreads 2 40 30 40% 60% 1.50 \\+20 pts"],
 ]) {
   test(`saves, opens, exports and deletes ${kind}`, async () => {
     await openConsole(`threshold=20%&sites=north&level=category&minLength=2${query}`);
