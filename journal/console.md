@@ -42,7 +42,7 @@ Displayed bounds are rounded outward. The first version divided by `basketCount`
 absent site, so supports now use `basketCountBounds`. Counts have no such field, and their support then starts at 0.
 
 Wrong guess: that a comparison with `allowLag: unreachable` always replies. It waited when an absent site had never counted a
-scope. The page now names such sites and offers to drop them from both scopes, which also compares like with like.
+scope. It now converges. The page also offers to drop absent sites from both scopes, which gives exact counts of like with like.
 
 ## Paging rules
 

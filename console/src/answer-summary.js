@@ -60,7 +60,7 @@ export function describeQuery({ query = {} }) {
     .join("; ");
 }
 
-/** A comparison has the status `exact` even if absent sites widen its counts. @param {Answer} answer */
+/** A comparison can have the status `exact` even if absent sites widen its counts. @param {Answer} answer */
 export function getDisplayedStatus(answer) {
   const hasBounds =
     answer.hasIntervals ||

@@ -65,7 +65,8 @@ function streamAnswers(path, question, signal, onAnswer) {
       for await (const line of readStream(response)) {
         signal.throwIfAborted();
         onAnswer({ ...line, ownerUrl: new URL(response.url).origin });
-        if (line.status === "exact") return line;
+        // A comparison has only one answer.
+        if (line.status === "exact" || line.base) return line;
       }
       throw new Error(`the stream of ${path} ended before the exact answer`);
     }),
@@ -84,7 +85,7 @@ export async function fetchAnswers(question, signal, onAnswer) {
   } else if (!question.baseScope) {
     await streamAnswers("/v1/queries", question, signal, onAnswer);
   } else {
-    // A comparison has one answer, so the bounds and the exact counts need a request each.
+    // The bounds and the exact counts of a comparison need a request each.
     const immediate = { ...question, allowLag: "unreachable" };
     const answer = await streamAnswers("/v1/comparisons", immediate, signal, onAnswer);
     const lacksSites =

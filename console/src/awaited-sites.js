@@ -1,4 +1,5 @@
-/** Explains a question that has no answer yet because sites are unreachable. */
+/** Offers to drop the unreachable sites that delay an exact answer. */
+import { getDisplayedStatus } from "./answer-summary.js";
 import { directory } from "./directory.js";
 import { formatItems, formatNames, formatQuantity } from "./format.js";
 
@@ -9,21 +10,27 @@ function listSites({ sites = directory.sites, siteGroup }) {
 }
 
 /**
- * @param {import("./question.js").Question} question @param {string[]} unreachableSites
+ * @param {import("./query-session.js").QuerySession} session @param {string[]} unreachableSites
  * @returns {import("./errors.js").Notice | undefined}
  */
-export function describeAwaitedSites({ scope, baseScope }, unreachableSites) {
+export function describeAwaitedSites(
+  { question: { scope, baseScope }, answer, failed },
+  unreachableSites,
+) {
+  if (failed || (answer && getDisplayedStatus(answer) === "exact")) return undefined;
   const siteLists = [scope, baseScope].flatMap((side) => (side ? [listSites(side)] : []));
   const awaited = unreachableSites.filter((site) =>
     siteLists.some((sites) => sites.includes(site)),
   );
   if (awaited.length === 0) return undefined;
-  const message = `Waiting for ${formatQuantity(awaited.length, "site")} that cannot be reached: ${formatNames(awaited)}.`;
+  const message = answer
+    ? "The other sites alone can give an exact answer."
+    : `Waiting for ${formatQuantity(awaited.length, "site")} that cannot be reached: ${formatNames(awaited)}.`;
   const remaining = siteLists.map((sites) =>
     formatItems(sites.filter((site) => !awaited.includes(site))),
   );
   // An empty field would select all sites.
-  if (remaining.includes("")) return { message };
+  if (remaining.includes("")) return answer ? undefined : { message };
   const fields = Object.fromEntries(
     remaining.map((sites, index) => [["sites", "base.sites"][index], sites]),
   );

@@ -24,11 +24,7 @@ async function copyLink() {
 
 function renderAwaitedSites() {
   const session = getSession();
-  const waiting = session && !session.answer && !session.failed;
-  showNotice(
-    "awaited-sites",
-    waiting ? describeAwaitedSites(session.question, unreachableSites) : undefined,
-  );
+  showNotice("awaited-sites", session && describeAwaitedSites(session, unreachableSites));
 }
 
 initializeSignIn();

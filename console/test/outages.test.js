@@ -117,8 +117,14 @@ test("compares with intervals while a site is absent, beyond the server's timeou
 
 test("names the sites that a comparison awaits, and compares the others", async (context) => {
   pauseProcesses(context, "south");
+  /** @type {Promise<import("playwright-core").Route>} */
+  const heldRequest = new Promise((resolve) =>
+    page.route("**/v1/comparisons", resolve, { times: 1 }),
+  );
   await openConsole("threshold=10%&level=department&toDate=2024-03-10&compare=true");
   await waitForText("#awaited-sites", "Waiting for 1 site that cannot be reached: south.");
+  await (await heldRequest).continue();
+  await waitForText("#answer", /^Approximate.*reached: south.*can give an exact answer/);
 
   await clickButton("Use only the other sites");
 
