@@ -6,10 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +68,39 @@ class ScanSchedulerTest {
     assertEquals(WorkClass.WARM, holder.getWorkClass());
     request.cancel();
     assertEquals(WorkClass.BACKGROUND, holder.getWorkClass());
+  }
+
+  @Test
+  void everyNestedScanEndsDespiteCancellationsAndClassChanges() throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 300; round++) {
+      List<Job> requests = new ArrayList<>();
+      List<CompletableFuture<Boolean>> results = new ArrayList<>();
+      for (int index = 0; index < 12; index++) {
+        String site = "site-" + random.nextInt(3);
+        shared.budgetShares.updateShare(site, 1);
+        Job request =
+            shared.createJob(runtime, site, List.of(WorkClass.values()).get(random.nextInt(3)));
+        Job builder = shared.createJob(runtime, site, WorkClass.BACKGROUND);
+        results.add(
+            (random.nextBoolean() ? request : builder)
+                .submitScan(
+                    20_000L << random.nextInt(8),
+                    context ->
+                        context.runLoop(20, Object::new, (_, _) -> LockSupport.parkNanos(1000)))
+                .handle((_, failure) -> failure == null || Failures.isExpected(failure)));
+        var _ = request.awaitJob(builder, new CompletableFuture<>());
+        requests.add(request);
+        LockSupport.parkNanos(random.nextInt(200_000));
+        if (random.nextInt(3) == 0) {
+          requests.get(random.nextInt(requests.size())).cancel();
+        }
+      }
+      for (CompletableFuture<Boolean> result : results) {
+        assertTrue(result.get());
+      }
+    }
+    assertTrue(shared.scans.getPreemptionCount() > 0);
   }
 
   private CompletableFuture<Integer> runOnAllThreads(
