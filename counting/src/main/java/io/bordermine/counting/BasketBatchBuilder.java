@@ -19,7 +19,7 @@ public final class BasketBatchBuilder {
   private static final int MAX_ITEMS_PER_NEW_NAME = 8;
 
   private final BatchLimits limits;
-  private ByteStringIndex codes;
+  private final ByteStringIndex codes;
   private @Nullable NumberCache numberCache;
   private int numberCount;
   private byte[] nameBytes;
@@ -94,6 +94,10 @@ public final class BasketBatchBuilder {
     }
   }
 
+  public BatchLimits getLimits() {
+    return limits;
+  }
+
   /** Returns the number of completed baskets. */
   public int getBasketCount() {
     return basketCount;
@@ -126,7 +130,7 @@ public final class BasketBatchBuilder {
     if (nameOffsets[nameCount] > maxKeptBytes) {
       nameCount = 0;
       numberCount = 0;
-      codes = new ByteStringIndex(0);
+      codes.clear();
       numberCache = null;
     }
     basketCount = 0;

@@ -197,6 +197,13 @@ final class ByteStringIndex {
     }
   }
 
+  /** Removes all keys, and keeps the capacity. */
+  void clear() {
+    Arrays.fill(longKeys, 0, size, null);
+    Arrays.fill(slots, 0);
+    size = 0;
+  }
+
   String decodeKey(int index) {
     if (longKeys[index] != null) {
       return new String(longKeys[index], UTF_8);

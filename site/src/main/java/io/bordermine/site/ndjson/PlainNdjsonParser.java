@@ -11,6 +11,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ final class PlainNdjsonParser {
   private static final byte[] ID_NAME = "\"id\":".getBytes(UTF_8);
   private static final byte[] ITEMS_NAME = "\"items\":".getBytes(UTF_8);
 
+  /** A builder of a small body takes five times its size, which a reused one need not allocate. */
+  private static final Queue<BasketBatchBuilder> IDLE_BUILDERS = new ArrayBlockingQueue<>(4);
+
   private final byte[] text;
   private final BasketBatchBuilder builder;
   private final ReceiptIds ids = new ReceiptIds();
@@ -42,9 +47,12 @@ final class PlainNdjsonParser {
 
   private PlainNdjsonParser(byte[] text, BatchLimits limits) {
     this.text = text;
+    BasketBatchBuilder idle = isSmallBody() ? IDLE_BUILDERS.poll() : null;
     builder =
-        new BasketBatchBuilder(
-            limits, Math.min(text.length / TYPICAL_ITEM_BYTES, MAX_RESERVED_ITEMS));
+        idle != null && idle.getLimits().equals(limits)
+            ? idle
+            : new BasketBatchBuilder(
+                limits, Math.min(text.length / TYPICAL_ITEM_BYTES, MAX_RESERVED_ITEMS));
   }
 
   /** Returns null if {@code text} needs the general parser, which also reports all errors. */
@@ -57,10 +65,19 @@ final class PlainNdjsonParser {
         }
       }
       parser.flushBlock();
-      return new BatchContent(parser.builder.build(), parser.ids.build());
+      var content = new BatchContent(parser.builder.build(), parser.ids.build());
+      // Only build() empties a builder, so that of a failed parse is discarded.
+      if (parser.isSmallBody()) {
+        IDLE_BUILDERS.offer(parser.builder);
+      }
+      return content;
     } catch (BordermineException e) {
       return null;
     }
+  }
+
+  private boolean isSmallBody() {
+    return text.length <= MAX_RESERVED_ITEMS * TYPICAL_ITEM_BYTES;
   }
 
   private boolean readLine() {

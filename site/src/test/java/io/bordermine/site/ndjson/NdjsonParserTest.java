@@ -82,6 +82,15 @@ class NdjsonParserTest {
         requireNonNull(NdjsonParser.parse(body, BatchLimits.INGESTION).ids()).getStrings());
   }
 
+  @Test
+  void reusedBuilderDoesNotRetainEarlierLimits() {
+    var twoItems = new BatchLimits(1024, 1024, 2);
+    for (int iteration = 0; iteration < 10; iteration++) {
+      assertParsersAgree(BODY);
+      assertThrows(BordermineException.class, () -> NdjsonParser.parse(BODY, twoItems));
+    }
+  }
+
   private static void assertParsersAgree(byte[] body) {
     assertArrayEquals(
         EncodedBatch.of(NdjsonParser.parseTokens(body, BatchLimits.INGESTION)).payload(),
