@@ -47,11 +47,20 @@ final class NativeHashTable {
     return ABSENT;
   }
 
+  /** Grows the table so that it holds {@code entryCount} entries without another resize. */
+  void reserveSlots(long entryCount) {
+    long newMask = mask;
+    while (entryCount > newMask - newMask / 4) {
+      newMask = 2 * newMask + 1;
+    }
+    if (newMask > mask) {
+      resizeTable(newMask + 1);
+    }
+  }
+
   /** Returns a new slot, whose values the caller must set. */
   long addSlot(long hash) {
-    if (++size > mask - mask / 4) {
-      resizeTable(2 * (mask + 1));
-    }
+    reserveSlots(++size);
     long slot = findFreeSlot(hash);
     setHash(slot, hash);
     return slot;

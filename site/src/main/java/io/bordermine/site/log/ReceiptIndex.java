@@ -41,6 +41,8 @@ public final class ReceiptIndex {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
 
+  private static final Duration BULK_DATE_INTERVAL = Duration.ofMinutes(1);
+
   /** Starts the id of each batch that the {@code ingest} of release 0.1.0 wrote. */
   private static final String LEGACY_FILE_PREFIX = "v1.";
 
@@ -65,6 +67,7 @@ public final class ReceiptIndex {
 
     final LongSet legacyContentHashes = new LongOpenHashSet();
     long expiredCount;
+    long loadMillis;
     long lastUseMillis;
   }
 
@@ -120,7 +123,7 @@ public final class ReceiptIndex {
     if (hashes == null) {
       return request;
     }
-    DateIndex date = loadDate(epochDay);
+    DateIndex date = loadDate(epochDay, timeMillis);
     date.lastUseMillis = timeMillis;
     BitSet skipped = findRepeatedReceipts(request, hashes);
     int basketCount = request.summary().basketCount();
@@ -235,10 +238,12 @@ public final class ReceiptIndex {
     return new EncodedBatch(summary, stored.payload(), stored.hashes());
   }
 
-  private DateIndex loadDate(int epochDay) throws IOException {
+  private DateIndex loadDate(int epochDay, long timeMillis) throws IOException {
     DateIndex date = dates.get(epochDay);
     if (date == null) {
       date = new DateIndex();
+      date.loadMillis = timeMillis;
+      date.receipts.reserveSlots(predictReceiptCount(timeMillis));
       for (long sequence : index.findLiveInserts(epochDay, epochDay)) {
         RecordHeader insert = index.getHeader(sequence);
         if (insert.summary().receipts().hasIds()) {
@@ -250,6 +255,14 @@ public final class ReceiptIndex {
     }
     dates.putLast(epochDay, date);
     return date;
+  }
+
+  /** A bulk load fills a date at once, like the previous one. A live date's table grows all day. */
+  private long predictReceiptCount(long timeMillis) {
+    DateIndex previous = dates.isEmpty() ? null : dates.lastEntry().getValue();
+    return previous != null && timeMillis - previous.loadMillis < BULK_DATE_INTERVAL.toMillis()
+        ? previous.receipts.size()
+        : 0;
   }
 
   private static boolean isLegacyFile(RecordHeader header) {
