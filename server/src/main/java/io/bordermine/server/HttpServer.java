@@ -39,6 +39,9 @@ public final class HttpServer implements AutoCloseable {
   /** Platform threads, because handlers compute and virtual threads are not preempted. */
   private static final int MAX_THREADS = 3500;
 
+  /** Reads a 10-minute batch in two system calls; Jetty's default of 8 KiB takes nine. */
+  private static final int INPUT_BUFFER_BYTES = 64 << 10;
+
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final String ROUTE_ATTRIBUTE = "bordermine.route";
 
@@ -194,6 +197,7 @@ public final class HttpServer implements AutoCloseable {
       }
       return request;
     });
+    http.setInputBufferSize(INPUT_BUFFER_BYTES);
     var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
     connector.setHost(options.host());
     connector.setPort(options.port());
