@@ -66,8 +66,6 @@ public final class JvmOptions {
           "io.micrometer",
           "io.netty",
           "jakarta",
-          "java.lang.invoke",
-          "java.util.concurrent",
           "jdk.internal.classfile",
           "jdk.internal.loader",
           "kotlin",
