@@ -298,6 +298,10 @@ Two copies of one variant then agreed within 2%.
 | The same, reading all targets before the copy | 1.11 | |
 | Prefetching by chunk, or not at all, against by bucket | 0.98, 0.97 | Unchanged |
 
+The kept variant first went in with a helper method for each half. C2 did not inline it, and scans became about 20% slower
+than before. Without the helper, profiles show only 5 to 10% less forwarding, relative to the histograms, and no change of
+the total beyond noise. So profile the final code too.
+
 By profile or alternated scans, these gained nothing: write-combining buffers of 256 or 768 bytes, reading 1 to 8 lines
 ahead of each bucket's end, 512-bit record copies, and disabling the bounds checks. About 90 or 430 buckets in place of
 1,500 cost 0.8 to 1.0 s more. So our guess that DRAM latency limits the loop was wrong; the number of stores and written

@@ -53,6 +53,8 @@ varying load, with profiling on and compilation included.
 | Before | 78 | 293 | 62 | 109 | 1.03M |
 | Without testing each explicit candidate for the excess limit | 39 | 134 | 51 | 109 | 1.03M |
 | Also a quota of 1 for the sites that have 0 (rejected) | 42 | 136 | 39 | 80 | 2.00M |
+| All changes here, and an engine that takes five steps; no profiling | 35 | 81 | 33 | 103 | 0.98M |
+| Release 0.1.0, run right after that; no profiling | 27 | 98 | Not reported | 121 | 1.10M |
 
 Wrong guess: that the scans cost in proportion to the plan. A full scan of such a window takes 0.12 to 0.2 s, for 1.1M to
 4.8M counts. The rest of the profile is flat: those counts are sorted, stored, compared, encoded and summed. A quarter of the

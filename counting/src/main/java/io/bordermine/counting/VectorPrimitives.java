@@ -253,15 +253,14 @@ final class VectorPrimitives extends Primitives {
   /** The branch costs less than the cache lines that copying the second half would write. */
   @Override
   void copyRecord(short[] values, int start, int offset, int length) {
-    copyHalf(values, start, offset);
-    if (length > SHORT_COPY_LENGTH / 2) {
-      copyHalf(values, start + SHORT_COPY_LENGTH / 2, offset + SHORT_COPY_LENGTH / 2);
-    }
-  }
-
-  private static void copyHalf(short[] values, int start, int offset) {
+    // C2 does not inline a shared helper here, and its call slows the forwarding by half.
     for (int index = 0; index < SHORT_COPY_LENGTH / 2; index += SHORTS.length()) {
       ShortVector.fromArray(SHORTS, values, start + index).intoArray(values, offset + index);
+    }
+    if (length > SHORT_COPY_LENGTH / 2) {
+      for (int index = SHORT_COPY_LENGTH / 2; index < SHORT_COPY_LENGTH; index += SHORTS.length()) {
+        ShortVector.fromArray(SHORTS, values, start + index).intoArray(values, offset + index);
+      }
     }
   }
 
