@@ -48,7 +48,9 @@ final class EvictionPolicy {
                 && tier.backlog()
                     > Math.max(
                         5L * tuning.bulkChangeCount(),
-                        2 * tier.statistics().curve().getBasketCount())
+                        2
+                            * Math.min(
+                                tier.basketCount(), tier.statistics().curve().getBasketCount()))
                 && tier.isServing()
                 && !tier.space().scope().limitsDates())
         .<TierAction>map(
@@ -59,7 +61,7 @@ final class EvictionPolicy {
   List<TierAction> selectEvictions() {
     for (TierView tier : List.copyOf(remaining)) {
       if (hasOutgrownLimit(tier)) {
-        discard(tier, "it exceeds a size limit", true);
+        discard(tier, "it exceeds a size limit", !tier.hasUncountedExpiry());
       } else if (remaining.stream().anyMatch(other -> canReplace(other, tier))) {
         discard(tier, "another tier covers it at a similar cost", false);
       } else if (!awaitedTiers.contains(tier) && isUnused(tier)) {

@@ -156,6 +156,7 @@ public final class TierPolicy {
     for (TierView tier : streamTiers(demand.space()).toList()) {
       long minCount = demand.threshold().getMinCount(tier.basketCount());
       if (tier.failure() != null
+          && !tier.hasUncountedExpiry()
           && minCount <= tier.failure().minCount() * TierView.SUPPORT_TOLERANCE) {
         return Optional.of(createError(demand, minCount, tier.failure().reason()));
       }

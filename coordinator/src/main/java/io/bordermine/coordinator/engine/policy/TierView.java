@@ -75,6 +75,17 @@ public record TierView(
             backlog + Math.abs(known.curve().getBasketCount() - basketCount) <= basketCount / 20);
   }
 
+  /**
+   * Returns whether enough has expired since the counted cut that a failure may no longer apply.
+   */
+  boolean hasUncountedExpiry() {
+    if (statistics == null || !complete || space.scope().limitsDates()) {
+      return false;
+    }
+    long countedBaskets = statistics.curve().getBasketCount();
+    return (backlog - (basketCount - countedBaskets)) / 2 > countedBaskets / 20;
+  }
+
   long getByteSize() {
     return Math.max(
         statistics == null ? 0 : statistics.byteSize(),

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.policy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -8,6 +9,7 @@ import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SizeCurve;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -125,6 +127,44 @@ class TierPolicyTest {
     assertTrue(
         error.toString().matches(".*minSupport 0.001[5-9]\\d%\\) would probably fit"),
         error.toString());
+  }
+
+  /** Adds a build that has met a limit at a cut, after which the window has changed. */
+  private void addFailedBuild(long insertedCount, long expiredCount) {
+    addTier(SearchSpace.DEFAULT, TierState.BUILDING, 0.0005);
+    TierView build = tiers.removeLast();
+    tiers.add(
+        new TierView(
+            build.id(),
+            build.space(),
+            build.state(),
+            build.activity(),
+            build.support(),
+            true,
+            build.size(),
+            1,
+            BASKET_COUNT + insertedCount - expiredCount,
+            insertedCount + expiredCount,
+            true,
+            0,
+            Duration.ZERO,
+            2,
+            build.statistics(),
+            new StepPlanner.TooLarge(Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit")));
+  }
+
+  @Test
+  void limitThatExpiredBasketsHaveExceededRefusesNothing() {
+    addFailedBuild(BASKET_COUNT / 10, BASKET_COUNT);
+    List<TierAction> actions = decideActions("0.05%");
+    assertTrue(actions.stream().noneMatch(TierAction.Refuse.class::isInstance), actions.toString());
+    assertTrue(actions.contains(new TierAction.Discard(0, "it exceeds a size limit", false)));
+  }
+
+  @Test
+  void limitStaysExceededAfterInsertions() {
+    addFailedBuild(BASKET_COUNT, 0);
+    assertInstanceOf(TierAction.Refuse.class, decideActions("0.02%").getFirst());
   }
 
   @Test
