@@ -57,7 +57,7 @@ final class Forecasts {
               segments ->
                   tracked.finishVector(plan.counter().count(segments, sink, context).tracked()));
     }
-    ByteString counts = VectorCodec.encode(vector);
+    ByteString counts = VectorCodec.encode(SparseVector.EMPTY.subtract(vector));
     long id =
         counts.isEmpty()
             ? 0

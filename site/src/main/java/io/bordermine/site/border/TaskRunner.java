@@ -94,7 +94,7 @@ final class TaskRunner {
             : forecasts.findExpiredForecast(range);
     return forecast == null
         ? encodeReport(advance.report(), replyRange.clearForecastId())
-        : encodeReport(advance.report().add(forecast), replyRange);
+        : encodeReport(advance.report().subtract(forecast), replyRange);
   }
 
   private static Reply.Builder encodeReport(Report report, SiteRange.Builder range) {

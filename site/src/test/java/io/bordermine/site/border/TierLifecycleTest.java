@@ -179,7 +179,7 @@ class TierLifecycleTest {
     SitePosition from = log.insertBatch(nCopies(60_000, Set.of("i1")));
     Reply forecast = requestForecast();
     long forecastId = forecast.getRanges(0).getForecastId();
-    assertEquals(3000, ReferenceReport.decode(forecast).counts().get(0L));
+    assertEquals(-3000, ReferenceReport.decode(forecast).counts().get(0L));
 
     assertEquals(3000, forecast.getRanges(0).getBasketCount());
 
@@ -191,7 +191,7 @@ class TierLifecycleTest {
     assertTrue(expiry.getCounts().isEmpty());
     ReferenceReport expected = coordinator.computeRefresh(items, evening, log.getHead());
     assertEquals(
-        expected, ReferenceReport.decode(expiry).subtract(ReferenceReport.decode(forecast)));
+        expected.subtract(ReferenceReport.decode(forecast)), ReferenceReport.decode(expiry));
 
     coordinator.restartSite();
     Reply plain = refreshWithForecast(evening, forecastId);

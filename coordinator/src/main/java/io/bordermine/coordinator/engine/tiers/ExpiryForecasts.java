@@ -10,8 +10,6 @@ import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.core.SitePosition;
-import io.bordermine.core.plan.SparseVector;
-import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.ForecastTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
@@ -21,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
@@ -116,24 +113,13 @@ final class ExpiryForecasts implements Call.Handler {
       recordDecline(site);
       return;
     }
-    context.continueWith(
-        CompletableFuture.supplyAsync(
-            () ->
-                VectorCodec.encode(
-                    SparseVector.EMPTY.subtract(VectorCodec.decode(reply.getCounts()))),
-            context.runtime().backgroundWorkers()),
-        negated -> {
-          if (requests.containsKey(site)) {
-            cancelRequests(site::equals);
-            forecasts.put(
-                site,
-                new Forecast(
-                    range.getForecastId(),
-                    vectors.saveCounts(Reply.newBuilder().setCounts(negated).build()),
-                    range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount())));
-          }
-        },
-        _ -> recordDecline(site));
+    cancelRequests(site::equals);
+    forecasts.put(
+        site,
+        new Forecast(
+            range.getForecastId(),
+            vectors.saveCounts(Reply.newBuilder().setCounts(reply.getCounts()).build()),
+            range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount())));
   }
 
   @Override

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
-import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
@@ -59,8 +58,12 @@ final class SiteAdvancer {
   private boolean holdsCut;
   private @Nullable String refusal;
 
+  /** The sites that one call asks. {@code isBulk} says that they have many changes to count. */
+  private record CallKey(PlanVersion base, boolean isBulk) {}
+
   private record Advance(
       Call call,
+      boolean isBulk,
       PlanVersion version,
       VerifiedPosition position,
       Optional<ExpiryForecasts.Forecast> forecast,
@@ -110,6 +113,10 @@ final class SiteAdvancer {
         && context.hasElapsed(advance.startNanos(), getRefreshRetryDelay().multipliedBy(3));
   }
 
+  boolean hasBulkAdvance() {
+    return advances.values().stream().anyMatch(Advance::isBulk);
+  }
+
   /** Returns the plan versions to which sites are moving. */
   Stream<PlanVersion> streamTargetVersions() {
     return advances.values().stream().map(Advance::version);
@@ -118,17 +125,22 @@ final class SiteAdvancer {
   /**
    * Asks the sites that lack the newest version and, if {@code refreshes}, those with new commits.
    */
-  void advanceSites(boolean refreshes, boolean holdsCut, Priority priority) {
+  void advanceSites(
+      boolean refreshes, boolean holdsCut, Priority priority, Priority refreshPriority) {
     this.holdsCut = holdsCut;
     abandonAdvances(Site::isUnreachable);
-    if (priority != Priority.BACKGROUND) {
-      advances.values().forEach(advance -> advance.call().prioritize());
-    }
+    advances.forEach((site, advance) -> {
+      boolean isRefresh =
+          counts.getContribution(site).getSummedState().version().equals(advance.version());
+      if ((isRefresh ? refreshPriority : priority) != Priority.BACKGROUND) {
+        advance.call().prioritize();
+      }
+    });
     PlanVersion newest = counts.getPlan().getVersion();
     long pendingBytes =
         vectors.getUnsavedBytes()
             + advances.values().stream().mapToLong(Advance::expectedBytes).sum();
-    Map<PlanVersion, Call> callsByBase = new LinkedHashMap<>();
+    Map<CallKey, Call> calls = new LinkedHashMap<>();
     for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
       Site site = entry.getKey();
       SiteState from = entry.getValue().getSummedState();
@@ -145,9 +157,18 @@ final class SiteAdvancer {
         // A site that catches up delays queries, whatever the tier's own work is.
         Priority callPriority =
             refreshes && from.version().isBefore(counts.getSettled()) ? Priority.WARM : priority;
+        boolean isRefresh = from.version().equals(newest);
+        boolean isBulk =
+            isRefresh
+                && to.getPosition().countChangesSince(from.position())
+                    > context.tuning().bulkChangeCount();
         Call call =
-            callsByBase.computeIfAbsent(
-                from.version(), base -> createCall(base, newest, callPriority));
+            calls.computeIfAbsent(
+                new CallKey(from.version(), isBulk),
+                key ->
+                    isRefresh
+                        ? createRefresh(newest, isBulk, refreshPriority)
+                        : createStep(key.base(), newest, callPriority));
         var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
         call.addSite(
             site,
@@ -156,11 +177,12 @@ final class SiteAdvancer {
             SiteRange.newBuilder()
                 .setForecastId(forecast.map(ExpiryForecasts.Forecast::id).orElse(0L)));
         advances.put(
-            site, new Advance(call, newest, to, forecast, expectedBytes, context.nanoTime()));
+            site,
+            new Advance(call, isBulk, newest, to, forecast, expectedBytes, context.nanoTime()));
         pendingBytes += expectedBytes;
       }
     }
-    callsByBase.values().forEach(Call::start);
+    calls.values().forEach(Call::start);
   }
 
   /** Returns the position to which the next advance of {@code site} leads. */
@@ -179,19 +201,21 @@ final class SiteAdvancer {
     }
   }
 
-  private Call createCall(PlanVersion base, PlanVersion newest, Priority priority) {
+  /** The other copy would take as long for a bulk refresh, and lacks the forecast. */
+  private Call createRefresh(PlanVersion version, boolean isBulk, Priority priority) {
+    return dispatcher.createCall(
+        priority
+            .createRequest()
+            .setAdvance(
+                AdvanceTask.newBuilder().setBaseVersion(version.id()).setPlanVersion(version.id())),
+        new Call.Routing(preferredNodes, getRefreshRetryDelay(), !isBulk),
+        new ReplyHandler());
+  }
+
+  private Call createStep(PlanVersion base, PlanVersion newest, Priority priority) {
     AdvanceTask.Builder task =
         AdvanceTask.newBuilder().setBaseVersion(base.id()).setPlanVersion(newest.id());
-    if (base.equals(newest)) {
-      Request.Builder request =
-          Request.newBuilder()
-              .setAdvance(task)
-              .setCold(!counts.getSpace().equals(SearchSpace.DEFAULT));
-      return dispatcher.createCall(
-          request,
-          new Call.Routing(preferredNodes, getRefreshRetryDelay(), true),
-          new ReplyHandler());
-    }
+
     Request.Builder request = priority.createRequest();
     if (newest.id() != preparedVersion && base.equals(counts.getSettled())) {
       // A predicted step has no preparation that would check this limit.

@@ -41,6 +41,11 @@ public final class Tier {
 
   private static final int MAX_REPEATED_LEVELS = 2;
 
+  /** A tier with this multiple of the large plan size is refreshed after the others. */
+  private static final int DEEP_SIZE_RATIO = 20;
+
+  private static final Duration RECENT_USE = Duration.ofSeconds(10);
+
   private final EngineContext context;
   private final long id;
   private final boolean countedAhead;
@@ -266,7 +271,17 @@ public final class Tier {
             ? repeatedLevelCount >= MAX_REPEATED_LEVELS
                 && growth.getPriority() != Priority.BACKGROUND
             : counts.getSettled().ordinal() > firstOrdinal;
-    advancer.advanceSites(refreshes, holdsCut, growth.getPriority());
+    advancer.advanceSites(refreshes, holdsCut, growth.getPriority(), selectRefreshPriority());
+  }
+
+  /** After an expiry, a deep tier's refresh takes a site's core and uplink for many seconds. */
+  private Priority selectRefreshPriority() {
+    boolean isDeep =
+        counts.getSettled().size() / DEEP_SIZE_RATIO > context.tuning().largePlanSize();
+    if (isDeep && !wasUsedWithin(RECENT_USE)) {
+      return Priority.BACKGROUND;
+    }
+    return isDeep || !counts.getSpace().equals(SearchSpace.DEFAULT) ? Priority.COLD : Priority.WARM;
   }
 
   /** Returns what the tier lacks, and cannot get now, of the cut that an answer would name. */

@@ -229,9 +229,14 @@ public final class TierManager {
   /** Does the work that is due by time. */
   public void runMaintenance() {
     observer.observeSites();
+    // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
+    boolean hasBulkAdvance =
+        tiers.values().stream().anyMatch(tier -> tier.advancer.hasBulkAdvance());
     for (Tier tier : tiers.values()) {
       tier.updateStatisticsIfDue(publisher.getPublished());
-      tier.requestForecastsIfLarge();
+      if (!hasBulkAdvance) {
+        tier.requestForecastsIfLarge();
+      }
       borrowVectors(tier.getCounts(), site -> tier.isServing() || site.isUnreachable());
     }
     if (restored) {
