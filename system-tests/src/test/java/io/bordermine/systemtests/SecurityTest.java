@@ -209,7 +209,8 @@ final class SecurityTest {
           ? Set.of("ingestion-site-000")
           : Set.of();
     }
-    return method.equals("GET") || path.matches("/v1/(queries|watch|counts)")
+    return method.equals("GET")
+            || path.matches("/v1/(queries|watch|counts|comparisons|(saved-)?results/.*)")
         ? Set.of("analyst")
         : Set.of();
   }
