@@ -45,3 +45,9 @@ sites name the current one, no earlier one has published.
 Tying the evidence to the cluster's creation instead of one leadership failed on paper: a backup from
 before the first publication would be confirmed again. One case remains. If all coordinator disks are
 lost, more new sites are added than existed, and every old site is off, the cluster looks new.
+
+## Two corrupt state files
+
+The first design made a single coordinator exit when both copies of its state were corrupt, so that no catalog vanishes unnoticed.
+`FaultHistoryTest` corrupts most files of that disk and expects recovery without an operator, and it failed. An exit protects
+nothing that a rename does not: the files are now kept under another name, and the start is that of an empty disk.

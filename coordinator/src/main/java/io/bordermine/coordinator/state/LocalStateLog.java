@@ -44,12 +44,23 @@ final class LocalStateLog implements StateLog {
       }
     }
     if (!files.isEmpty() && !state.isInitialized()) {
-      throw new IOException(
-          "the coordinator's state files %s are corrupt. Restore them from a backup, or delete them to start without the membership log, the catalog and saved documents"
-              .formatted(files));
+      quarantineFiles(files);
     }
     long runId = memory == null ? 0 : runtime.random().nextLong();
     witness = new DiskWitness(runtime.disk(), memory, runId, getLogEnd());
+  }
+
+  /** The coordinator then recovers from the sites, as with an empty disk. */
+  private void quarantineFiles(List<String> files) throws IOException {
+    String suffix = ".corrupt-" + Long.toHexString(runtime.random().nextLong());
+    for (String name : files) {
+      runtime.disk().rename(name, name + suffix);
+    }
+    runtime.disk().syncDirectory();
+    LOGGER.error(
+        "State files {} are corrupt and now end in {}. Starting without the membership log, the catalog and saved documents; restore those from a backup",
+        files,
+        suffix);
   }
 
   private RaftPosition getLogEnd() {

@@ -3,7 +3,6 @@ package io.bordermine.coordinator.state;
 import static io.bordermine.coordinator.state.StoreFixtures.createCut;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.wire.StateChange;
@@ -108,14 +107,19 @@ class UncertainSitesTest {
   }
 
   @Test
-  void corruptStateFilesAreNeitherTakenForEmptyNorOverwritten() throws IOException {
+  void corruptStateFilesAreKeptAndMakeEverySiteUncertain() throws IOException {
     SingleStoreFixture fixture = createPublishedFixture();
     SimulatedDisk disk = fixture.node.getDisk();
     disk.corruptFile(LocalStateLog.LOG_FILE, 20);
     disk.corruptFile(LocalStateLog.BACKUP_FILE, 20);
     byte[] expected = disk.takeSnapshot().files().get(LocalStateLog.LOG_FILE);
-    String failure = assertThrows(IOException.class, fixture::restartStore).toString();
-    assertTrue(failure.contains("[cluster-state, cluster-state.backup] are corrupt"), failure);
-    assertArrayEquals(expected, disk.takeSnapshot().files().get(LocalStateLog.LOG_FILE));
+    fixture.restartStore();
+    assertEquals(ALL_SITES, fixture.getState().uncertainSites());
+    String quarantined =
+        disk.takeSnapshot().files().keySet().stream()
+            .filter(name -> name.startsWith(LocalStateLog.LOG_FILE + ".corrupt-"))
+            .findAny()
+            .orElseThrow();
+    assertArrayEquals(expected, disk.takeSnapshot().files().get(quarantined));
   }
 }
