@@ -97,3 +97,12 @@ Ignoring the rounding error of counts fails 20 of its 200 seeds. Ignoring that o
   suspiciously small beside the single-site benchmark, and the log had 362 new operations instead of 680. The 553 had already
   led to two changes: replies omit their position (about 22 bytes), and the refresh comes at 6% of the window instead of 5%.
 - The new timing exposed an unrelated fault: a single coordinator that had lost its disk answered from a replaced copy.
+
+## Summaries feed answers
+
+The rounded totals and their errors now form a snapshot with intervals. An idle cluster gives its first answer from that snapshot,
+and a watch that accepts proven sets takes its changes from it without a refresh. The bytes of a watched chain have not been
+measured again, so the 5,900 a batch above are the last figure.
+
+A watch publishes the summaries' cuts. If a site then fails, its vector in the tier is behind the published cut by its whole backlog,
+which widens every interval. A watched tier is therefore refreshed at a smaller backlog than an unwatched one.
