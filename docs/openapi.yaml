@@ -682,7 +682,7 @@ components:
     DeleteReply: {type: object, properties: {deleted: {type: boolean, description: Whether it existed}}}
     ItemsetSort:
       description: The last four apply only to a comparison, whose default is absoluteChange.
-      enum: [count, length, items, baseCount, change, absoluteChange, ratio]
+      enum: [count, rank, length, items, baseCount, change, absoluteChange, ratio]
     ComparisonRequest:
       description: Needs minSupport or minCount, but not both.
       allOf: [{$ref: "#/components/schemas/Selection"}]

@@ -56,7 +56,6 @@ final class StoreDataTest {
     return Commands.runBordermine(command, input, "--min-support=0.05%", "--format=csv")
         .assertSuccess()
         .lines()
-        .sorted()
         .toList();
   }
 }

@@ -181,11 +181,27 @@ final class ResultExport {
       System.err.println(
           "Showing at most " + TERMINAL_ROW_COUNT + " rows; pass --limit or --output for more.");
     }
-    // The download completes before any output, so that a failover never leaves partial output.
+    String path = "/v1/results/" + resultId + (type == RowType.RULES ? "/rules" : "");
+    if (type == RowType.ITEMSETS) {
+      Map<String, Object> ranked = new HashMap<>(allParameters);
+      ranked.put("sort", "rank");
+      try {
+        return downloadBlocks(client, path, ranked);
+      } catch (BordermineException e) {
+        // Sorting needs the whole result in the coordinator's heap, and the stored order does not.
+        if (e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
+          throw e;
+        }
+      }
+    }
+    return downloadBlocks(client, path, allParameters);
+  }
+
+  /** The download completes before any output, so that a failover never leaves partial output. */
+  private static List<byte[]> downloadBlocks(
+      BordermineClient client, String path, Map<String, Object> parameters) {
     return client.callCoordinator(
-        ApiRequest.createPost(
-            "/v1/results/" + resultId + (type == RowType.RULES ? "/rules" : ""), allParameters),
-        ResultExport::readBlocks);
+        ApiRequest.createPost(path, parameters), ResultExport::readBlocks);
   }
 
   private void writeBlocks(List<byte[]> blocks) {

@@ -15,6 +15,8 @@ public record ItemsetSort(Key key, SortOrder order) {
   /** The keys after {@code ITEMS} need a comparison. */
   public enum Key {
     COUNT,
+    /** By count, with ties in the order of {@link ItemsetSelection#keepTop}. */
+    RANK,
     LENGTH,
     ITEMS,
     BASE_COUNT,
@@ -35,12 +37,21 @@ public record ItemsetSort(Key key, SortOrder order) {
           order == SortOrder.DESC
               ? itemsets
               : sortByValue(itemsets, rowLimit, row -> (double) table.counts()[row]);
+      case RANK ->
+          new ItemsetSort(Key.COUNT, order)
+              .sortItemsets(
+                  itemsets.keepTop(
+                      order == SortOrder.DESC
+                          ? Math.clamp(rowLimit, 1, Integer.MAX_VALUE)
+                          : Integer.MAX_VALUE),
+                  catalog,
+                  rowLimit);
       case LENGTH ->
           sortByValue(itemsets, rowLimit, row -> table.offsets()[row + 1] - table.offsets()[row]);
       case ITEMS -> sortRows(itemsets, createNameComparator(table, catalog));
       case BASE_COUNT, CHANGE, ABSOLUTE_CHANGE, RATIO ->
           throw Validation.createError(
-              "sort must be count, length or items, because the result is not a comparison");
+              "sort must be count, rank, length or items, because the result is not a comparison");
     };
   }
 
@@ -50,7 +61,7 @@ public record ItemsetSort(Key key, SortOrder order) {
     ItemsetComparison.Bound bound =
         order == SortOrder.DESC ? comparison.getLowerBound() : comparison.getUpperBound();
     return switch (key) {
-      case LENGTH, ITEMS -> sortItemsets(itemsets, catalog, rowLimit);
+      case RANK, LENGTH, ITEMS -> sortItemsets(itemsets, catalog, rowLimit);
       case COUNT -> sortByValue(itemsets, rowLimit, row -> (double) bound.getCounts()[row]);
       case BASE_COUNT ->
           sortByValue(itemsets, rowLimit, row -> (double) bound.getBaseCounts()[row]);
