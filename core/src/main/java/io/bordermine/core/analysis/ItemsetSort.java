@@ -61,8 +61,8 @@ public record ItemsetSort(Key key, SortOrder order) {
     ItemsetComparison.Bound bound =
         order == SortOrder.DESC ? comparison.getLowerBound() : comparison.getUpperBound();
     return switch (key) {
-      case RANK, LENGTH, ITEMS -> sortItemsets(itemsets, catalog, rowLimit);
-      case COUNT -> sortByValue(itemsets, rowLimit, row -> (double) bound.getCounts()[row]);
+      case LENGTH, ITEMS -> sortItemsets(itemsets, catalog, rowLimit);
+      case COUNT, RANK -> sortByValue(itemsets, rowLimit, row -> (double) bound.getCounts()[row]);
       case BASE_COUNT ->
           sortByValue(itemsets, rowLimit, row -> (double) bound.getBaseCounts()[row]);
       case CHANGE -> sortByValue(itemsets, rowLimit, bound::computeChange);
