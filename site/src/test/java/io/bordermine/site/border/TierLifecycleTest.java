@@ -196,7 +196,8 @@ class TierLifecycleTest {
     coordinator.restartSite();
     Reply plain = refreshWithForecast(evening, forecastId);
     assertEquals(0, plain.getRanges(0).getForecastId());
-    assertEquals(expected, ReferenceReport.decode(plain));
+    assertEquals(
+        coordinator.computeRefresh(items, evening, log.getHead()), ReferenceReport.decode(plain));
   }
 
   @Test

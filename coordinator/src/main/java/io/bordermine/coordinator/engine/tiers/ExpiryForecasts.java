@@ -65,7 +65,7 @@ final class ExpiryForecasts implements Call.Handler {
         .toList();
   }
 
-  void requestMissingForecasts(TierCounts counts, Call.Routing routing) {
+  void requestMissingForecasts(TierCounts counts, Call.Routing routing, Predicate<Site> isBusy) {
     Map<Site, Contribution> contributions = counts.getContributions();
     cancelRequests(site ->
         site.isUnreachable()
@@ -83,7 +83,8 @@ final class ExpiryForecasts implements Call.Handler {
           && !forecasts.containsKey(site)
           && !requests.containsKey(site)
           && state.version().equals(counts.getSettled())
-          && !site.isUnreachable()) {
+          && !site.isUnreachable()
+          && !isBusy.test(site)) {
         Call call =
             dispatcher.createCall(
                 Priority.BACKGROUND

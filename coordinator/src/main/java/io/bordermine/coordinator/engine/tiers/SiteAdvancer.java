@@ -113,8 +113,9 @@ final class SiteAdvancer {
         && context.hasElapsed(advance.startNanos(), getRefreshRetryDelay().multipliedBy(3));
   }
 
-  boolean hasBulkAdvance() {
-    return advances.values().stream().anyMatch(Advance::isBulk);
+  boolean hasBulkAdvance(Site site) {
+    Advance advance = advances.get(site);
+    return advance != null && advance.isBulk();
   }
 
   /** Returns the plan versions to which sites are moving. */

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -298,11 +299,11 @@ public final class Tier {
   }
 
   /** A small tier's refresh is short even after an expiry. */
-  void requestForecastsIfLarge() {
+  void requestForecastsIfLarge(Predicate<Site> isBusy) {
     if (isServing()
         && counts.getSpace().equals(SearchSpace.DEFAULT)
         && counts.getSettled().size() > context.tuning().largePlanSize()) {
-      forecasts.requestMissingForecasts(counts, advancer.getScanRouting());
+      forecasts.requestMissingForecasts(counts, advancer.getScanRouting(), isBusy);
     }
   }
 

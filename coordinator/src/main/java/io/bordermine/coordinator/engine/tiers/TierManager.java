@@ -230,13 +230,11 @@ public final class TierManager {
   public void runMaintenance() {
     observer.observeSites();
     // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
-    boolean hasBulkAdvance =
-        tiers.values().stream().anyMatch(tier -> tier.advancer.hasBulkAdvance());
+    Predicate<Site> isBusy =
+        site -> tiers.values().stream().anyMatch(tier -> tier.advancer.hasBulkAdvance(site));
     for (Tier tier : tiers.values()) {
       tier.updateStatisticsIfDue(publisher.getPublished());
-      if (!hasBulkAdvance) {
-        tier.requestForecastsIfLarge();
-      }
+      tier.requestForecastsIfLarge(isBusy);
       borrowVectors(tier.getCounts(), site -> tier.isServing() || site.isUnreachable());
     }
     if (restored) {
