@@ -1,0 +1,75 @@
+# The cost of a 10-minute batch with receipt ids
+
+**Problem.** The target of 500,000 baskets a second and core allows 1,160 microseconds for a batch of 578 baskets. A busy
+machine showed [225,000](receipt-identity.md#speed).
+
+Method: `IngestionBenchmark --ids`, 7.5M baskets from 32 clients into fresh processes, without TLS. Each copy was pinned to one
+core of a 32-core EPYC virtual machine, with `-Xmx2g -XX:ActiveProcessorCount=1`. The machine ran four to eight such clusters
+side by side, and nothing else. A row gives the primary's CPU seconds for each third of the load; the target is 5.0.
+
+## Profile and floor
+
+Sampled microseconds for each request of a whole load, before the changes below. This run was unpinned on a busy machine, and
+async-profiler sampled 39 of its 57 CPU seconds, so only the shares carry over.
+
+| Work | Microseconds | Share |
+|---|---|---|
+| Jetty, Javalin, sockets and routes | 840 | 28% |
+| JIT compilers | 540 | 18% |
+| Encoding and hashing, with all of Zstandard | 310 | 10% |
+| Parsing | 280 | 9% |
+| Reading the batch again for its counting segment | 280 | 9% |
+| Log, replication and event loop | 370 | 12% |
+| Receipt check | 130 | 4% |
+| Collector and the rest | 270 | 9% |
+
+Daily batches do the work for each basket with almost no requests, in 640 microseconds for 578 baskets. That is the floor of this
+design: 900,000 baskets a second. It leaves 520 microseconds for a request and its 2,646 names, which took 840 in the last third.
+
+## JVM options
+
+The guess was that the generated options keep hot code from C2. They hardly do: the parser, the codec and the receipt tables ran
+as C2 code, and for the request plumbing C2 costs about what it saves. Medians of three runs, or of six for the first row:
+
+| Options, each by itself | CPU seconds | Sum |
+|---|---|---|
+| Generated | 13.1, 7.8, 6.4 | 27.3 |
+| C2 for every package | 13.4, 7.9, 6.2 | 27.5 |
+| **C2 also for `java.lang.invoke` and `java.util.concurrent`** | 11.8, 7.4, 6.1 | 25.3 |
+| `Tier4InvocationThreshold=600` | 13.1, 8.1, 6.1 | 27.3 |
+| The same without load feedback | 19.2, 8.7, 5.7 | 33.6 |
+| A threshold of 250, without load feedback for C1 either | 14.9, 9.4, 6.7 | 31.0 |
+| Loops compiled earlier, with less unrolling | 12.5, 7.8, 6.3 | 26.6 |
+| A young generation of 128 MB instead of 32 | 13.8, 7.2, 6.0 | 27.0 |
+| Generated, 4 clients | 17.1, 10.1, 7.8 | 35.0 |
+| Generated, daily batches from 2 clients | 4.9, 2.7, 2.8 | 10.4 |
+
+The bold row was kept. It took 3, 4 and 10% less than the run beside it, which is near the noise, and it removes two options.
+
+## Code
+
+Each change affects one part of the profile. Sampled microseconds for each request, in two side-by-side pairs:
+
+| Change | Part | Before | After |
+|---|---|---|---|
+| A socket buffer of 64 KiB instead of 8 | Reading the body | 94, 98 | 60, 63 |
+| In a bulk load, a date's table starts at the size of the previous one | Receipt check | 139, 153 | 114, 126 |
+| Small NDJSON bodies reuse their builder | Collector | 139, 137 | 119, 121 |
+
+The builder's effect on parsing itself was lost in the noise. Together the three changes save 4% of a load: 35.7 against 37.2 CPU
+seconds, as the mean of six runs each, and every run took less than both runs beside it. Those runs used all 32 cores of a
+contended host, so they do not compare with the table above.
+
+**Ten-minute batches still miss the target.** With the kept options and before the code changes, a primary made 296,000 baskets a
+CPU second from a cold start and 410,000 in the last third. Not built: a Jetty handler that bypasses the servlet layer and Javalin
+(an estimated 14%, for a second copy of the access checks), handing the parsed batch to counting (3%), and several batches in a request.
+
+## Acknowledgements during count-ahead
+
+Default settings, `--ids --rate 10 --turnovers 0.031`, reported as one row: 401 inserts and as many expiries in 40 s, during which
+the primary's core was 84 to 95% busy. At 20 a second the writes nearly count as a bulk load, which postpones count-ahead.
+
+| p99 in ms, for each run | 0.1.0, without ids | Now |
+|---|---|---|
+| After the load | 25, 28, 28 | 30, 24, 24 |
+| After a restart | 35, 36, 34 | 38; two runs reached the script's timeout |
