@@ -6,6 +6,7 @@ import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -45,7 +46,8 @@ final class BatchUploader {
     }
     // With a new id, the site checks each receipt again instead of repeating an old outcome.
     String batchId =
-        StoredBatch.formatId(settings.spread(), source, ThreadLocalRandom.current().nextLong());
+        StoredBatch.formatId(
+            settings.spread(), source, ThreadLocalRandom.current().nextLong(), List.of());
     return client -> countReply(sendBatch(client, input, batchId, batch));
   }
 
@@ -69,12 +71,14 @@ final class BatchUploader {
    */
   private void insertBaskets(
       BordermineClient client, SpooledInput input, String source, BatchPlanner.Batch batch) {
-    long start = batch.baskets().getInt(0);
-    long contentHash =
-        input.sumColumn(SpooledInput.CONTENT_HASH, start, start + batch.baskets().size());
+    int start = batch.baskets().getInt(0);
+    int end = start + batch.baskets().size();
+    long contentHash = input.sumColumn(SpooledInput.CONTENT_HASH, start, end);
     long epochDay = batch.date() == null ? 0 : batch.date().toEpochDay();
     long number = HashCommon.murmurHash3(contentHash + (epochDay << Integer.SIZE) + start);
-    LongFunction<String> batchIds = next -> StoredBatch.formatId(settings.spread(), source, next);
+    List<Long> runHashes = new RunSamples(input).sampleRuns(start, end);
+    LongFunction<String> batchIds =
+        next -> StoredBatch.formatId(settings.spread(), source, next, runHashes);
     while (true) {
       WriteReply reply = sendBatch(client, input, batchIds.apply(number), batch);
       long sentNumber = number;

@@ -30,6 +30,7 @@ final class SourceResolver {
   private final BatchMatcher contentMatcher;
   private final BitSet present = new BitSet();
   private final Map<Partition, String> unmatchedLegacySources = new LinkedHashMap<>();
+  private final Map<Partition, List<StoredBatch>> unrelatedBatches = new LinkedHashMap<>();
   private final String ownSource;
   private String continuedSource;
 
@@ -71,6 +72,7 @@ final class SourceResolver {
     if (input.hasIds() && settings.source() == null) {
       checkLegacyBatches();
     }
+    unrelatedBatches.forEach(this::checkOverlap);
     return new Resolution(continuedSource, present);
   }
 
@@ -105,6 +107,10 @@ final class SourceResolver {
               && partition.date() != null
               && group.stream().anyMatch(StoredBatch::datedLegacy);
       if (!related && !legacyTable) {
+        // The other sites have the rest of a source that was spread.
+        unrelatedBatches
+            .computeIfAbsent(partition, _ -> new ArrayList<>())
+            .addAll(group.getFirst().spread() && !settings.spread() ? batches : group);
         return;
       }
       BatchMatcher.Match match = contentMatcher.findBatches(group, partition, 1);
@@ -173,6 +179,14 @@ final class SourceResolver {
             source);
       }
     });
+  }
+
+  private void checkOverlap(Partition partition, List<StoredBatch> batches) {
+    new RunSamples(input)
+        .findOverlap(batches, partition, present)
+        .ifPresent(batch -> {
+          throw createConflictError("the input repeats consecutive baskets of", batch.source());
+        });
   }
 
   private void markPresent(Partition partition, BatchMatcher.Match match) {

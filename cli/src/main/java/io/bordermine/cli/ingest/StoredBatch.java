@@ -5,32 +5,47 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.client.BatchEntry;
 import io.bordermine.client.BordermineClient;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * An unexpired batch that {@code ingest} has written. Its id is {@code ingest.SOURCE.NUMBER}, or
- * {@code spread.SOURCE.NUMBER} with {@code --spread}.
+ * {@code spread.SOURCE.NUMBER} with {@code --spread}. Without receipt ids, {@code _HASH} follows
+ * for each {@linkplain RunSamples sampled run}.
  *
  * @param datedLegacy whether release 0.1.0 wrote it with a date, perhaps from a table with ids
  */
 record StoredBatch(
-    String site, String source, boolean spread, boolean datedLegacy, BatchEntry entry) {
+    String site,
+    String source,
+    boolean spread,
+    boolean datedLegacy,
+    List<Long> runHashes,
+    BatchEntry entry) {
   /** The starts of the ids, which the source follows. */
   private static final List<String> ID_PREFIXES = List.of("ingest.", "spread.", "v1.");
 
   private static final Pattern ID =
-      Pattern.compile("(?<routing>ingest|spread)\\.(?<source>.+)\\.[0-9a-f]{16}");
+      Pattern.compile(
+          "(?<routing>ingest|spread)\\.(?<source>.+)\\.[0-9a-f]{16}(?<runs>(_[0-9a-f]{16})*)");
   private static final Pattern LEGACY_ID =
       Pattern.compile(
           "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(?<dates>(\\.(x|[\\d-]{10})){2})\\.\\d+(\\.[0-9a-f]{16})+");
 
-  static String formatId(boolean spread, String source, long number) {
-    return (spread ? "spread." : "ingest.") + source + "." + HexFormat.of().toHexDigits(number);
+  static String formatId(boolean spread, String source, long number, List<Long> runHashes) {
+    return (spread ? "spread." : "ingest.")
+        + source
+        + "."
+        + HexFormat.of().toHexDigits(number)
+        + runHashes.stream()
+            .map(hash -> "_" + HexFormat.of().toHexDigits(hash))
+            .collect(Collectors.joining());
   }
 
   /**
@@ -46,12 +61,20 @@ record StoredBatch(
       boolean legacy = !id.matches();
       if (!legacy || id.usePattern(LEGACY_ID).matches()) {
         boolean datedLegacy = legacy && !id.group("dates").equals(".x.x");
+        List<Long> runHashes =
+            legacy
+                ? List.of()
+                : Arrays.stream(id.group("runs").split("_", -1))
+                    .skip(1)
+                    .map(HexFormat::fromHexDigitsToLong)
+                    .toList();
         batches.add(
             new StoredBatch(
                 site,
                 id.group("source"),
                 id.group("routing").equals("spread"),
                 datedLegacy,
+                runHashes,
                 entry));
       }
     }

@@ -231,6 +231,63 @@ final class FileIngesterTest {
   }
 
   @Test
+  void renamedAndEditedFileNeedsSource() throws IOException {
+    String first = formatBaskets(0, 900);
+    String second = formatBaskets(1000, 1300) + formatBaskets(300, 900);
+    ingestText("x.dat", first, SPREAD);
+    for (String edited :
+        List.of(
+            second,
+            "7 8\n".repeat(3) + first,
+            formatBaskets(1, 899),
+            first.replace("\n5\n", "\n5 6\n"),
+            formatBaskets(890, 2000))) {
+      assertRefused("--source", "y.dat", edited, SPREAD);
+      assertRefused("--source", "y.dat", edited, SITE_A);
+    }
+    assertBaskets(first);
+    ingestText("y.dat", second, new Settings(null, true, null, "second", false));
+    assertBaskets(first + second);
+  }
+
+  @Test
+  void renamedFileWithANewFirstLineCountsOnce() throws IOException {
+    String extended = "7 8\n" + formatBaskets(0, 900);
+    ingestText("x.dat", formatBaskets(0, 900), SPREAD);
+    assertRefused("--source", "y.dat", extended, SITE_A);
+    ingestText("y.dat", extended, SPREAD);
+    assertBaskets(extended);
+  }
+
+  @Test
+  void hashesInStoredBatchIdsAreStable() throws IOException {
+    ingestText("x.dat", formatBaskets(0, 20), new Settings("a", false, null, "s", false));
+    assertEquals(
+        "ingest.s.99a343f65dade161_8d92fa6bd46a521e_0479bf9373fc316b_03d24739817b643e",
+        sites.getClient().readLog("a", 1).getFirst().batchId());
+  }
+
+  @Test
+  void lateOverlapInsertsNothing() throws IOException {
+    ingestText("x.dat", formatBaskets(59_000, 60_000), SITE_A);
+    assertRefused("--source", "y.dat", formatBaskets(0, 60_000), SPREAD);
+    assertBaskets(formatBaskets(59_000, 60_000));
+    expireBatches("a");
+    ingestText("y.dat", formatBaskets(0, 60_000), SPREAD);
+    assertBaskets(formatBaskets(0, 60_000));
+  }
+
+  @Test
+  void repetitiveBasketsAndOtherSitesAreNoOverlap() throws IOException {
+    String repetitive = "tea\njam\n".repeat(200);
+    String first = formatBaskets(0, 50) + repetitive;
+    ingestText("x.dat", first, SITE_A);
+    ingestText("y.dat", repetitive, SITE_A);
+    ingestText("z.dat", formatBaskets(1, 50), new Settings("b", false, null, null, false));
+    assertBaskets(first + repetitive + formatBaskets(1, 50));
+  }
+
+  @Test
   void reusedNameWithAnotherSiteOrDateIsCounted() throws IOException {
     ingestText("x.dat", formatBaskets(0, 5), new Settings("a", false, DATE, null, false));
     ingestText("x.dat", formatBaskets(5, 10), new Settings("b", false, DATE, null, false));
