@@ -25,6 +25,14 @@ public interface QueryEngine {
   Cancellable submitQuery(Query query, Listener listener);
 
   /**
+   * Submits a query whose approximate answers refine those of {@code previous}: the handle of an
+   * ended query that differs only in threshold and timeout.
+   */
+  default Cancellable continueQuery(Cancellable previous, Query query, Listener listener) {
+    return submitQuery(query, listener);
+  }
+
+  /**
    * Delivers an answer now, and another one whenever the set of frequent itemsets may have changed,
    * until it is cancelled or fails. Each is exact or, while a site is unreachable, converged.
    */
@@ -57,6 +65,11 @@ public interface QueryEngine {
      * refresh. Their intervals usually have width 0 near the threshold.
      */
     default boolean acceptsProvenSets() {
+      return false;
+    }
+
+    /** Returns whether a watch must also answer when only the counts may have changed. */
+    default boolean needsCountChanges() {
       return false;
     }
   }

@@ -4,10 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.BordermineClient;
+import io.bordermine.client.QueryAnswer;
 import io.bordermine.client.RequestBody;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -33,6 +35,28 @@ final class OutageCommandsTest {
 
   private static RequestBody encodeBaskets(String text) {
     return RequestBody.ofText(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Test
+  void topKSearchKeepsTheBoundsOfItsEarlierThresholds() throws Exception {
+    try (BordermineClient client = cluster.createClient()) {
+      for (String site : client.getSites()) {
+        client.insertBatch(site, "b", null, encodeBaskets("jam tea\nrye\n".repeat(500)));
+      }
+      assertEquals(4, client.runQuery(Map.of("minSupport", 0.02), _ -> {}).itemsetCount());
+      cluster.killProcess("site-001-primary");
+      cluster.killProcess("site-001-replica");
+
+      QueryAnswer answer =
+          client.runQuery(Map.of("topK", 9, "include", "tea", "stopWhenConverged", true), _ -> {});
+      assertEquals(1, answer.minCount());
+      assertEquals(
+          List.of("1000..1000", "1000..1000"),
+          answer.itemsets().stream()
+              .map(row -> row.lowerBound() + ".." + row.upperBound())
+              .toList());
+      assertTrue(answer.unlistedUpperBound() < 40, answer::toString);
+    }
   }
 
   @Test

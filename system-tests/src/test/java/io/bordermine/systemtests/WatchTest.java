@@ -22,6 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(180)
 final class WatchTest {
+  private static final int MAX_LINE_COUNT = 7;
+
   @Test
   void changeFromDriftSummariesHasTheExactCount(@TempDir Path directory) throws Exception {
     try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
@@ -33,12 +35,7 @@ final class WatchTest {
           client.callCoordinator(
               request,
               body -> {
-                Iterator<JsonNode> events =
-                    new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8))
-                        .lines()
-                        .map(JsonMapper.shared()::readTree)
-                        .filter(line -> line.has("added"))
-                        .iterator();
+                Iterator<JsonNode> events = readEvents(body);
                 assertEquals(1, events.next().get("added").size());
                 String refreshes = readRefreshMetric(cluster);
                 insertBaskets(client, 60, 1);
@@ -52,13 +49,45 @@ final class WatchTest {
     }
   }
 
+  @Test
+  void closedItemsetsChangeWhileTheFrequentSetDoesNot(@TempDir Path directory) throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
+        BordermineClient client = cluster.createClient()) {
+      var fields = RequestBody.ofJson(Map.of("minCount", 100, "kind", "closed"));
+      insertText(client, "pairs", "jam tea\n".repeat(200));
+      JsonNode change =
+          client.callCoordinator(
+              new ApiRequest("POST", "/v1/watch", fields),
+              body -> {
+                Iterator<JsonNode> events = readEvents(body);
+                assertEquals(1, events.next().get("added").size());
+                insertText(client, "single", "tea\n");
+                assertEquals(
+                    "[{\"items\":[\"tea\"],\"count\":201}]", events.next().get("added").toString());
+                client.expireBatch("site-000", "single");
+                return events.next();
+              });
+      assertEquals("[{\"items\":[\"tea\"]}]", change.get("removed").toString());
+    }
+  }
+
+  /** Heartbeats count toward the line limit, so a missing event ends the iteration. */
+  private static Iterator<JsonNode> readEvents(InputStream body) {
+    return new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8))
+        .lines()
+        .limit(MAX_LINE_COUNT)
+        .map(JsonMapper.shared()::readTree)
+        .filter(line -> line.has("added"))
+        .iterator();
+  }
+
   private static void insertBaskets(BordermineClient client, int ryeCount, int teaCount) {
-    String text = "rye\n".repeat(ryeCount) + "tea\n".repeat(teaCount);
+    insertText(client, "b" + ryeCount, "rye\n".repeat(ryeCount) + "tea\n".repeat(teaCount));
+  }
+
+  private static void insertText(BordermineClient client, String batchId, String text) {
     client.insertBatch(
-        "site-000",
-        "b" + ryeCount,
-        null,
-        RequestBody.ofText(text.getBytes(StandardCharsets.UTF_8)));
+        "site-000", batchId, null, RequestBody.ofText(text.getBytes(StandardCharsets.UTF_8)));
   }
 
   private static String readRefreshMetric(ClusterFixture cluster) throws IOException {

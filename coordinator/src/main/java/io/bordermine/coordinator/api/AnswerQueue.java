@@ -36,6 +36,11 @@ final class AnswerQueue implements QueryEngine.Listener {
   }
 
   @Override
+  public boolean needsCountChanges() {
+    return !acceptsProvenSets;
+  }
+
+  @Override
   public void onAnswer(Answer answer) {
     pendingAnswer.set(answer);
     events.release();

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/queries}. */
 final class QueryEndpoint {
@@ -92,6 +93,7 @@ final class QueryEndpoint {
     private final JsonLineStream stream;
     private final QueryRequest request;
     private final Disclosure disclosure;
+    private @Nullable Cancellable lastQuery;
     private boolean answered;
 
     Execution(Context context, QueryRequest request) {
@@ -157,7 +159,11 @@ final class QueryEndpoint {
                   ? request.timeout()
                   : Duration.ofMillis(remainingMillis));
       AnswerQueue answers = new AnswerQueue();
-      Cancellable running = services.engine().submitQuery(query, answers);
+      Cancellable running =
+          lastQuery == null
+              ? services.engine().submitQuery(query, answers)
+              : services.engine().continueQuery(lastQuery, query, answers);
+      lastQuery = running;
       try {
         while (true) {
           StoredAnswer answer = storeAnswer(query, answers.awaitAnswer(stream));

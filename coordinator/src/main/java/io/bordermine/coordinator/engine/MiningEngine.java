@@ -132,6 +132,17 @@ public final class MiningEngine implements QueryEngine {
   }
 
   @Override
+  public Cancellable continueQuery(Cancellable previous, Query query, Listener listener) {
+    return submit(
+        query.timeout(),
+        listener::onError,
+        (sources, request) -> {
+          request.takeApproximation((ClientRequest) previous);
+          return new QueryExecution(sources, request, query, listener::onAnswer);
+        });
+  }
+
+  @Override
   public Cancellable watchThreshold(
       Threshold threshold, AllowLag allowLag, Scope scope, Listener listener) {
     ThresholdWatch watch = new ThresholdWatch(threshold, allowLag, scope, listener);
@@ -171,7 +182,7 @@ public final class MiningEngine implements QueryEngine {
     ClientRequest request =
         new ClientRequest(runtime.loop().nanoTime(), timeout, onError, executionFactory);
     runAsLeader(leader -> leader.submit(request), request::fail);
-    return request::finish;
+    return request;
   }
 
   private void runAsLeader(Consumer<LeaderSession> action, Consumer<BordermineException> onError) {

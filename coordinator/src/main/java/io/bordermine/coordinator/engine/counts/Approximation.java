@@ -161,7 +161,9 @@ public final class Approximation {
    * recomputed bound can be weaker. Both must have the same space.
    */
   public Approximation intersect(Approximation previous) {
-    if (previous.counts.equals(counts) && previous.widening.equals(widening)) {
+    if (previous.counts.equals(counts)
+        && previous.widening.equals(widening)
+        && previous.minCount == minCount) {
       return previous;
     }
     if (refines(previous)) {

@@ -1,13 +1,14 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client's request. It outlives a change of membership, which starts another execution of it. */
-public final class ClientRequest {
+public final class ClientRequest implements Cancellable {
   private final Duration timeout;
   private final long startNanos;
   private final Consumer<BordermineException> onError;
@@ -47,6 +48,19 @@ public final class ClientRequest {
   /** Ends the request without an error. Any thread may call it. */
   public void finish() {
     finished = true;
+  }
+
+  @Override
+  public void cancel() {
+    finish();
+  }
+
+  /** Moves the last approximation of {@code previous}, if it still has one, to this request. */
+  public void takeApproximation(ClientRequest previous) {
+    if (previous.lastApproximation != null) {
+      lastApproximation = previous.lastApproximation;
+      previous.lastApproximation = null;
+    }
   }
 
   public void fail(BordermineException error) {

@@ -8,6 +8,7 @@ import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.result.ItemsetListing;
 import java.time.temporal.ChronoUnit;
@@ -120,9 +121,17 @@ public final class ThresholdWatch {
   private boolean isOutdated(CompletableFuture<FrequentSet> set, QuerySources sources) {
     return set.isDone()
         && (sources.monitor().mayHaveChanged(demand, set.resultNow())
+            || (listener.needsCountChanges() && hasLaterCommit(set.resultNow().cut(), sources))
             || !answeredWithout.equals(
                 SiteDirectory.listNames(
                     sources.directory().selectSites(demand.space().sites()), Site::isUnreachable)));
+  }
+
+  private boolean hasLaterCommit(Cut cut, QuerySources sources) {
+    return sources.directory().selectSites(demand.space().sites()).stream()
+        .filter(site -> !site.isUnreachable())
+        .anyMatch(
+            site -> site.getVerified().getSequence() > cut.getPosition(site.getName()).sequence());
   }
 
   /** Makes the next answer due, as after a change of the members. */
