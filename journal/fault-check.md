@@ -278,3 +278,75 @@ The other commits only add cases or change tests that are newer than 3ba1386.
 - The `ingest` command's overlap check was read but not run. The release of segment memory was not measured.
 - After all site processes were killed, the next exact answer took up to 50 s once they were ready on cores shared with
   other work, and up to 20 s otherwise. The cause was not isolated.
+
+## The fourth check
+
+A model that wrote none of the product checked the rewrite since 66bfac3, at cd3ba59 unless stated otherwise. It found no
+wrong count, unsound interval, lost write or unmasked small count. It found three other faults and fixed them.
+
+### Findings
+
+| | Fault | Found by | Fix and its test, which fails without it |
+|---|---|---|---|
+| 1 | **A watch with `kind: closed` went stale.** After 200 baskets of {a, b}, three of {a} make {a} closed, but no line came: the engine answered only when the frequent set might have changed. | Reading `ThresholdWatch`. The random runs had such a watch and missed it. | Such a watch queries after every commit, at most twice a second, and so gains nothing from drift summaries. `WatchTest` |
+| 2 | **A top-K stream widened its intervals at one cut** during an outage, for example from 1105 to the interval from 816 to 1700. Each threshold of the search was a separate query, and a new restricted tier has no vector of the absent site. | Seeds 1 to 3, two streams each | Each query takes over the last approximation of the previous one. `OutageCommandsTest` |
+| 3 | **`ingest` counted a renamed and edited file without receipt ids twice.** Release 0.1.0 refused it. The rewritten `FileIngesterTest` had dropped those cases, and the docs the promise. | Comparing the two tests | Batch ids carry three sampled runs again. `FileIngesterTest` |
+
+The samples in the batch ids of 0.1.0 use another basket hash and are not read, so finding 3 remains for files that it loaded.
+
+docs/guarantees.md promised too much in five places, now corrected: batch ids are forgotten after expiry; a paused leader
+is silent instead of closing the connection; two coordinators that restart together wait for the third (seed 3, twice);
+an uncertain site delays a scope that excludes it (reproduced with an empty coordinator disk); and, by reading only, an
+itemset that leaves the top K can raise `unlistedUpperBound`.
+
+### Method
+
+A Python program, which shares no code with the product and is not committed, recorded plain HTTP clients of 3 coordinators,
+3 sites and a spare. Six writers sent, repeated, replaced and expired receipts. Six analysts drew scopes, filters, `topK` and
+`allowLag`, and asked for counts, comparisons and rules. Five watches resumed with their tokens. Each round killed or paused
+a whole site, lowered the threshold, and then killed, paused or wiped a copy of another site and usually the leader.
+
+| Promise | Check against the acknowledged writes, replayed in sequence order |
+|---|---|
+| Durability, exactly once, receipt identity | One operation for each sequence, no gap, equal outcomes of repeats, the skipped and replaced counts, and a cause for each 409 |
+| Exactness, sound bounds | Every row and `unlistedUpperBound` of queries, counts, comparisons and watches, by a bitset miner at the named cut and scope |
+| Rules | Each measure lies in its interval, and a filter keeps every true match |
+| Monotonic cuts, freshness, no omitted site | Every cut, against all earlier cuts and acknowledgements, the scope and `allowLag` |
+| Refinement | Consecutive approximate answers at one cut |
+| Progress | A converged answer, and an exact one for the other sites, during each outage; the true set in each watch once writes stop |
+
+| Seed | Variant | Acknowledgements | Exact, converged, other approximate answers | Rules with intervals | Violations |
+|---|---|---|---|---|---|
+| 1 | No count-ahead | 955 | 606, 273, 487 | 52,918 | Finding 2 |
+| 2 | Count-ahead | 1,282 | 1,175, 338, 633 | 71,882 | Finding 2 |
+| 3 | Also two sites off, all coordinators down, and failovers to the spare | 1,467 | 915, 180, 322 | 31,821 | Finding 2 |
+| 4 | Watches only, with 223 events | 1,018 | | | None |
+| 5 | With the fixes, and more `topK` and `include` | 905 | 888, 203, 532 | 32,720 | None |
+
+Two alarms were the checker's own. Its progress query lacked `heartbeats` and followed a redirect to the paused leader. It
+also required a converged lower bound to reach the count at the reachable sites, which is not promised; one was 30 for 31.
+
+| Other check | Result |
+|---|---|
+| `FaultHistoryTest`, seed 7101 | Passed: 8,546 operations, 2,456 exact and 2,199 approximate answers |
+| The 19 reproductions of the cluster faults of 0.1.0 | All passed on their first run |
+| 56 analyst requests to a secured cluster, half with a site off: queries, rules, counts, comparisons, watches, and an administrator's results | No count or bound below the minimum |
+
+### Reviews of the changed tests
+
+| Test | As strict as before? |
+|---|---|
+| `FileIngesterTest` | **No**: finding 3, and no test fixed the hashes in stored ids. Both are back. One old case, a new first line, now counts once instead of being refused. An expiry stands in for the failed write of an interrupted run. Real sites make the rest stricter. |
+| `CutChecker` exempts an approximate `basketCount` with a date range | Yes for all that it checked before. The simulation checks `basketCountBounds` separately; this class does not. Its exemption of `unreachableSites` from freshness is wider than the promise, which names `laggingSites`; the runs above used the promise. |
+| `ClusterScenario` has scopes and a low result limit | Yes. A refusal of the last query must be justified by the oracle. A quarter of the seeds may check fewer large results. |
+| `constructionInProgressSurvives` | Stricter: exactly 256 polls instead of at most 326 |
+| `BasketReaderTest` has `14.03.24` for `14/03/24` | A deliberate change, because the latter is ambiguous and now needs `--date-order` |
+| `SharedResourcesTest` | Yes. Both orders are still exact, and a preempted scan may no longer repeat a unit. |
+| The console's outage test | Yes. It adds intervals with widths, exports and rules, but no longer displays one of width 0. |
+| `SecurityTest`, `TierLifecycleTest` | Yes. The first adds the documented analyst endpoints, and the second changes a sign in exact comparisons. |
+
+### Gaps
+
+- The Python runs had about 5,000 baskets and 40 items, so they did not reach the mechanisms of large windows. They had
+  no aggregator, partition, full disk or power loss.
+- Masking was checked reply by reply, not for what several replies imply. Saved results were not checked across failovers.
