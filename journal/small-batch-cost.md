@@ -73,3 +73,14 @@ the primary's core was 84 to 95% busy. At 20 a second the writes nearly count as
 |---|---|---|
 | After the load | 25, 28, 28 | 30, 24, 24 |
 | After a restart | 35, 36, 34 | 38; two runs reached the script's timeout |
+
+## A cold query under writes
+
+`--clients 4 --supports 0.05%,0.005%` without ids or count-ahead, at 20 inserts and 20 expiries a second. Two clusters of each
+build ran side by side, unpinned, on a busy machine. The regression's cause was not isolated.
+
+| | 0.1.0 | Commit 738b235 |
+|---|---|---|
+| Seconds at 0.05% | 11.1, 9.9 | 14.0, 13.0 |
+| Seconds at 0.005% | 25.0, 24.3 | 59.0, 65.1 |
+| CPU seconds of the primary and the replica at 0.005% | 41, 14 | 104, 49 |
