@@ -44,3 +44,6 @@ uploading in chunks during it, are not built.
   expiry of an unused deep tier took the sites' cores and uplinks from the tiers that queries waited for. Both copies counted it,
   because a refresh was repeated at the other copy after 3 s. The expiry's p99 was 18.7 s, against 1.3 s on 32 sites. Sites now negate
   forecasts, deep tiers are refreshed in a lower class, and a bulk refresh stays with the copy that has the forecast.
+- **Two collection passes, 10 s apart, outlast any read of a stored vector.** In the real day at 600 sites, the deep tier was discarded
+  because a stored entry was gone when its turn in the queue of additions came, probably a forecast that a compaction had replaced.
+  A queued read now retains its entries.

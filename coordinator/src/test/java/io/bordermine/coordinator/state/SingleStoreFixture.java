@@ -2,6 +2,7 @@ package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.ClusterStateStore.LeaderState;
 import io.bordermine.core.Cut;
+import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
@@ -19,6 +20,7 @@ final class SingleStoreFixture {
   final SimulatedNode node;
   final List<SiteNodes> sites;
   final @Nullable SimulatedDisk memory;
+  NodeRuntime runtime;
   CoordinatorStore store;
   StoreFixtures.RoleRecorder recorder;
 
@@ -36,9 +38,10 @@ final class SingleStoreFixture {
 
   final void restartStore() throws IOException {
     node.crash();
+    runtime = node.start();
     store =
         CoordinatorStore.openSingle(
-            node.start(), "coordinator", sites, memory == null ? null : memory.mount());
+            runtime, "coordinator", sites, memory == null ? null : memory.mount());
     var created = new StoreFixtures.RoleRecorder(store);
     recorder = created;
     simulation.waitUntil(() -> created.findState().isPresent(), TIMEOUT);

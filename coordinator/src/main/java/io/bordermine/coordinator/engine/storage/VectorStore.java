@@ -11,8 +11,10 @@ import io.bordermine.protocol.wire.StoredReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -39,6 +41,7 @@ public final class VectorStore {
   /** The entries that are readable, as far as is known. */
   private final NavigableSet<String> keys = new TreeSet<>();
 
+  private final Map<String, Integer> readCountsByKey = new HashMap<>();
   private final Set<String> unflushedSites = new HashSet<>();
   private Set<String> previouslyUnusedKeys = Set.of();
   private CompletableFuture<Void> lastFlush = CompletableFuture.completedFuture(null);
@@ -145,6 +148,20 @@ public final class VectorStore {
     return lastFlush;
   }
 
+  /** Keeps the entries of {@code vector} until {@code read} ends, however long that is queued. */
+  public void retainUntil(SiteVector vector, CompletableFuture<?> read) {
+    vector.keys().forEach(key -> readCountsByKey.merge(key, 1, Integer::sum));
+    var _ =
+        read.whenCompleteAsync(
+            (_, _) ->
+                vector
+                    .keys()
+                    .forEach(key ->
+                        readCountsByKey.computeIfPresent(
+                            key, (_, count) -> count > 1 ? count - 1 : null)),
+            context.loop());
+  }
+
   public boolean isReadable(SiteVector vector) {
     return keys.containsAll(vector.keys());
   }
@@ -198,7 +215,10 @@ public final class VectorStore {
    */
   public void deleteUnusedEntries(Set<String> usedKeys) {
     Set<String> unusedKeys = new HashSet<>();
-    for (String key : keys.stream().filter(key -> !usedKeys.contains(key)).toList()) {
+    for (String key :
+        keys.stream()
+            .filter(key -> !usedKeys.contains(key) && !readCountsByKey.containsKey(key))
+            .toList()) {
       if (previouslyUnusedKeys.contains(key)) {
         deleteEntry(key);
       } else {

@@ -196,7 +196,8 @@ public final class TierCounts {
 
   void addVector(Contribution contribution, int sign) {
     if (!contribution.getSummedState().version().isEmpty()) {
-      var _ =
+      vectors.retainUntil(
+          contribution.vector(),
           queue.submit(
               SumsQueue.Mode.ADD,
               sums ->
@@ -204,7 +205,7 @@ public final class TierCounts {
                       .get()
                       .thenAcceptAsync(
                           report -> sums.add(report.toChanges(), sign),
-                          context.runtime().workers()));
+                          context.runtime().workers())));
     }
   }
 
@@ -248,14 +249,15 @@ public final class TierCounts {
             base.isEmpty() ? chunk : old.vector().append(chunk).append(forecast),
             null));
     for (String key : forecast.keys()) {
-      var _ =
+      vectors.retainUntil(
+          forecast,
           queue.submit(
               SumsQueue.Mode.ADD,
               sums ->
                   vectors
                       .loadReply(key)
                       .thenCompose(stored ->
-                          decodeReply(stored.getReply(), changes -> sums.add(changes, 1))));
+                          decodeReply(stored.getReply(), changes -> sums.add(changes, 1)))));
     }
     return queue.submit(
         SumsQueue.Mode.ADD,
@@ -414,6 +416,7 @@ public final class TierCounts {
                               ? bounds::addEarlierVersion
                               : bounds::addOtherChain,
                           context.runtime().workers()));
+      absent.forEach(contribution -> vectors.retainUntil(contribution.vector(), added));
       absentBounds = new CachedBounds(settled, absent, added.thenApply(_ -> bounds));
     }
     return absentBounds.bounds();
