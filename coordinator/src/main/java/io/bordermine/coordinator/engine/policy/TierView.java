@@ -83,7 +83,10 @@ public record TierView(
       return false;
     }
     long countedBaskets = statistics.curve().getBasketCount();
-    return (backlog - (basketCount - countedBaskets)) / 2 > countedBaskets / 20;
+    // Under steady turnover, a query must still get the refusal of the build that it has started.
+    return countedAhead
+        ? (backlog - (basketCount - countedBaskets)) / 2 > countedBaskets / 20
+        : basketCount < countedBaskets / 2;
   }
 
   long getByteSize() {

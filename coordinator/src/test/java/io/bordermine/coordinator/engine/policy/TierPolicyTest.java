@@ -130,7 +130,7 @@ class TierPolicyTest {
   }
 
   /** Adds a build that has met a limit at a cut, after which the window has changed. */
-  private void addFailedBuild(long insertedCount, long expiredCount) {
+  private void addFailedBuild(boolean countedAhead, long insertedCount, long expiredCount) {
     addTier(SearchSpace.DEFAULT, TierState.BUILDING, 0.0005);
     TierView build = tiers.removeLast();
     tiers.add(
@@ -140,7 +140,7 @@ class TierPolicyTest {
             build.state(),
             build.activity(),
             build.support(),
-            true,
+            countedAhead,
             build.size(),
             1,
             BASKET_COUNT + insertedCount - expiredCount,
@@ -155,15 +155,21 @@ class TierPolicyTest {
 
   @Test
   void limitThatExpiredBasketsHaveExceededRefusesNothing() {
-    addFailedBuild(BASKET_COUNT / 10, BASKET_COUNT);
+    addFailedBuild(true, BASKET_COUNT, BASKET_COUNT);
     List<TierAction> actions = decideActions("0.05%");
     assertTrue(actions.stream().noneMatch(TierAction.Refuse.class::isInstance), actions.toString());
     assertTrue(actions.contains(new TierAction.Discard(0, "it exceeds a size limit", false)));
   }
 
   @Test
+  void queryIsRefusedUnderSteadyTurnover() {
+    addFailedBuild(false, BASKET_COUNT, BASKET_COUNT);
+    assertInstanceOf(TierAction.Refuse.class, decideActions("0.05%").getFirst());
+  }
+
+  @Test
   void limitStaysExceededAfterInsertions() {
-    addFailedBuild(BASKET_COUNT, 0);
+    addFailedBuild(true, BASKET_COUNT, 0);
     assertInstanceOf(TierAction.Refuse.class, decideActions("0.02%").getFirst());
   }
 
