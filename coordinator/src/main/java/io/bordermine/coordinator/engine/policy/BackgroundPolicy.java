@@ -25,6 +25,9 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
    */
   private static final int MIN_SPLIT_SIZE_RATIO = 16;
 
+  /** Fewer sites count as this many: a lower threshold is so small that a cold query is quick. */
+  private static final int MIN_SITE_COUNT = 3;
+
   Optional<TierAction> selectGrowth(TierView tier) {
     Optional<TierStatistics> statistics =
         tier.findCurrentStatistics().filter(_ -> tier.isServing());
@@ -80,7 +83,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
   }
 
   private long getLowestAffordableCount() {
-    return (long) settings.tuning().minSiteCount() * cluster.siteCount();
+    return (long) settings.tuning().minSiteCount() * Math.max(MIN_SITE_COUNT, cluster.siteCount());
   }
 
   private Optional<TierAction> addUsualTier() {
