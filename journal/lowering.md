@@ -49,4 +49,4 @@ uploading in chunks during it, are not built.
   because a stored entry was gone when its turn in the queue of additions came, probably a forecast that a compaction had replaced.
   A queued read now retains its entries.
 - **Count-ahead costs a small cluster nothing.** On one site with 60,000 baskets it counted down to a `minCount` of 30, and
-  `LocalityTest` exceeded its 30,000 bytes when it ran slowly enough for that to start. Count-ahead now stops at 36 there.
+  `LocalityTest` exceeded its 30,000 bytes when it ran slowly enough for that to start. Count-ahead now starts only where the usual threshold is at least 36.

@@ -25,8 +25,8 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
    */
   private static final int MIN_SPLIT_SIZE_RATIO = 16;
 
-  /** Fewer sites count as this many: a lower threshold is so small that a cold query is quick. */
-  private static final int MIN_SITE_COUNT = 3;
+  /** A window below the least size for this many sites is quick to count when a query asks. */
+  private static final long MIN_SITE_COUNT = 3;
 
   Optional<TierAction> selectGrowth(TierView tier) {
     Optional<TierStatistics> statistics =
@@ -83,7 +83,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
   }
 
   private long getLowestAffordableCount() {
-    return (long) settings.tuning().minSiteCount() * Math.max(MIN_SITE_COUNT, cluster.siteCount());
+    return (long) settings.tuning().minSiteCount() * cluster.siteCount();
   }
 
   private Optional<TierAction> addUsualTier() {
@@ -95,7 +95,12 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
             tiers, new Demand(SearchSpace.DEFAULT, settings.usualThreshold()));
     boolean isNeeded =
         serving.isEmpty()
-            ? settings.countAhead() && basketCount > 0 && minCount >= getLowestAffordableCount()
+            ? settings.countAhead()
+                && basketCount > 0
+                && minCount
+                    >= Math.max(
+                        getLowestAffordableCount(),
+                        MIN_SITE_COUNT * settings.tuning().minSiteCount())
             : serving.getFirst().support() < support / 3
                 && serving
                     .getFirst()
