@@ -63,12 +63,20 @@ public final class BasketReader {
 
   /** Passes all baskets to {@code consumer}, without their sites, dates and ids. */
   public void readBaskets(Consumer<BasketBatch> consumer) {
-    readTable(false, chunk -> consumer.accept(chunk.baskets()));
+    readTable(false, chunk -> consumer.accept(chunk.baskets()), _ -> {});
   }
 
   /** Passes all baskets to {@code consumer} in non-empty chunks, ordered by date and site. */
   public void readChunks(Consumer<BasketChunk> consumer) {
-    readTable(true, consumer);
+    readChunks(consumer, _ -> {});
+  }
+
+  /**
+   * Also passes the receipts without a purchase, each before the chunks of any later site or date.
+   */
+  public void readChunks(
+      Consumer<BasketChunk> consumer, Consumer<EmptyReceipt> emptyReceiptConsumer) {
+    readTable(true, consumer, emptyReceiptConsumer);
   }
 
   /** Returns the files and directories that the user named. */
@@ -87,7 +95,10 @@ public final class BasketReader {
     return file == null ? 0 : file.getProgress();
   }
 
-  private void readTable(boolean datesUsed, Consumer<BasketChunk> consumer) {
+  private void readTable(
+      boolean datesUsed,
+      Consumer<BasketChunk> consumer,
+      Consumer<EmptyReceipt> emptyReceiptConsumer) {
     report.clear();
     List<Path> files = paths.stream().flatMap(path -> DataSet.listFiles(path).stream()).toList();
     if (files.isEmpty()) {
@@ -98,7 +109,7 @@ public final class BasketReader {
       for (Path path : files) {
         InputFile.readFile(path, settings, file -> readFile(file, datesUsed, grouper, consumer));
       }
-      emitReceipts(grouper, datesUsed, new ChunkBuilder(consumer));
+      emitReceipts(grouper, datesUsed, new ChunkBuilder(consumer, emptyReceiptConsumer));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

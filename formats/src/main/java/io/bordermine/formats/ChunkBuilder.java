@@ -17,6 +17,7 @@ final class ChunkBuilder {
   private static final int CHUNK_ITEM_COUNT = 1 << 21;
 
   private final Consumer<BasketChunk> consumer;
+  private final Consumer<EmptyReceipt> emptyReceiptConsumer;
   private BasketBatchBuilder builder = new BasketBatchBuilder();
   private final ByteArrayOutputStream idBytes = new ByteArrayOutputStream();
   private final IntArrayList idOffsets = IntArrayList.of(0);
@@ -25,7 +26,12 @@ final class ChunkBuilder {
   private @Nullable LocalDate date;
 
   ChunkBuilder(Consumer<BasketChunk> consumer) {
+    this(consumer, _ -> {});
+  }
+
+  ChunkBuilder(Consumer<BasketChunk> consumer, Consumer<EmptyReceipt> emptyReceiptConsumer) {
     this.consumer = consumer;
+    this.emptyReceiptConsumer = emptyReceiptConsumer;
   }
 
   /** Sets the text that is no item. */
@@ -54,6 +60,10 @@ final class ChunkBuilder {
     idBytes.writeBytes(basketId.getBytes(UTF_8));
     idOffsets.add(idBytes.size());
     endBasket();
+  }
+
+  void addEmptyReceipt(String basketId) {
+    emptyReceiptConsumer.accept(new EmptyReceipt(site, date, basketId));
   }
 
   void endBasket() {

@@ -165,18 +165,19 @@ final class ReceiptGrouper implements Closeable {
       Key key, List<String> items, ChunkBuilder output, @Nullable OverlapCheck overlapCheck) {
     boolean hasIds = unnamedBasketCount == 0;
     boolean dated = key.dateCode != DateParser.NO_DATE;
-    if ((hasIds
-            && overlapCheck != null
-            && !overlapCheck.addReceipt(
-                key.site, dated ? getDateParser().getSortKey(key.dateCode) : 0, key.id, items))
-        || items.isEmpty()) {
+    if (hasIds
+        && overlapCheck != null
+        && !overlapCheck.addReceipt(
+            key.site, dated ? getDateParser().getSortKey(key.dateCode) : 0, key.id, items)) {
       return;
     }
     output.selectPartition(
         key.site.isEmpty() ? null : key.site,
         dated ? getDateParser().resolveDate(key.dateCode) : null);
     items.forEach(output::addItem);
-    if (hasIds && datesUsed) {
+    if (hasIds && items.isEmpty()) {
+      output.addEmptyReceipt(key.id);
+    } else if (hasIds && datesUsed) {
       output.endBasket(key.id);
     } else {
       output.endBasket();
