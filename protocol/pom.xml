@@ -21,6 +21,10 @@
       <artifactId>protobuf-java</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.bordermine</groupId>
       <artifactId>bordermine-simulation</artifactId>
       <scope>test</scope>

@@ -39,6 +39,12 @@ public final class VectorCodec {
 
   /** Decodes a vector, or throws {@link IllegalArgumentException} if the bytes are malformed. */
   public static SparseVector decode(ByteString bytes) {
+    return DenseDecrements.isEncodingOf(bytes)
+        ? DenseDecrements.decode(bytes).toVector()
+        : decodeSparse(bytes);
+  }
+
+  static SparseVector decodeSparse(ByteString bytes) {
     if (bytes.isEmpty()) {
       return SparseVector.EMPTY;
     }

@@ -45,7 +45,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   /** Without queries, unmonitored tiers catch up this often, long before batches are reclaimed. */
   private static final Duration IDLE_REFRESH_INTERVAL = Duration.ofHours(6);
 
-  /** A pass visits every site of every tier, so passes are at least this far apart. */
+  /** Passes are at least this far apart, so that many sites' events share one. */
   private static final long PASS_INTERVAL_NANOS_PER_SITE = 3_000;
 
   private final EngineContext context;
@@ -65,7 +65,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private long nextPassNanos;
   private long lastClockMillis;
   private boolean idleRefresh;
-  private boolean advanceScheduled;
+  private boolean passScheduled;
   private boolean tickScheduled;
   private boolean closed;
   private volatile List<String> uncertainSites = List.of();
@@ -78,7 +78,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       EpochVerifier epochs,
       ClusterStateStore store) {
     this.children = children;
-    context = new EngineContext(runtime, settings, metrics, this::scheduleAdvance);
+    context = new EngineContext(runtime, settings, metrics, this::schedulePass);
     directory = new SiteDirectory(runtime.loop(), children, epochs, store);
     dispatcher = new RequestDispatcher(context);
     prober = new Prober(context, directory, dispatcher);
@@ -124,7 +124,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     executions.forEach(Execution::close);
     executions.replaceAll(execution -> execution.getRequest().createExecution(sources));
     children.setListener(this);
-    scheduleAdvance();
+    schedulePass();
   }
 
   /** Ends the term, and fails its requests and watches. */
@@ -149,7 +149,7 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   void submit(ClientRequest request) {
     executions.add(request.createExecution(sources));
-    scheduleAdvance();
+    schedulePass();
   }
 
   void addWatch(ThresholdWatch watch) {
@@ -171,18 +171,18 @@ final class LeaderSession implements ChildRegistry.Listener {
     return isActive() && !(idleRefresh && monitor.isMonitored(tier));
   }
 
-  private void scheduleAdvance() {
-    if (!advanceScheduled) {
-      advanceScheduled = true;
+  private void schedulePass() {
+    if (!passScheduled) {
+      passScheduled = true;
       context
           .loop()
           .schedule(
-              Duration.ofNanos(Math.max(0, nextPassNanos - context.nanoTime())), this::advance);
+              Duration.ofNanos(Math.max(0, nextPassNanos - context.nanoTime())), this::runPass);
     }
   }
 
-  private void advance() {
-    advanceScheduled = false;
+  private void runPass() {
+    passScheduled = false;
     nextPassNanos = context.nanoTime() + PASS_INTERVAL_NANOS_PER_SITE * directory.getSites().size();
     if (closed) {
       return;
@@ -234,7 +234,7 @@ final class LeaderSession implements ChildRegistry.Listener {
               () -> {
                 tickScheduled = false;
                 dispatcher.sendDueRequests();
-                scheduleAdvance();
+                schedulePass();
               });
     }
   }
@@ -245,6 +245,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     }
     context.loop().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
     followClockCorrection();
+    directory.getSites().forEach(directory::updateReachability);
     if (context.hasElapsed(activeUntilNanos, IDLE_REFRESH_INTERVAL)) {
       idleRefresh = true;
       activeUntilNanos = context.nanoTime() + Site.UNREACHABLE_SILENCE.toNanos();
@@ -260,7 +261,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       }
       announcePlans();
     }
-    scheduleAdvance();
+    schedulePass();
   }
 
   /** Times only rise, so after the clock is set back they would understate every age. */
@@ -293,8 +294,8 @@ final class LeaderSession implements ChildRegistry.Listener {
         .findSite(copy.status().getSite())
         .ifPresent(site -> {
           prober.markChanged(site);
-
-          scheduleAdvance();
+          directory.updateReachability(site);
+          schedulePass();
         });
   }
 

@@ -5,6 +5,7 @@ import io.bordermine.core.Digests;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.protocol.DenseDecrements;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.VectorCodec;
@@ -57,7 +58,7 @@ final class Forecasts {
               segments ->
                   tracked.finishVector(plan.counter().count(segments, sink, context).tracked()));
     }
-    ByteString counts = VectorCodec.encode(SparseVector.EMPTY.subtract(vector));
+    ByteString counts = DenseDecrements.encode(SparseVector.EMPTY.subtract(vector));
     long id =
         counts.isEmpty()
             ? 0

@@ -12,7 +12,16 @@ import java.util.function.Consumer;
  * @param onProgress asks the leader to evaluate again everything that waits
  */
 public record EngineContext(
-    NodeRuntime runtime, EngineSettings settings, EngineMetrics metrics, Runnable onProgress) {
+    NodeRuntime runtime,
+    EngineSettings settings,
+    EngineMetrics metrics,
+    Runnable onProgress,
+    WorkQueue work) {
+  public EngineContext(
+      NodeRuntime runtime, EngineSettings settings, EngineMetrics metrics, Runnable onProgress) {
+    this(runtime, settings, metrics, onProgress, new WorkQueue(runtime));
+  }
+
   public EventLoop loop() {
     return runtime.loop();
   }

@@ -14,7 +14,9 @@ public record EngineMetrics(
     Counter driftSummaries,
     Counter driftStepSelections,
     Counter repeatedRequests,
-    Counter replyBytes) {
+    Counter replyBytes,
+    Counter siteVisits,
+    Counter decodedVectors) {
   public static EngineMetrics register(MeterRegistry registry) {
     return new EngineMetrics(
         registry.counter("bordermine.polled.itemsets"),
@@ -26,6 +28,8 @@ public record EngineMetrics(
         registry.counter("bordermine.drift.summaries"),
         registry.counter("bordermine.drift.step.selections"),
         registry.counter("bordermine.repeated.requests"),
-        registry.counter("bordermine.reply.received.bytes"));
+        registry.counter("bordermine.reply.received.bytes"),
+        registry.counter("bordermine.site.visits"),
+        registry.counter("bordermine.decoded.vectors"));
   }
 }

@@ -6,10 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 
 /**
  * What the sites that lack a tier's settled version add to its sums. Each of them is bounded under
@@ -34,6 +31,9 @@ public final class AbsentBounds {
   /** The sum over the sites of each one's highest surplus. */
   private long surplusSum;
 
+  /** Negative until it has been computed for the sites so far. */
+  private long maxSurplus;
+
   /** The excesses, under the tier's plan, of the sites whose reports are not in its sums. */
   private SparseVector excesses = SparseVector.EMPTY;
 
@@ -50,137 +50,53 @@ public final class AbsentBounds {
     upperSums = new long[lowerSums.length];
   }
 
-  /** Adds a site at an earlier version of the tier's chain, whose report is in the sums. */
-  public void addEarlierVersion(SiteReport report) {
-    PlanVersion version = report.version;
-    addBounds(
-        report,
-        version.size(),
-        index -> index < version.size() ? index : Plan.ABSENT,
-        item -> item);
-  }
-
-  /** Adds a site whose report is from another chain, and is therefore not in the sums. */
-  public void addOtherChain(SiteReport report) {
-    int[] items = mapItems(report);
-    int[] indexes = new int[settled.size()];
-    for (int index = 1; index < indexes.length; index++) {
-      indexes[index] = report.findChild(indexes[tree.getParent(index)], items[tree.getItem(index)]);
-    }
-    addBounds(report, 1, index -> indexes[index], item -> items[item]);
-    addExcesses(
-        report,
-        invert(indexes, report.tree.size()),
-        invert(items, report.tree.getItemNames().size()));
-  }
-
-  /**
-   * Omits the items that the two plans order differently, because their joins do not correspond.
-   */
-  private int[] mapItems(SiteReport report) {
-    int[] items = tree.getItemNames().stream().mapToInt(report::findItem).toArray();
-    for (int item = 0, highest = Plan.ABSENT; item < items.length; item++) {
-      items[item] = items[item] > highest ? items[item] : Plan.ABSENT;
-      highest = Math.max(highest, items[item]);
-    }
-    return items;
-  }
-
-  private static int[] invert(int[] mapping, int size) {
-    int[] inverse = new int[size];
-    Arrays.fill(inverse, Plan.ABSENT);
-    for (int index = 0; index < mapping.length; index++) {
-      if (mapping[index] != Plan.ABSENT) {
-        inverse[mapping[index]] = index;
-      }
-    }
-    return inverse;
-  }
-
-  /** Bounds the itemsets from {@code start} on. The mappings lead from the tier to the report. */
-  private void addBounds(
-      SiteReport report, int start, IntUnaryOperator indexes, IntUnaryOperator items) {
-    long[] lower = new long[settled.size() - start];
-    long[] upper = new long[lower.length];
-    IntToLongFunction upperBounds =
-        index -> index < start ? report.counts[index] : upper[index - start];
-    for (int index = start; index < settled.size(); index++) {
-      int parent = tree.getParent(index);
-      int item = tree.getItem(index);
-      int own = indexes.applyAsInt(index);
-      SiteReport.Interval interval;
-      long subsetBound = Long.MAX_VALUE;
-      if (own != Plan.ABSENT) {
-        interval = new SiteReport.Interval(report.counts[own], report.counts[own]);
-      } else if (parent == Plan.ROOT) {
-        interval = report.boundItemset(List.of(tree.getItemNames().get(item)));
-      } else {
-        int sibling = PlanMapping.findSibling(tree, parent, item);
-        subsetBound = Math.min(upperBounds.applyAsLong(parent), upperBounds.applyAsLong(sibling));
-        interval =
-            report.version.isExpanded(indexes.applyAsInt(parent))
-                    && report.version.isExpanded(indexes.applyAsInt(sibling))
-                ? report.boundCandidate(indexes.applyAsInt(parent), items.applyAsInt(item))
-                : new SiteReport.Interval(0, subsetBound);
-      }
-      lower[index - start] = interval.lower();
-      upper[index - start] = Math.min(interval.upper(), subsetBound);
-    }
-    synchronized (this) {
-      for (int offset = 0; offset < lower.length; offset++) {
-        lowerSums[start - firstIndex + offset] += lower[offset];
-        upperSums[start - firstIndex + offset] += upper[offset];
-      }
-      long highestSurplus = 0;
-      for (int index = 1; index < settled.size(); index++) {
-        if (settled.isExpanded(index) && !report.version.isExpanded(indexes.applyAsInt(index))) {
-          long surplus = upperBounds.applyAsLong(index) - report.quota;
-          if (surplus > 0) {
-            joinSurpluses.addTo(index, surplus);
-            highestSurplus = Math.max(highestSurplus, surplus);
-          }
-        }
-      }
-      surplusSum += highestSurplus;
-      quotaSum += report.quota;
-      basketCount += report.basketCount;
+  /** Adds {@code site}. It keeps its bounds for other versions of the same tier. */
+  public void addSite(AbsentSite site) {
+    synchronized (site) {
+      site.extendTo(tree, settled);
+      addBounds(site, selectCandidateExcesses(site));
     }
   }
 
-  /**
-   * Translates what the site names above its quota. The mappings lead from the report to the tier.
-   */
-  private void addExcesses(SiteReport report, int[] indexes, int[] items) {
+  private SparseVector selectCandidateExcesses(AbsentSite site) {
     LongArrayList keys = new LongArrayList();
     LongArrayList values = new LongArrayList();
-    Map<String, Long> siteItemExcesses = new HashMap<>(report.itemExcesses);
-    for (int offset = -report.excesses.size(); offset < report.counts.length - 1; offset++) {
-      // Negative offsets visit the site's candidates, and the others its tracked itemsets.
-      long key =
-          offset < 0
-              ? report.excesses.keys()[~offset]
-              : Plan.createKey(report.tree.getParent(offset + 1), report.tree.getItem(offset + 1));
-      long excess =
-          offset < 0 ? report.excesses.values()[~offset] : report.counts[offset + 1] - report.quota;
-      int parent = indexes[Plan.getKeyParent(key)];
-      int item = items[Plan.getKeyItem(key)];
-      if (excess > 0 && parent == Plan.ROOT) {
-        siteItemExcesses.put(report.tree.getItemNames().get(Plan.getKeyItem(key)), excess);
-      } else if (excess > 0
-          && parent != Plan.ABSENT
-          && item != Plan.ABSENT
-          && !settled.isTracked(tree, parent, item)
-          && settled.isJoin(tree, parent, item)) {
-        keys.add(Plan.createKey(parent, item));
-        values.add(excess);
+    for (int offset = 0; offset < site.excessKeys.size(); offset++) {
+      long key = site.excessKeys.getLong(offset);
+      int parent = Plan.getKeyParent(key);
+      int item = Plan.getKeyItem(key);
+      if (settled.isJoin(tree, parent, item) && !settled.isTracked(tree, parent, item)) {
+        keys.add(key);
+        values.add(site.excesses.getLong(offset));
       }
     }
-    settled.removeTrackedItems(tree, siteItemExcesses.keySet());
-    SparseVector siteExcesses = CountSums.createVector(keys, values);
-    synchronized (this) {
-      excesses = excesses.add(siteExcesses);
-      siteItemExcesses.forEach((name, excess) -> itemExcesses.merge(name, excess, Long::sum));
+    return CountSums.createVector(keys, values);
+  }
+
+  private synchronized void addBounds(AbsentSite site, SparseVector siteExcesses) {
+    for (int index = site.firstIndex; index < settled.size(); index++) {
+      lowerSums[index - firstIndex] += site.lowerBounds.getInt(index - site.firstIndex);
+      upperSums[index - firstIndex] += site.upperBounds.getInt(index - site.firstIndex);
     }
+    long highestSurplus = 0;
+    for (int offset = 0; offset < site.surplusIndexes.size(); offset++) {
+      int index = site.surplusIndexes.getInt(offset);
+      if (settled.isExpanded(index)) {
+        long surplus = site.getUpperBound(index) - site.report.quota;
+        joinSurpluses.addTo(index, surplus);
+        highestSurplus = Math.max(highestSurplus, surplus);
+      }
+    }
+    surplusSum += highestSurplus;
+    quotaSum += site.report.quota;
+    basketCount += site.report.basketCount;
+    excesses = excesses.add(siteExcesses);
+    Map<String, Long> untracked = new HashMap<>(site.itemExcesses);
+    if (!untracked.isEmpty()) {
+      settled.removeTrackedItems(tree, untracked.keySet());
+    }
+    untracked.forEach((name, excess) -> itemExcesses.merge(name, excess, Long::sum));
+    maxSurplus = -1;
   }
 
   boolean affectsTotals() {
@@ -208,14 +124,17 @@ public final class AbsentBounds {
   }
 
   /** Returns by how much any join can exceed the quotas and excesses of the sites. */
-  long computeMaxSurplus() {
-    long highest = 0;
-    long second = 0;
-    for (long surplus : joinSurpluses.values().toLongArray()) {
-      second = Math.clamp(surplus, second, highest);
-      highest = Math.max(highest, surplus);
+  synchronized long computeMaxSurplus() {
+    if (maxSurplus < 0) {
+      long highest = 0;
+      long second = 0;
+      for (long surplus : joinSurpluses.values().toLongArray()) {
+        second = Math.clamp(surplus, second, highest);
+        highest = Math.max(highest, surplus);
+      }
+      maxSurplus = Math.min(surplusSum, highest + second);
     }
-    return Math.min(surplusSum, highest + second);
+    return maxSurplus;
   }
 
   /** Returns the same for the join of the itemsets at two plan indexes. */

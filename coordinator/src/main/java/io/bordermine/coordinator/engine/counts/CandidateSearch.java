@@ -133,10 +133,14 @@ final class CandidateSearch {
             (item, sum) -> visitJoin(parent, item, sum, visitor));
       }
     }
-    for (long key : layout.absent().getExcesses().keys()) {
-      int parent = Plan.getKeyParent(key);
-      int item = Plan.getKeyItem(key);
-      visitJoin(parent, item, sumExcesses(parent, item), visitor);
+    SparseVector borrowed = layout.absent().getExcesses();
+    for (int offset = 0; offset < borrowed.size(); offset++) {
+      int parent = Plan.getKeyParent(borrowed.keys()[offset]);
+      int item = Plan.getKeyItem(borrowed.keys()[offset]);
+      long excess = borrowed.values()[offset];
+      if (quotaSum + maxSurplus + sums.excesses.getRowBound(parent) + excess > cutoff) {
+        visitJoin(parent, item, sums.excesses.getSum(parent, item) + excess, visitor);
+      }
     }
   }
 

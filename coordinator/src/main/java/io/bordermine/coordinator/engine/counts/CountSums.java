@@ -3,6 +3,8 @@ package io.bordermine.coordinator.engine.counts;
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.DenseDecrements;
+import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -66,6 +68,32 @@ public final class CountSums {
     excesses.add(changes.excesses(), sign);
     synchronized (itemExcesses) {
       changes.addItemExcessesTo(itemExcesses, sign);
+    }
+  }
+
+  /** Adds the changes in {@code reply}. A forecast's counts are added without being expanded. */
+  public void addEncoded(Reply reply) {
+    if (!DenseDecrements.isEncodingOf(reply.getCounts())) {
+      add(CountChanges.decode(reply), 1);
+      return;
+    }
+    DenseDecrements dense = DenseDecrements.decode(reply.getCounts());
+    byte[] decrements = dense.decrements();
+    for (int start = 0; start < decrements.length; start += 1 << STRIPE_BITS) {
+      synchronized (locks[(start >> STRIPE_BITS) % locks.length]) {
+        subtractRange(
+            totals, decrements, start, Math.min(decrements.length, start + (1 << STRIPE_BITS)));
+      }
+    }
+    add(
+        new CountChanges(
+            dense.outliers(), VectorCodec.decode(reply.getExcesses()), reply.getItemExcessesMap()),
+        1);
+  }
+
+  private static void subtractRange(long[] sums, byte[] decrements, int start, int end) {
+    for (int index = start; index < end; index++) {
+      sums[index] -= decrements[index] & 0xff;
     }
   }
 

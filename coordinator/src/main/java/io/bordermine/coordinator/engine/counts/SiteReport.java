@@ -17,7 +17,7 @@ public final class SiteReport {
   final PlanVersion version;
   final long quota;
   final long basketCount;
-  final long[] counts;
+  final int[] counts;
   final SparseVector excesses;
   final Map<String, Long> itemExcesses;
   private final Map<String, Integer> itemIds;
@@ -31,8 +31,11 @@ public final class SiteReport {
     version = state.version();
     quota = state.getQuota();
     basketCount = state.basketCount();
-    counts = new long[version.size()];
-    replies.counts().addTo(counts);
+    counts = new int[version.size()];
+    SparseVector tracked = replies.counts();
+    for (int offset = 0; offset < tracked.size(); offset++) {
+      counts[(int) tracked.keys()[offset]] = Math.toIntExact(tracked.values()[offset]);
+    }
     itemIds = PlanMapping.indexItems(tree);
     // The replies do not retract the excesses of polled candidates.
     excesses =
@@ -48,7 +51,10 @@ public final class SiteReport {
 
   /** Returns the site's share of a tier's sums. */
   public CountChanges toChanges() {
-    return new CountChanges(SparseVector.fromDense(counts, 0), excesses, itemExcesses);
+    return new CountChanges(
+        SparseVector.fromDense(Arrays.stream(counts).asLongStream().toArray(), 0),
+        excesses,
+        itemExcesses);
   }
 
   /** Returns the id of an item that the site tracks, or {@link Plan#ABSENT}. */
@@ -60,6 +66,23 @@ public final class SiteReport {
   int findChild(int parent, int item) {
     int index = parent == Plan.ABSENT ? Plan.ABSENT : tree.findChild(parent, item);
     return index < version.size() ? index : Plan.ABSENT;
+  }
+
+  /** Visits the tracked children and the candidates of {@code parent} that exceed the quota. */
+  void visitExcesses(int parent, ExcessTable.Visitor visitor) {
+    for (int offset = tree.getChildStart(parent); offset < tree.getChildEnd(parent); offset++) {
+      int child = tree.getChild(offset);
+      if (child < counts.length && counts[child] > quota) {
+        visitor.accept(tree.getChildItem(offset), counts[child] - quota);
+      }
+    }
+    long[] keys = excesses.keys();
+    int found = Arrays.binarySearch(keys, Plan.createKey(parent, 0));
+    for (int offset = found < 0 ? ~found : found;
+        offset < keys.length && Plan.getKeyParent(keys[offset]) == parent;
+        offset++) {
+      visitor.accept(Plan.getKeyItem(keys[offset]), excesses.values()[offset]);
+    }
   }
 
   Interval boundUntrackedItem(String name) {

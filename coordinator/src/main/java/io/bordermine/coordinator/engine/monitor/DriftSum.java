@@ -12,6 +12,7 @@ import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.tiers.Contribution;
 import io.bordermine.coordinator.engine.tiers.TierCounts;
 import io.bordermine.coordinator.routing.CountChanges;
+import io.bordermine.core.Cut;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.DriftSteps;
 import io.bordermine.protocol.Positions;
@@ -75,14 +76,22 @@ final class DriftSum implements Call.Handler {
   }
 
   CompletableFuture<DriftEstimate> takeEstimate() {
-    long movedSiteCount =
-        base.entrySet().stream()
-            .filter(entry ->
-                !entry.getValue().state().equals(estimates.getContribution(entry.getKey()).state()))
-            .count();
     return estimates
         .takeSnapshot()
-        .thenApply(snapshot -> new DriftEstimate(snapshot, task.steps(), (int) movedSiteCount));
+        .thenApply(snapshot ->
+            new DriftEstimate(snapshot, task.steps(), countMovedSites(snapshot.getLayout().cut())));
+  }
+
+  private int countMovedSites(Cut cut) {
+    return (int)
+        base.entrySet().stream()
+            .filter(entry ->
+                !entry
+                    .getValue()
+                    .state()
+                    .position()
+                    .equals(cut.getPosition(entry.getKey().getName())))
+            .count();
   }
 
   /** Asks each site that has the task's plan, new commits and no request in progress. */

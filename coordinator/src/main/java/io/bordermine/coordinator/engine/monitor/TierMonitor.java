@@ -128,8 +128,7 @@ final class TierMonitor {
     evaluating = true;
     context.continueWith(
         estimate.thenApplyAsync(
-            taken -> evaluateThresholds(taken, thresholds, previous, taskId),
-            context.runtime().workers()),
+            taken -> evaluateThresholds(taken, thresholds, previous, taskId), counts.getExecutor()),
         result -> {
           evaluating = false;
           evaluation = result;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * One member, and which of its copies can be asked. The instance outlasts membership changes until
@@ -28,6 +29,7 @@ public final class Site {
   private final EventLoop loop;
   private final ChildRegistry children;
   private final EpochVerifier epochs;
+  private final Consumer<Site> onVerified;
   private final List<VerifiedPosition> earlierPositions = new ArrayList<>();
   private Membership.Member member;
   private VerifiedPosition verified = new VerifiedPosition(SitePosition.ORIGIN, 0);
@@ -43,7 +45,13 @@ public final class Site {
   /** A sequence that one log did not pass when it was probed. */
   private long logEndBound = Long.MAX_VALUE;
 
-  Site(EventLoop loop, ChildRegistry children, EpochVerifier epochs, Membership.Member member) {
+  Site(
+      EventLoop loop,
+      ChildRegistry children,
+      EpochVerifier epochs,
+      Membership.Member member,
+      Consumer<Site> onVerified) {
+    this.onVerified = onVerified;
     this.loop = loop;
     this.children = children;
     this.epochs = epochs;
@@ -78,6 +86,7 @@ public final class Site {
     if (position.sequence() > verified.getSequence()) {
       // A later position is at least as fresh as its predecessor.
       verified = rememberPosition(verified).createSuccessor(position);
+      onVerified.accept(this);
     }
     verified.confirm(0, timeMillis);
     return verified;

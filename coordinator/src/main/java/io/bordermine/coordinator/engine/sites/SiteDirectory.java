@@ -7,6 +7,7 @@ import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,12 +15,14 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** The current membership. */
+/** The current membership, and which of its sites have changed. */
 public final class SiteDirectory {
   private final EventLoop loop;
   private final ChildRegistry children;
   private final EpochVerifier epochs;
   private final ClusterStateStore store;
+  private final Set<Site> changedSites = new LinkedHashSet<>();
+  private final Set<Site> unreachableSites = new LinkedHashSet<>();
   private Membership membership = new Membership(0, List.of());
   private Map<String, Site> sitesByName = Map.of();
   private List<Site> sites = List.of();
@@ -38,7 +41,7 @@ public final class SiteDirectory {
     for (Membership.Member member : state.membership().members()) {
       Site site =
           findSite(member.site(), member.joinedVersion())
-              .orElseGet(() -> new Site(loop, children, epochs, member));
+              .orElseGet(() -> new Site(loop, children, epochs, member, changedSites::add));
       site.updateMember(member);
       site.acceptVerified(state.published().getPosition(member.site()), 0);
       site.primaryNode =
@@ -51,6 +54,24 @@ public final class SiteDirectory {
     membership = state.membership();
     sitesByName = updated;
     sites = List.copyOf(updated.values());
+    unreachableSites.retainAll(Set.copyOf(sites));
+    sites.forEach(this::updateReachability);
+  }
+
+  /** Records whether {@code site} is reachable. Silence raises no event, so call it regularly. */
+  public void updateReachability(Site site) {
+    if (site.isUnreachable() ? unreachableSites.add(site) : unreachableSites.remove(site)) {
+      changedSites.add(site);
+    }
+  }
+
+  /** Returns the sites whose verified position or reachability has changed since the last call. */
+  public List<Site> takeChangedSites() {
+    // A heartbeat that ends a silence raises no event either.
+    List.copyOf(unreachableSites).forEach(this::updateReachability);
+    List<Site> changed = List.copyOf(changedSites);
+    changedSites.clear();
+    return changed;
   }
 
   public Membership getMembership() {

@@ -20,10 +20,10 @@ import io.bordermine.protocol.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,8 +86,13 @@ final class Growth {
     this.advancer = advancer;
     this.listener = listener;
     if (!counts.getSettled().equals(counts.getPlan().getVersion())) {
-      phase = new Advancing(new SoftBarrier(context), NO_ESTIMATES, Optional.empty());
+      phase =
+          new Advancing(createBarrier(this::isAtSettledVersion), NO_ESTIMATES, Optional.empty());
     }
+  }
+
+  private SoftBarrier createBarrier(Predicate<Site> isPending) {
+    return new SoftBarrier(context, counts.getContributions().keySet(), isPending);
   }
 
   boolean isIdle() {
@@ -201,7 +206,7 @@ final class Growth {
                 planner,
                 priority == Priority.BACKGROUND
                     ? context.runtime().backgroundWorkers()
-                    : context.runtime().workers())
+                    : counts.getExecutor())
             .thenApply(delta -> Map.entry(base.extend(delta), delta)),
         extension -> {
           SharedPlan plan = extension.getKey();
@@ -253,7 +258,7 @@ final class Growth {
                 }
               });
           call.start();
-          phase = new Preparing(plan, call, new SoftBarrier(context));
+          phase = new Preparing(plan, call, createBarrier(call::isPending));
         });
   }
 
@@ -289,7 +294,7 @@ final class Growth {
         .polledItemsets()
         .increment(plan.getPlan().size() - counts.getSettled().size());
     counts.startVersion(plan);
-    phase = new Advancing(new SoftBarrier(context), estimates, preparation);
+    phase = new Advancing(createBarrier(this::isAtSettledVersion), estimates, preparation);
     if (estimates.length > 0) {
       // Approximate answers need a snapshot of this plan that does not wait for the replies.
       var _ = counts.takeSnapshot();
@@ -301,9 +306,8 @@ final class Growth {
     if (phase instanceof Predicting predicting) {
       predicting.speculation().dropUnreachableSites();
     }
-    Set<Site> sites = counts.getContributions().keySet();
-    if (phase instanceof Preparing preparing
-        && preparing.barrier().isPassed(sites, preparing.call()::isPending)) {
+
+    if (phase instanceof Preparing preparing && preparing.barrier().isPassed()) {
       // One dense part of the plan must not make all later steps small.
       maxExpansions = Math.min(MAX_EXPANSIONS, 2 * maxExpansions);
       LOGGER.debug("Quota support {}: prepared", preparing.plan().getVersion().quotaSupport());
@@ -311,7 +315,8 @@ final class Growth {
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }
     if (phase instanceof Advancing advancing
-        && advancing.barrier().isPassed(sites, this::isAtSettledVersion)) {
+        && advancing.barrier().isPassed()
+        && counts.prepareNewestBounds()) {
       advancing.preparation().ifPresent(Call::cancel);
       counts.settleVersion();
       phase = new Idle();
@@ -320,7 +325,9 @@ final class Growth {
 
   /** A site that is already behind catches up by itself, and no step waits for it. */
   private boolean isAtSettledVersion(Site site) {
-    return counts.getContribution(site).getSummedState().version().equals(counts.getSettled())
+    Contribution contribution = counts.getContributions().get(site);
+    return contribution != null
+        && contribution.getSummedState().version().equals(counts.getSettled())
         && (site.getVerified().getSequence() > 0 || !site.hasAnsweredProbe());
   }
 

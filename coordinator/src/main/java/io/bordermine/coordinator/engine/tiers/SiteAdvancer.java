@@ -22,10 +22,14 @@ import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.StoredReply;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +38,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves each site of a tier to the newest plan version and its verified position. A site has at
- * most one advance in progress, so a reply always starts where the site's contribution ends.
+ * most one advance in progress or unapplied, so a reply always starts where the site's contribution
+ * ends, and load makes refreshes larger instead of more numerous.
  */
 final class SiteAdvancer {
   private static final Duration SCAN_RETRY_DELAY = Duration.ofSeconds(10);
@@ -54,6 +59,20 @@ final class SiteAdvancer {
   private final ExpiryForecasts forecasts;
   private final Map<String, String> preferredNodes = new HashMap<>();
   private final Map<Site, Advance> advances = new LinkedHashMap<>();
+  private final Set<Site> unappliedSites = new HashSet<>();
+
+  /** The sites that are free for an advance, and lack the newest version. */
+  private final Set<Site> outdatedSites = new LinkedHashSet<>();
+
+  /** The other free sites that have verified commits to count. */
+  private final Set<Site> changedSites = new LinkedHashSet<>();
+
+  private Priority stepPriority = Priority.BACKGROUND;
+  private Priority refreshPriority = Priority.BACKGROUND;
+
+  /** The expected size of the replies that are requested or unapplied. */
+  private long pendingBytes;
+
   private long preparedVersion;
   private boolean holdsCut;
   private @Nullable String refusal;
@@ -63,6 +82,7 @@ final class SiteAdvancer {
 
   private record Advance(
       Call call,
+      boolean isRefresh,
       boolean isBulk,
       PlanVersion version,
       VerifiedPosition position,
@@ -123,67 +143,101 @@ final class SiteAdvancer {
     return advances.values().stream().map(Advance::version);
   }
 
+  /** Follows a change of the position, the reachability or the contribution of {@code site}. */
+  void updateSite(Site site) {
+    outdatedSites.remove(site);
+    changedSites.remove(site);
+    Contribution contribution = counts.getContributions().get(site);
+    if (contribution == null || site.isUnreachable()) {
+      abandonAdvance(site);
+    }
+    if (contribution == null || advances.containsKey(site) || unappliedSites.contains(site)) {
+      return;
+    }
+    SiteState from = contribution.getSummedState();
+    PlanVersion newest = counts.getPlan().getVersion();
+    long sequence = site.getVerified().getSequence();
+    if (from.version().isBefore(newest) && sequence > 0) {
+      outdatedSites.add(site);
+    } else if (!newest.isEmpty() && sequence > from.position().sequence()) {
+      changedSites.add(site);
+    }
+  }
+
   /**
    * Asks the sites that lack the newest version and, if {@code refreshes}, those with new commits.
    */
   void advanceSites(
-      boolean refreshes, boolean holdsCut, Priority priority, Priority refreshPriority) {
+      boolean refreshes, boolean holdsCut, Priority newStepPriority, Priority newRefreshPriority) {
     this.holdsCut = holdsCut;
-    abandonAdvances(Site::isUnreachable);
-    advances.forEach((site, advance) -> {
-      boolean isRefresh =
-          counts.getContribution(site).getSummedState().version().equals(advance.version());
-      if ((isRefresh ? refreshPriority : priority) != Priority.BACKGROUND) {
-        advance.call().prioritize();
-      }
-    });
-    PlanVersion newest = counts.getPlan().getVersion();
-    long pendingBytes =
-        vectors.getUnsavedBytes()
-            + advances.values().stream().mapToLong(Advance::expectedBytes).sum();
+    updatePriorities(newStepPriority, newRefreshPriority);
     Map<CallKey, Call> calls = new LinkedHashMap<>();
-    for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
-      Site site = entry.getKey();
-      SiteState from = entry.getValue().getSummedState();
-      VerifiedPosition to = selectTarget(site, entry.getValue());
-      boolean isDue =
-          from.version().isBefore(newest)
-              ? to.getSequence() > 0
-              : refreshes && !newest.isEmpty() && to.getSequence() > from.position().sequence();
-      long expectedBytes = (long) REPLY_BYTES_PER_ITEMSET * (newest.size() - from.version().size());
-      if (isDue
-          && !advances.containsKey(site)
-          && !site.isUnreachable()
-          && (expectedBytes == 0 || pendingBytes < context.tuning().memoryBytes())) {
-        // A site that catches up delays queries, whatever the tier's own work is.
-        Priority callPriority =
-            refreshes && from.version().isBefore(counts.getSettled()) ? Priority.WARM : priority;
-        boolean isRefresh = from.version().equals(newest);
-        boolean isBulk =
-            isRefresh
-                && to.getPosition().countChangesSince(from.position())
-                    > context.tuning().bulkChangeCount();
-        Call call =
-            calls.computeIfAbsent(
-                new CallKey(from.version(), isBulk),
-                key ->
-                    isRefresh
-                        ? createRefresh(newest, isBulk, refreshPriority)
-                        : createStep(key.base(), newest, callPriority));
-        var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
-        call.addSite(
-            site,
-            from.position(),
-            to.getPosition(),
-            SiteRange.newBuilder()
-                .setForecastId(forecast.map(ExpiryForecasts.Forecast::id).orElse(0L)));
-        advances.put(
-            site,
-            new Advance(call, isBulk, newest, to, forecast, expectedBytes, context.nanoTime()));
-        pendingBytes += expectedBytes;
+    for (Iterator<Site> sites = outdatedSites.iterator(); sites.hasNext() && hasMemoryForStep(); ) {
+      if (addAdvance(sites.next(), refreshes, calls)) {
+        sites.remove();
       }
     }
+    if (refreshes && !holdsCut) {
+      changedSites.removeIf(site -> addAdvance(site, true, calls));
+    }
     calls.values().forEach(Call::start);
+  }
+
+  private boolean hasMemoryForStep() {
+    return pendingBytes + vectors.getUnsavedBytes() < context.tuning().memoryBytes();
+  }
+
+  private void updatePriorities(Priority newStepPriority, Priority newRefreshPriority) {
+    if (stepPriority != newStepPriority || refreshPriority != newRefreshPriority) {
+      stepPriority = newStepPriority;
+      refreshPriority = newRefreshPriority;
+      for (Advance advance : advances.values()) {
+        if ((advance.isRefresh() ? refreshPriority : stepPriority) != Priority.BACKGROUND) {
+          advance.call().prioritize();
+        }
+      }
+    }
+  }
+
+  /** Adds {@code site} to one of {@code calls}, or returns false if it is unreachable. */
+  private boolean addAdvance(Site site, boolean refreshes, Map<CallKey, Call> calls) {
+    context.metrics().siteVisits().increment();
+    if (site.isUnreachable()) {
+      return false;
+    }
+    Contribution contribution = counts.getContribution(site);
+    SiteState from = contribution.getSummedState();
+    VerifiedPosition to = selectTarget(site, contribution);
+    PlanVersion newest = counts.getPlan().getVersion();
+    boolean isRefresh = from.version().equals(newest);
+    boolean isBulk =
+        isRefresh
+            && to.getPosition().countChangesSince(from.position())
+                > context.tuning().bulkChangeCount();
+    // A site that catches up delays queries, whatever the tier's own work is.
+    Priority priority =
+        refreshes && from.version().isBefore(counts.getSettled()) ? Priority.WARM : stepPriority;
+    Call call =
+        calls.computeIfAbsent(
+            new CallKey(from.version(), isBulk),
+            key ->
+                isRefresh
+                    ? createRefresh(newest, isBulk, refreshPriority)
+                    : createStep(key.base(), newest, priority));
+    var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
+    call.addSite(
+        site,
+        from.position(),
+        to.getPosition(),
+        SiteRange.newBuilder()
+            .setForecastId(forecast.map(ExpiryForecasts.Forecast::id).orElse(0L)));
+    long expectedBytes = (long) REPLY_BYTES_PER_ITEMSET * (newest.size() - from.version().size());
+    pendingBytes += expectedBytes;
+    advances.put(
+        site,
+        new Advance(
+            call, isRefresh, isBulk, newest, to, forecast, expectedBytes, context.nanoTime()));
+    return true;
   }
 
   /** Returns the position to which the next advance of {@code site} leads. */
@@ -195,11 +249,18 @@ final class SiteAdvancer {
         : site.getVerified();
   }
 
-  /** Drops the advances of some sites, so that each later catches up in one step. */
-  void abandonAdvances(Predicate<Site> filter) {
-    for (Site site : advances.keySet().stream().filter(filter).toList()) {
-      requireNonNull(advances.remove(site)).call().removeSite(site);
+  /** Drops the advance of {@code site}, so that it later catches up in one step. */
+  private void abandonAdvance(Site site) {
+    Advance advance = advances.remove(site);
+    if (advance != null) {
+      pendingBytes -= advance.expectedBytes();
+      advance.call().removeSite(site);
     }
+  }
+
+  /** Drops the advances of some sites. */
+  void abandonAdvances(Predicate<Site> filter) {
+    advances.keySet().stream().filter(filter).toList().forEach(this::abandonAdvance);
   }
 
   /** The other copy would take as long for a bulk refresh, and lacks the forecast. */
@@ -255,7 +316,15 @@ final class SiteAdvancer {
                   .setTarget(StoredForms.encodeState(site, target, advance.position()))
                   .addAllForecastKeys(forecast.keys())
                   .setReply(reply));
-      var _ = counts.applyAdvance(site, target, advance.position(), reply, chunk, forecast);
+      unappliedSites.add(site);
+      context.continueWith(
+          counts.applyAdvance(site, target, advance.position(), reply, chunk, forecast),
+          _ -> {
+            pendingBytes -= advance.expectedBytes();
+            unappliedSites.remove(site);
+            updateSite(site);
+          },
+          _ -> {});
       if (!from.version().isEmpty() && !from.position().equals(position)) {
         context.metrics().siteRefreshes().increment();
       }
@@ -267,7 +336,7 @@ final class SiteAdvancer {
         refusal = site.getName() + " refused its plan: " + received.getMessage();
       } else if (received.getReason() == RefusalReason.HISTORY_RECLAIMED) {
         LOGGER.info("{} counts a tier again: {}", site.getName(), received.getMessage());
-        abandonAdvances(site::equals);
+        abandonAdvance(site);
         counts.resetSite(site);
       }
     }

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine.tiers;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,26 +16,34 @@ final class SoftBarrier {
 
   private final EngineContext context;
   private final long startNanos;
+  private final Predicate<Site> isPending;
+  private final List<Site> remainingSites;
+  private long arrivedBaskets;
   private OptionalLong deadlineNanos = OptionalLong.empty();
 
-  SoftBarrier(EngineContext context) {
+  /** A site that is not pending at some call of {@link #isPassed} is no longer waited for. */
+  SoftBarrier(EngineContext context, Collection<Site> sites, Predicate<Site> isPending) {
     this.context = context;
     this.startNanos = context.nanoTime();
+    this.isPending = isPending;
+    this.remainingSites = new ArrayList<>(sites);
   }
 
-  boolean isPassed(Collection<Site> sites, Predicate<Site> isPending) {
-    List<Site> reachable = sites.stream().filter(site -> !site.isUnreachable()).toList();
-    List<Site> pending = reachable.stream().filter(isPending).toList();
+  boolean isPassed() {
+    remainingSites.removeIf(site -> {
+      boolean hasArrived = !isPending.test(site);
+      arrivedBaskets += hasArrived ? site.getVerified().getPosition().getBasketCount() : 0;
+      return hasArrived;
+    });
+    List<Site> awaited = remainingSites.stream().filter(site -> !site.isUnreachable()).toList();
     long now = context.nanoTime();
-    if (deadlineNanos.isEmpty()
-        && 2 * SiteDirectory.countVerifiedBaskets(pending)
-            < SiteDirectory.countVerifiedBaskets(reachable)) {
+    if (deadlineNanos.isEmpty() && SiteDirectory.countVerifiedBaskets(awaited) < arrivedBaskets) {
       deadlineNanos =
           OptionalLong.of(
               startNanos
                   + MAX_DELAY_RATIO * (now - startNanos)
                   + context.tuning().minStepTimeout().toNanos());
     }
-    return pending.isEmpty() || now > deadlineNanos.orElse(Long.MAX_VALUE);
+    return awaited.isEmpty() || now > deadlineNanos.orElse(Long.MAX_VALUE);
   }
 }

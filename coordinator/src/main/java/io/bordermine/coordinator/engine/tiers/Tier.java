@@ -7,7 +7,6 @@ import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
-import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import io.bordermine.coordinator.engine.policy.TierState;
@@ -19,9 +18,12 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,8 @@ public final class Tier {
   final Growth growth;
   final ExpiryForecasts forecasts;
   private final int firstOrdinal;
+  private final Map<Site, SiteTotals> totalsBySite = new HashMap<>();
+  private SiteTotals totals = SiteTotals.ZERO;
   private TierState state;
   private double support;
   private double freshSizeRatio;
@@ -165,26 +169,25 @@ public final class Tier {
         .or(advancer::getRefusal);
   }
 
-  TierView createView() {
-    long windowSize = 0;
-    long countedBaskets = 0;
-    long backlog = 0;
-    long absentSequenceSum = 0;
-    boolean complete = true;
-    for (Map.Entry<Site, Contribution> entry : counts.getContributions().entrySet()) {
-      SitePosition verified = entry.getKey().getVerified().getPosition();
-      SiteState counted = entry.getValue().state();
-      windowSize += verified.getBasketCount();
-      countedBaskets += counted.basketCount();
-      if (entry.getKey().isUnreachable()) {
-        absentSequenceSum += counted.position().sequence();
-      } else {
-        backlog += verified.countChangesSince(counted.position());
-        complete &=
-            verified.sequence() == 0
-                || !entry.getValue().getSummedState().version().isBefore(counts.getSettled());
+  /** Takes in the {@code changed} sites, and those whose contributions have changed. */
+  void updateSites(List<Site> changed) {
+    Set<Site> sites = counts.takeChangedSites();
+    sites.addAll(changed);
+    context.metrics().siteVisits().increment(sites.size());
+    for (Site site : sites) {
+      Contribution contribution = counts.getContributions().get(site);
+      SiteTotals previous = totalsBySite.remove(site);
+      totals = previous == null ? totals : totals.add(previous, -1);
+      if (contribution != null) {
+        SiteTotals current = SiteTotals.ofSite(site, contribution, counts.getSettled());
+        totalsBySite.put(site, current);
+        totals = totals.add(current, 1);
       }
+      advancer.updateSite(site);
     }
+  }
+
+  TierView createView() {
     TierView.Activity activity =
         growthStartNanos.isPresent()
             ? TierView.Activity.GROWING
@@ -201,10 +204,10 @@ public final class Tier {
         countedAhead,
         newest.size(),
         newest.ordinal(),
-        counts.getSpace().scope().limitsDates() ? countedBaskets : windowSize,
-        backlog,
-        complete,
-        absentSequenceSum,
+        counts.getSpace().scope().limitsDates() ? totals.countedBaskets() : totals.windowSize(),
+        totals.backlog(),
+        totals.incompleteCount() == 0,
+        totals.absentSequenceSum(),
         Duration.ofNanos(context.nanoTime() - lastUseNanos),
         freshSizeRatio,
         statistics,

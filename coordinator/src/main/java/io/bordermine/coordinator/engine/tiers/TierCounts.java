@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.tiers;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
-import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.counts.AbsentBounds;
 import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
@@ -50,18 +49,25 @@ public final class TierCounts {
   private final VectorStore vectors;
   private final SearchSpace space;
   private final SumsQueue queue;
+  private final AbsentSites absentSites;
   private final Map<Site, Contribution> contributions = new LinkedHashMap<>();
+  private final Executor executor;
   private SharedPlan plan;
+  private volatile int planSize;
   private PlanVersion settled;
   private long revision;
   private long structureRevision;
-  private @Nullable CachedBounds absentBounds;
+  private Set<Site> changedSites = new LinkedHashSet<>();
+
+  /** The snapshot of the current revision, if one has been queued. */
   private @Nullable CompletableFuture<TierSnapshot> snapshot;
+
+  /** The snapshot that is queued when its turn comes, of the revision at that time. */
+  private @Nullable CompletableFuture<TierSnapshot> nextSnapshot;
+
+  private CompletableFuture<?> lastQueuedSnapshot = CompletableFuture.completedFuture(true);
   private @Nullable TierSnapshot lastSnapshot;
   private long lastSnapshotNanos;
-
-  private record CachedBounds(
-      PlanVersion settled, List<Contribution> absent, CompletableFuture<AbsentBounds> bounds) {}
 
   TierCounts(
       EngineContext context,
@@ -75,14 +81,17 @@ public final class TierCounts {
     this.space = space;
     this.plan = plan;
     this.settled = settled;
+    this.planSize = plan.getPlan().size();
+    this.executor = task -> context.work().submitTask(planSize, task);
     this.queue = new SumsQueue(context, sums);
+    this.absentSites = new AbsentSites(context, vectors, this);
   }
 
   /** Returns an independent copy, which shares the vectors. */
   public TierCounts fork() {
     TierCounts fork = new TierCounts(context, vectors, space, plan, settled, copySums());
     fork.contributions.putAll(contributions);
-    fork.absentBounds = absentBounds;
+
     return fork;
   }
 
@@ -105,8 +114,22 @@ public final class TierCounts {
 
   CompletableFuture<CountSums> copySums() {
     return queue.submit(
-        SumsQueue.Mode.READ,
-        sums -> CompletableFuture.supplyAsync(sums::copy, context.runtime().workers()));
+        SumsQueue.Mode.READ, sums -> CompletableFuture.supplyAsync(sums::copy, executor));
+  }
+
+  /** Returns the executor for computations on this tier, which yield to those on smaller ones. */
+  public Executor getExecutor() {
+    return executor;
+  }
+
+  /**
+   * Returns the sites whose contributions, or the versions that they need, have changed since the
+   * last call.
+   */
+  Set<Site> takeChangedSites() {
+    Set<Site> changed = changedSites;
+    changedSites = new LinkedHashSet<>();
+    return changed;
   }
 
   public SearchSpace getSpace() {
@@ -169,6 +192,8 @@ public final class TierCounts {
   void updateSites(List<Site> sites) {
     Set<Site> removed = new LinkedHashSet<>(contributions.keySet());
     sites.forEach(removed::remove);
+    changedSites.addAll(removed);
+    changedSites.addAll(sites);
     removed.forEach(site -> addVector(requireNonNull(contributions.remove(site)), -1));
     sites.forEach(site -> contributions.computeIfAbsent(site, Contribution::createEmpty));
     recordStructureChange();
@@ -177,14 +202,14 @@ public final class TierCounts {
   /** Subtracts a site that can no longer continue from its position. */
   void resetSite(Site site) {
     addVector(getContribution(site), -1);
-    contributions.put(site, Contribution.createEmpty(site));
+    putContribution(site, Contribution.createEmpty(site));
     recordStructureChange();
   }
 
   /** Bounds a site that has counted nothing for this tier by its vector in {@code source}. */
   void borrowContribution(Site site, TierCounts source) {
     Contribution borrowed = source.getContribution(site);
-    contributions.put(
+    putContribution(
         site,
         new Contribution(
             borrowed.state(),
@@ -203,15 +228,14 @@ public final class TierCounts {
               sums ->
                   createReportReader(contribution)
                       .get()
-                      .thenAcceptAsync(
-                          report -> sums.add(report.toChanges(), sign),
-                          context.runtime().workers())));
+                      .thenAcceptAsync(report -> sums.add(report.toChanges(), sign), executor)));
     }
   }
 
   /** Records a contribution. The caller adds to the sums whatever that changes. */
   public void putContribution(Site site, Contribution contribution) {
     contributions.put(site, contribution);
+    changedSites.add(site);
     recordChange();
   }
 
@@ -257,7 +281,8 @@ public final class TierCounts {
                   vectors
                       .loadReply(key)
                       .thenCompose(stored ->
-                          decodeReply(stored.getReply(), changes -> sums.add(changes, 1)))));
+                          CompletableFuture.runAsync(
+                              () -> sums.addEncoded(stored.getReply()), executor))));
     }
     return queue.submit(
         SumsQueue.Mode.ADD,
@@ -272,7 +297,7 @@ public final class TierCounts {
           context.metrics().reportedCandidates().increment(changes.excesses().size());
           action.accept(changes);
         },
-        isLong ? context.runtime().backgroundWorkers() : context.runtime().workers());
+        isLong ? context.runtime().backgroundWorkers() : executor);
   }
 
   /** Adds what {@code decoder} returns on a worker. */
@@ -280,22 +305,31 @@ public final class TierCounts {
     recordChange();
     return queue.submit(
         SumsQueue.Mode.ADD,
-        sums ->
-            CompletableFuture.runAsync(
-                () -> sums.add(decoder.get(), 1), context.runtime().workers()));
+        sums -> CompletableFuture.runAsync(() -> sums.add(decoder.get(), 1), executor));
   }
 
   /** Lets the sites move to {@code successor}, which extends the settled version by one delta. */
   void startVersion(SharedPlan successor) {
     plan = successor;
+    planSize = successor.getPlan().size();
+    changedSites.addAll(contributions.keySet());
     recordChange();
     var _ =
         queue.submit(
             SumsQueue.Mode.EXCLUSIVE,
             sums ->
                 CompletableFuture.runAsync(
-                    () -> sums.ensureCapacity(successor.getPlan().size()),
-                    context.runtime().workers()));
+                    () -> sums.ensureCapacity(successor.getPlan().size()), executor));
+    // The unreachable sites will lack this version, and their vectors take long to decode.
+    var _ = absentSites.computeBounds(successor.getVersion(), Site::isUnreachable);
+  }
+
+  /**
+   * Computes the bounds that snapshots of the newest version need, and returns whether that is
+   * done.
+   */
+  boolean prepareNewestBounds() {
+    return absentSites.computeBounds(plan.getVersion(), _ -> true).isDone();
   }
 
   /**
@@ -303,30 +337,61 @@ public final class TierCounts {
    */
   void settleVersion() {
     settled = plan.getVersion();
+    changedSites.addAll(contributions.keySet());
     recordChange();
   }
 
   /** Returns a task that decodes the vector of {@code contribution}. Any thread may start it. */
   public Supplier<CompletableFuture<SiteReport>> createReportReader(Contribution contribution) {
     Plan tree = Objects.requireNonNullElse(contribution.otherChain(), plan).getPlan();
-    Executor workers = context.runtime().workers();
-    return () ->
-        vectors
-            .readVector(contribution.vector(), workers)
-            .thenApplyAsync(
-                replies -> new SiteReport(tree, contribution.state(), replies), workers);
+    Executor workers = getExecutor();
+    return () -> {
+      context.metrics().decodedVectors().increment();
+      return vectors
+          .readVector(contribution.vector(), workers)
+          .thenApplyAsync(replies -> new SiteReport(tree, contribution.state(), replies), workers);
+    };
   }
 
-  /** Returns the snapshot of all contributions so far. It fails if the tier is discarded. */
+  /**
+   * Returns a snapshot of at least the contributions so far. It fails if the tier is discarded. The
+   * callers that arrive while one is being taken share the next.
+   */
   public CompletableFuture<TierSnapshot> takeSnapshot() {
+    if (snapshot != null) {
+      return snapshot;
+    }
+    if (nextSnapshot != null) {
+      return nextSnapshot;
+    }
+    CompletableFuture<?> turn = CompletableFuture.allOf(lastQueuedSnapshot, computeAbsentBounds());
+    if (turn.isDone()) {
+      return queueSnapshot();
+    }
+    nextSnapshot =
+        continueAfter(
+            turn,
+            () -> {
+              nextSnapshot = null;
+              return queueSnapshot();
+            });
+    return nextSnapshot;
+  }
+
+  private <T> CompletableFuture<T> continueAfter(
+      CompletableFuture<?> turn, Supplier<CompletableFuture<T>> task) {
+    return turn.handle((_, _) -> true).thenComposeAsync(_ -> task.get(), context.loop());
+  }
+
+  private CompletableFuture<TierSnapshot> queueSnapshot() {
     if (snapshot == null) {
       CompletableFuture<TierLayout> layout = describeLayout();
       snapshot =
           queue.submit(
               SumsQueue.Mode.READ,
               sums ->
-                  layout.thenApplyAsync(
-                      described -> new TierSnapshot(sums, described), context.runtime().workers()));
+                  layout.thenApplyAsync(described -> new TierSnapshot(sums, described), executor));
+      lastQueuedSnapshot = snapshot;
       long takenStructure = structureRevision;
       context
           .loop()
@@ -356,12 +421,15 @@ public final class TierCounts {
 
   /** Runs {@code inspector} on a worker, with the sums and their snapshot. */
   <T> CompletableFuture<T> inspect(BiFunction<CountSums, TierSnapshot, T> inspector) {
-    CompletableFuture<TierSnapshot> current = takeSnapshot();
-    return queue.submit(
-        SumsQueue.Mode.READ,
-        sums ->
-            current.thenApplyAsync(
-                taken -> inspector.apply(sums, taken), context.runtime().workers()));
+    // A read that waited for the bounds in the queue would delay all replies behind it.
+    return continueAfter(
+        computeAbsentBounds(),
+        () -> {
+          CompletableFuture<TierSnapshot> current = queueSnapshot();
+          return queue.submit(
+              SumsQueue.Mode.READ,
+              sums -> current.thenApplyAsync(taken -> inspector.apply(sums, taken), executor));
+        });
   }
 
   private CompletableFuture<TierLayout> describeLayout() {
@@ -377,7 +445,7 @@ public final class TierCounts {
     Cut cut = getCut();
     Plan tree = plan.getPlan();
     PlanVersion version = settled;
-    return getAbsentBounds()
+    return computeAbsentBounds()
         .thenApply(bounds ->
             new TierLayout(
                 tree, version, space, cut, basketCount, quotaSum, newestQuotaSum, bounds));
@@ -388,37 +456,7 @@ public final class TierCounts {
         List.copyOf(contributions.keySet()), site -> getContribution(site).state().position());
   }
 
-  private CompletableFuture<AbsentBounds> getAbsentBounds() {
-    List<Contribution> absent =
-        contributions.values().stream().filter(this::lacksSettledVersion).toList();
-    if (absentBounds == null
-        || !absentBounds.settled().equals(settled)
-        || !absentBounds.absent().equals(absent)) {
-      int firstIndex =
-          absent.stream()
-              .mapToInt(contribution -> contribution.getSummedState().version().size())
-              .reduce(settled.size(), Math::min);
-      AbsentBounds bounds = new AbsentBounds(plan.getPlan(), settled, firstIndex);
-      var readers =
-          absent.stream()
-              .map(contribution -> Map.entry(contribution, createReportReader(contribution)))
-              .toList();
-      CompletableFuture<Void> added =
-          Futures.runForEach(
-              readers,
-              context.runtime().parallelism(),
-              reader ->
-                  reader
-                      .getValue()
-                      .get()
-                      .thenAcceptAsync(
-                          reader.getKey().otherChain() == null
-                              ? bounds::addEarlierVersion
-                              : bounds::addOtherChain,
-                          context.runtime().workers()));
-      absent.forEach(contribution -> vectors.retainUntil(contribution.vector(), added));
-      absentBounds = new CachedBounds(settled, absent, added.thenApply(_ -> bounds));
-    }
-    return absentBounds.bounds();
+  private CompletableFuture<AbsentBounds> computeAbsentBounds() {
+    return absentSites.computeBounds(settled, _ -> true);
   }
 }

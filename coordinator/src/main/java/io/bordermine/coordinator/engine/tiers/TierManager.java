@@ -202,6 +202,8 @@ public final class TierManager {
               },
               tier.growth::checkProgress);
     }
+    List<Site> changedSites = directory.takeChangedSites();
+    tiers.values().forEach(tier -> tier.updateSites(changedSites));
     views = tiers.values().stream().map(Tier::createView).toList();
   }
 
@@ -221,6 +223,8 @@ public final class TierManager {
       boolean refreshes =
           tier.isServing()
               && (refreshRequests.contains(tier) || (inUse && followsCommits.test(tier)));
+      // A tier that has just been started has not seen its sites yet.
+      tier.updateSites(List.of());
       tier.advanceSites(refreshes);
     }
     refreshRequests.clear();

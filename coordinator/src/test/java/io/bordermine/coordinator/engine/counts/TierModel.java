@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -215,6 +216,9 @@ final class TierModel {
     shares.remove(site);
   }
 
+  /** As in the engine, later versions extend the bounds of a site whose share has not changed. */
+  private final IdentityHashMap<Share, AbsentSite> absentSites = new IdentityHashMap<>();
+
   TierSnapshot takeSnapshot() {
     AbsentBounds absent = new AbsentBounds(plan.getPlan(), settled, 1);
     long newestQuotaSum = 0;
@@ -222,8 +226,10 @@ final class TierModel {
       Share share = getShare(site);
       if (share.lender() != null || share.state().version().isBefore(settled)) {
         readReport(site)
-            .map(Map.Entry::getKey)
-            .ifPresent(share.lender() == null ? absent::addEarlierVersion : absent::addOtherChain);
+            .map(report ->
+                absentSites.computeIfAbsent(
+                    share, _ -> new AbsentSite(report.getKey(), share.lender() != null)))
+            .ifPresent(absent::addSite);
       } else if (share.state().version().equals(plan.getVersion())) {
         newestQuotaSum += share.state().getQuota();
       }
