@@ -11,7 +11,8 @@ import java.util.List;
  * One answer to a query. Its cut is already durable.
  *
  * @param cutTimeMillis when every site's position was last known to be current; 0 if unknown
- * @param unlistedUpperBound no itemset outside {@code listing} has a higher count
+ * @param unlistedUpperBound no itemset outside {@code listing} has a higher count. It is below
+ *     {@code minCount} if no frequent itemset is missing, and otherwise above it.
  * @param basketCount the baskets in scope; with a date range and absent sites, only the known part
  * @param datedCountBounds bounds on the baskets in scope, for an approximate answer with a date
  *     range
@@ -65,6 +66,10 @@ public record Answer(
     return scope.baskets().limitsDates() && !isExact()
         ? datedCountBounds
         : CountInterval.ofCount(basketCount);
+  }
+
+  public QueryEngine.AnsweredCut toAnsweredCut() {
+    return new QueryEngine.AnsweredCut(cut, membership.version());
   }
 
   public boolean isExact() {

@@ -86,9 +86,15 @@ public interface QueryEngine {
    *
    * @param sites empty for all sites
    * @param baskets has no required items
+   * @param skipsRetiredSites whether {@code sites} may have non-members, as a site group does. Each
+   *     answer then covers those that are members at its time.
    */
-  record Scope(Set<String> sites, PlanScope baskets) {
+  record Scope(Set<String> sites, PlanScope baskets, boolean skipsRetiredSites) {
     public static final Scope ALL = new Scope(Set.of(), PlanScope.ALL);
+
+    public Scope(Set<String> sites, PlanScope baskets) {
+      this(sites, baskets, false);
+    }
   }
 
   /**
@@ -124,14 +130,21 @@ public interface QueryEngine {
   /**
    * A request for the counts of {@code itemsets}.
    *
-   * @param cut the cut of an earlier answer; null for a fresh one
+   * @param cut null for a fresh one
    */
   record CountRequest(
       List<List<String>> itemsets,
       AllowLag allowLag,
       Duration timeout,
       Scope scope,
-      @Nullable Cut cut) {}
+      @Nullable AnsweredCut cut) {}
+
+  /**
+   * The cut of an earlier answer.
+   *
+   * @param membershipVersion a site that has joined later may have other baskets at its sequence
+   */
+  record AnsweredCut(Cut cut, long membershipVersion) {}
 
   /** Inclusive bounds on one site's count of each requested itemset, in request order. */
   record SiteCounts(long[] lower, long[] upper, long basketCount) {}

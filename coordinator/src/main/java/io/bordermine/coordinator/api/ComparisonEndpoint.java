@@ -160,7 +160,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       return ItemsetComparison.fillCounts(
           itemsets,
           matches.getSource().getTable(),
-          unlisted -> counter.countItemsets(unlisted, scope.engineScope(), answer.cut()));
+          unlisted -> counter.countItemsets(unlisted, scope.engineScope(), answer.toAnsweredCut()));
     }
 
     private Duration getRemainingTime() {

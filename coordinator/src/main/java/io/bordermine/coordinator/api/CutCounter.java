@@ -2,7 +2,6 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.server.ErrorResponses;
@@ -27,10 +26,12 @@ record CutCounter(
 
   private static final int MAX_ITEMSETS_PER_REQUEST = 50_000;
 
-  ItemsetTable.Bounds countItemsets(List<List<String>> itemsets, QueryEngine.Scope scope, Cut cut) {
+  ItemsetTable.Bounds countItemsets(
+      List<List<String>> itemsets, QueryEngine.Scope scope, QueryEngine.AnsweredCut cut) {
     int chunkSize =
         Math.min(
-            MAX_ITEMSETS_PER_REQUEST, COUNTS_PER_REQUEST / Math.max(1, cut.positions().size()));
+            MAX_ITEMSETS_PER_REQUEST,
+            COUNTS_PER_REQUEST / Math.max(1, cut.cut().positions().size()));
     long[] lower = new long[itemsets.size()];
     long[] upper = new long[itemsets.size()];
     for (int start = 0; start < itemsets.size(); start += chunkSize) {

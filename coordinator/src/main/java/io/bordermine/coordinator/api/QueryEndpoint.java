@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/queries}. */
@@ -69,7 +70,7 @@ final class QueryEndpoint {
                 request.scope().engineScope(),
                 request.timeout(),
                 execution.stream);
-        execution.writeAnswer(execution.awaitLastAnswer(threshold));
+        execution.writeAnswer(execution.awaitLastAnswer(threshold, _ -> false));
       } else {
         execution.searchTopK();
       }
@@ -84,7 +85,12 @@ final class QueryEndpoint {
 
   /** An answer without its snapshot, whose arrays a slow client would keep on the heap. */
   private record StoredAnswer(
-      String resultId, Map<String, Object> fields, long minCount, long basketCount, boolean last) {}
+      String resultId,
+      Map<String, Object> fields,
+      long minCount,
+      long basketCount,
+      boolean converged,
+      boolean last) {}
 
   /** One query. */
   private final class Execution {
@@ -106,25 +112,33 @@ final class QueryEndpoint {
     void searchTopK() throws InterruptedException, ExecutionException {
       int topK = request.view().topK();
       long lowestMinCount = disclosure.minDisclosedCount();
+      // While a site is unreachable, the search goes on from each converged answer.
+      Predicate<StoredAnswer> needsLowerThreshold =
+          answer ->
+              answer.converged()
+                  && answer.minCount() > lowestMinCount
+                  && countMatches(answer) < topK;
       AtomicReference<StoredAnswer> lastAnswer = new AtomicReference<>();
       TopKSearch.findMinCount(
           topK,
           INITIAL_TOP_K_SUPPORT * fetchIncludedSupport(),
           lowestMinCount,
           threshold -> {
-            StoredAnswer answer = awaitLastAnswer(threshold);
+            StoredAnswer answer = awaitLastAnswer(threshold, needsLowerThreshold);
             if (answer.minCount() < lowestMinCount) {
-              answer = awaitLastAnswer(new Threshold.MinCount(lowestMinCount));
+              answer = awaitLastAnswer(new Threshold.MinCount(lowestMinCount), needsLowerThreshold);
             }
             lastAnswer.set(answer);
-            try (var lease = services.leaseNewResult(answer.resultId());
-                var session = services.workspace().openSession(connection)) {
-              return new TopKSearch.Attempt(
-                  answer.minCount(),
-                  session.analyzeResult(lease.getResult(), 0, ItemsetSelection::getRowCount));
-            }
+            return new TopKSearch.Attempt(answer.minCount(), countMatches(answer));
           });
       writeAnswer(Objects.requireNonNull(lastAnswer.get()));
+    }
+
+    private int countMatches(StoredAnswer answer) {
+      try (var lease = services.leaseNewResult(answer.resultId());
+          var session = services.workspace().openSession(connection)) {
+        return session.analyzeResult(lease.getResult(), 0, ItemsetSelection::getRowCount);
+      }
     }
 
     /** Returns the support of the included items, which no match exceeds. It is above 0. */
@@ -149,8 +163,8 @@ final class QueryEndpoint {
           / Math.max(1, sites.stream().mapToLong(QueryEngine.SiteCounts::basketCount).sum());
     }
 
-    /** Streams the approximate answers that precede the one that ends the query. */
-    StoredAnswer awaitLastAnswer(Threshold threshold) {
+    /** Streams the answers before the one that ends the query or satisfies {@code endsEarly}. */
+    StoredAnswer awaitLastAnswer(Threshold threshold, Predicate<StoredAnswer> endsEarly) {
       long remainingMillis = Math.max(1, request.timeout().minus(getElapsedTime()).toMillis());
       QueryEngine.Query query =
           request.toEngineQuery(
@@ -167,7 +181,7 @@ final class QueryEndpoint {
       try {
         while (true) {
           StoredAnswer answer = storeAnswer(query, answers.awaitAnswer(stream));
-          if (answer.last()) {
+          if (answer.last() || endsEarly.test(answer)) {
             return answer;
           }
           // An older cut may have too few baskets for a support that the last cut permits.
@@ -194,7 +208,12 @@ final class QueryEndpoint {
             .close();
       }
       return new StoredAnswer(
-          resultId, fields, answer.minCount(), answer.basketCount(), query.endsWith(answer));
+          resultId,
+          fields,
+          answer.minCount(),
+          answer.basketCount(),
+          answer.converged(),
+          query.endsWith(answer));
     }
 
     void writeAnswer(StoredAnswer answer) {

@@ -28,31 +28,33 @@ record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
     Optional<SiteGroupEndpoints.SiteGroup> group = findGroup(request);
     if (request.siteGroup() != null) {
       sites = new HashSet<>(group.orElseThrow(() -> createGroupError(request)).sites());
-      sites.retainAll(groups.fetchMembers(connection, namedSites));
       if (!namedSites.isEmpty()) {
+        groups.checkMembers(connection, namedSites);
         sites.retainAll(Set.copyOf(namedSites));
       }
       // The engine would take an empty set for the whole chain.
       Validation.checkArgument(
           !sites.isEmpty(),
-          "the scope has no site, because no site of siteGroup '%s' is %s"
-              .formatted(
-                  request.siteGroup(), namedSites.isEmpty() ? "still a member" : "in sites"));
+          "the scope has no site, because no site of siteGroup '%s' is in sites"
+              .formatted(request.siteGroup()));
     }
     PlanScope baskets =
         catalog.items().createScope(request.fromDate(), request.toDate(), request.level());
     return new ResolvedScope(
         request,
-        new QueryEngine.Scope(Set.copyOf(sites), baskets),
+        new QueryEngine.Scope(
+            Set.copyOf(sites), baskets, group.isPresent() && namedSites.isEmpty()),
         catalog.items().selectLevel(request.level()),
         catalog.version(),
         group);
   }
 
-  /** Returns whether the site group or the level of {@code scope} may have changed. */
+  /**
+   * Returns whether a document that {@code scope} was resolved from has changed. The engine follows
+   * the membership itself.
+   */
   boolean isOutdated(ResolvedScope scope) {
-    return (scope.request().level() != null
-            && catalogs.getCatalog().version() != scope.catalogVersion())
+    return catalogs.getCatalog().version() != scope.catalogVersion()
         || !findGroup(scope.request()).equals(scope.group());
   }
 

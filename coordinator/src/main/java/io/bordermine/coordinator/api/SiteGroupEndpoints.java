@@ -37,8 +37,8 @@ record SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
             .sites());
   }
 
-  /** Returns the members of the cluster, and fails unless they include {@code expectedSites}. */
-  Set<String> fetchMembers(ClientConnection connection, List<String> expectedSites)
+  /** Fails unless all {@code expectedSites} are members. */
+  void checkMembers(ClientConnection connection, List<String> expectedSites)
       throws InterruptedException, ExecutionException {
     Set<String> members =
         Set.copyOf(connection.awaitResult(engine.getStatus()).membership().getSites());
@@ -48,7 +48,6 @@ record SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
             "sites names site '%.100s', which is not a member".formatted(site));
       }
     }
-    return members;
   }
 
   void handleList(Context context) {
@@ -70,7 +69,7 @@ record SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
     parameters.rejectUnknownNames();
     Validation.checkArgument(!sites.isEmpty(), "sites must name at least one site");
     ClientConnection connection = ClientConnection.of(context);
-    fetchMembers(connection, sites);
+    checkMembers(connection, sites);
     connection.awaitResult(
         store.saveDocument(
             PREFIX + name, Documents.encodeContent(new StoredGroup(FORMAT_VERSION, sites))));

@@ -48,6 +48,7 @@ record WatchEndpoint(ApiServices services) {
                 stream);
         subscription.streamChanges(scope);
         scope = services.scopes().resolveScope(ClientConnection.of(context), scope.request());
+        request.filter().checkNames(scope.catalog());
       }
     } catch (RuntimeException e) {
       stream.writeError(ErrorResponses.toPublicError(e));

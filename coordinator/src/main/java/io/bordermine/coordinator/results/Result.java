@@ -9,6 +9,7 @@ import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,18 +53,27 @@ public record Result(
 
   /** The sites at a cut. Two lists take an eighth of the memory of a {@link Cut}. */
   public record SiteSubsets(
-      List<String> sites, List<SitePosition> positions, QueryEngine.Scope scope)
+      List<String> sites,
+      List<SitePosition> positions,
+      long membershipVersion,
+      QueryEngine.Scope scope)
       implements SubsetSource {
-    static SiteSubsets of(Cut cut, QueryEngine.Scope scope) {
+    static SiteSubsets of(QueryEngine.AnsweredCut answered, QueryEngine.Scope scope) {
+      Map<String, SitePosition> positions = answered.cut().positions();
       return new SiteSubsets(
-          List.copyOf(cut.positions().keySet()), List.copyOf(cut.positions().values()), scope);
+          List.copyOf(positions.keySet()),
+          List.copyOf(positions.values()),
+          answered.membershipVersion(),
+          scope);
     }
 
-    public Cut getCut() {
-      return new Cut(
-          IntStream.range(0, sites.size())
-              .boxed()
-              .collect(Collectors.toMap(sites::get, positions::get)));
+    public QueryEngine.AnsweredCut getCut() {
+      return new QueryEngine.AnsweredCut(
+          new Cut(
+              IntStream.range(0, sites.size())
+                  .boxed()
+                  .collect(Collectors.toMap(sites::get, positions::get))),
+          membershipVersion);
     }
   }
 

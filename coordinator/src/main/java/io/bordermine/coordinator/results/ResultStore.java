@@ -160,7 +160,7 @@ public final class ResultStore implements AutoCloseable {
               answer.restriction().maxLength(),
               answer.restriction().include().isEmpty()
                   ? null
-                  : Result.SiteSubsets.of(answer.cut(), scope),
+                  : Result.SiteSubsets.of(answer.toAnsweredCut(), scope),
               view,
               null);
       return id == null

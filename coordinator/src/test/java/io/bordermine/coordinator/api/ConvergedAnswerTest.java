@@ -80,6 +80,39 @@ class ConvergedAnswerTest {
   }
 
   @Test
+  void topKLowersItsThresholdBeforeItReportsAConvergedAnswer() throws Exception {
+    var counts = new CountSnapshot(PLAN, new long[] {100, 50, 8, 4});
+    api.onSubmit =
+        listener -> {
+          long minCount = api.queries.getLast().threshold().getMinCount(100);
+          listener.onAnswer(
+              createAnswer(new ItemsetListing(counts, minCount, new int[0], false), 100, true));
+        };
+    JsonNode line = api.openStream("/v1/queries", "{'topK': 3}").next();
+    assertTrue(line.get("converged").asBoolean());
+    assertEquals(3, line.get("itemsetCount").asInt());
+  }
+
+  @Test
+  void watchFiltersByTheCurrentCatalog() throws Exception {
+    String catalog =
+        "{'items': [{'code': 'a', 'category': '%s'}, {'code': 'b', 'category': '%s'}]}";
+    api.onSubmit = listener -> listener.onAnswer(EXACT);
+    api.sendRequest("PUT", "/v1/catalog", catalog.formatted("Fruit", "Other"));
+    Iterator<JsonNode> lines =
+        api.openStream("/v1/watch", "{'minCount': 10, 'includeCategory': 'Fruit'}");
+    assertJson(
+        "[{'items': ['a'], 'count': 50}, {'items': ['a', 'b'], 'count': 20}]",
+        lines.next().get("added"));
+
+    api.sendRequest("PUT", "/v1/catalog", catalog.formatted("Fruit", "Fruit"));
+    assertJson("[{'items': ['b'], 'count': 25}]", lines.next().get("added"));
+
+    api.sendRequest("PUT", "/v1/catalog", catalog.formatted("Other", "Other"));
+    assertEquals("INVALID_ARGUMENT", lines.next().at("/error/code").asString());
+  }
+
+  @Test
   void silentQueryGetsHeartbeatsOnlyOnRequest() throws Exception {
     long startNanos = System.nanoTime();
     Iterator<JsonNode> silent = api.openStream("/v1/queries", "{'minCount': 10}");

@@ -76,8 +76,21 @@ final class ClusterScenario {
     client.history.recordRestoreAcceptance();
     // Until the replica has copied the restored log, the site has only one disk.
     cluster.waitUntilHealthy();
+    requestRulesDuringOutage(site);
     runCommands(administrator);
     return checkStreams();
+  }
+
+  /** The restored site reaches sequences of earlier answers again, with other baskets. */
+  private void requestRulesDuringOutage(Site site) {
+    client.insertBatch(0, "40x item-0 item-1 / 30x item-2 item-3");
+    client.runQuery("0.5", AllowLag.NONE);
+    site.nodes().forEach(node -> node.machine.pause());
+    cluster.simulation.runFor(Duration.ofSeconds(12));
+    workload.requestAllRules();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    faults.healAll();
+    cluster.waitUntilHealthy();
   }
 
   private void runCommands(RandomAdministrator administrator) {

@@ -76,6 +76,21 @@ record FrequentSetChecker(SimulatedCluster cluster, RecordingClient client) {
                 .formatted(stream.request, answer.minCount(), missing));
   }
 
+  /** Checks that a watch of converged answers has all commits of the quiescent sites. */
+  void checkConvergedCut(AnswerStream watch, List<Site> reachableSites) {
+    if (watch.request.allowLag() == AllowLag.UNREACHABLE
+        && !watch.answers.isEmpty()
+        && watch.answers.getLast().converged()) {
+      Map<String, Long> cut = HistoryForms.convertCut(watch.answers.getLast().cut());
+      client
+          .history
+          .readLogs(reachableSites)
+          .forEach((site, log) ->
+              assertEquals(
+                  log.size(), cut.getOrDefault(site, (long) log.size()), watch.request::toString));
+    }
+  }
+
   int countFrequentItemsets(QueryEngine.Query query) {
     return mineLatestSet(query, cluster.sites, query.threshold()).size();
   }

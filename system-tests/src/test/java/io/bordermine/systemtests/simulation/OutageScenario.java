@@ -143,6 +143,7 @@ final class OutageScenario {
     client.listLiveWatches().stream()
         .filter(watch -> watch.request.threshold() instanceof Threshold.MinCount)
         .forEach(this::checkConvergence);
+    client.listLiveWatches().forEach(watch -> sets.checkConvergedCut(watch, reachableSites));
     for (int index = 0; index < 3; index++) {
       checkConvergence(workload.startQuery(engine, MAX_ANSWER_TIME, true));
     }

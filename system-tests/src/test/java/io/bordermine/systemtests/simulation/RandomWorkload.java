@@ -132,14 +132,14 @@ final class RandomWorkload {
     }
   }
 
-  /** Sends a query or a watch, which may be cancelled, and sometimes a count request. */
+  /** Sends a query or a watch, which may be cancelled, and sometimes counts or rules. */
   void sendQuery() {
     QueryEngine engine =
         (random.nextInt(4) == 0 ? chooseElement(cluster.coordinators) : cluster.getLeader())
             .getEngine();
     Duration timeout = Duration.ofMillis(random.nextInt(30_000));
     AnswerStream stream =
-        random.nextInt(30) == 0
+        random.nextInt(12) == 0
             ? startWatch(engine, drawThreshold())
             : startQuery(engine, timeout, random.nextInt(4) == 0);
     if (random.nextInt(15) == 0) {
@@ -149,6 +149,27 @@ final class RandomWorkload {
     if (random.nextInt(5) == 0) {
       lookups.add(client.sendLookup(engine, drawLookup(drawAllowLag(), timeout)));
     }
+    if (random.nextInt(5) == 0) {
+      requestRules(chooseElement(streams));
+    }
+  }
+
+  /** Requests the rules of the last answer of every stream so far. */
+  void requestAllRules() {
+    streams.forEach(this::requestRules);
+  }
+
+  /** The rules of a restricted result need counts at the cut of that result. */
+  private void requestRules(AnswerStream stream) {
+    if (!stream.answers.isEmpty()) {
+      lookups.add(
+          stream.countAtLastCut(
+              cluster.getLeader().getEngine(), drawItemsets(stream.request.scope())));
+    }
+  }
+
+  private List<List<String>> drawItemsets(QueryEngine.Scope scope) {
+    return Stream.generate(() -> drawItems(scope, 4)).limit(8).toList();
   }
 
   AnswerStream startQuery(QueryEngine engine, Duration timeout, boolean stopWhenConverged) {
@@ -175,12 +196,7 @@ final class RandomWorkload {
 
   QueryEngine.CountRequest drawLookup(AllowLag allowLag, Duration timeout) {
     QueryEngine.Scope scope = drawScope();
-    return new QueryEngine.CountRequest(
-        Stream.generate(() -> drawItems(scope, 4)).limit(8).toList(),
-        allowLag,
-        timeout,
-        scope,
-        null);
+    return new QueryEngine.CountRequest(drawItemsets(scope), allowLag, timeout, scope, null);
   }
 
   void checkNoInternalErrors() {
@@ -228,7 +244,8 @@ final class RandomWorkload {
                 random.nextInt(3) == 0 ? dates.getFirst() : LocalDate.MIN,
                 random.nextInt(3) == 0 ? dates.getLast() : LocalDate.MAX,
                 random.nextInt(3) == 0 ? catalog : null,
-                List.of())));
+                List.of()),
+            !sites.isEmpty() && random.nextBoolean()));
     return usedScopes.getLast();
   }
 

@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.WriteReply;
@@ -9,6 +10,7 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
 import io.bordermine.counting.BasketBatchBuilder;
@@ -218,6 +220,7 @@ final class RecordingClient {
     Cancellable subscription = () -> {};
     boolean acceptsProvenSets;
     private Query query;
+    private String lastResultId = "";
 
     private AnswerStream(QueryEngine.Query request) {
       this.request = request;
@@ -228,6 +231,24 @@ final class RecordingClient {
 
     boolean hasEnded() {
       return error != null || (!answers.isEmpty() && request.endsWith(answers.getLast()));
+    }
+
+    CompletableFuture<?> countAtLastCut(QueryEngine engine, List<List<String>> itemsets) {
+      String resultId = lastResultId;
+      var countRequest =
+          new QueryEngine.CountRequest(
+              itemsets,
+              AllowLag.UNREACHABLE,
+              Duration.ofSeconds(20),
+              request.scope(),
+              answers.getLast().toAnsweredCut());
+      // With the send time 0, the history check does not expect a fresh cut.
+      return engine
+          .countItemsets(countRequest)
+          .thenAccept(reply ->
+              history.addLookupOfResult(
+                  HistoryForms.convertLookup(countRequest, reply, 0, simulation.getNanoTime()),
+                  resultId));
     }
 
     Answer getExactAnswer() {
@@ -249,10 +270,10 @@ final class RecordingClient {
 
     @Override
     public void onAnswer(Answer answer) {
+      lastResultId = "result-" + answerCount++;
       history.addAnswer(
           query,
-          HistoryForms.convertAnswer(
-              request, answer, "result-" + answerCount++, simulation.getNanoTime()),
+          HistoryForms.convertAnswer(request, answer, lastResultId, simulation.getNanoTime()),
           answer.membership(),
           answer.getBasketCountBounds(request.scope()));
       LOGGER.debug("{} for {}", query.answers().getLast(), request);
@@ -279,6 +300,12 @@ final class RecordingClient {
 
     @Override
     public void onError(BordermineException failure) {
+      // No scenario retires the first site, so a group with it always has a member.
+      assertFalse(
+          failure.getCode() == ErrorCode.INVALID_ARGUMENT
+              && request.scope().skipsRetiredSites()
+              && request.scope().sites().contains(cluster.sites.getFirst().id()),
+          failure::toString);
       error = failure;
     }
   }

@@ -118,6 +118,11 @@ final class SimulatedHistory {
     (followsRestore(lookup.sentNanos(), membership) ? lookupsAfterRestore : lookups).add(lookup);
   }
 
+  /** Adds counts at the cut of an earlier result, which belong to the history of that result. */
+  void addLookupOfResult(Lookup lookup, String resultId) {
+    (resultIdsAfterRestore.contains(resultId) ? lookupsAfterRestore : lookups).add(lookup);
+  }
+
   private boolean followsRestore(long sentNanos, Membership membership) {
     Restore current = restore;
     return current != null
@@ -187,6 +192,13 @@ final class SimulatedHistory {
         assertTrue(
             bounds.lowerBound() <= expected && expected <= bounds.upperBound(),
             () -> "%s of %s excludes %d".formatted(bounds, answer.line(), expected));
+        long unlistedBound = answer.line().unlistedUpperBound();
+        assertTrue(
+            unlistedBound > answer.line().minCount()
+                || unlistedBound < query.threshold().getMinCount(expected),
+            () ->
+                "%s appears complete, but its scope has %d baskets"
+                    .formatted(answer.line(), expected));
       }
     }
     return report.getTotals();

@@ -153,7 +153,7 @@ public final class TierSnapshot {
         computeAllowance(minCount), untrackedBound - pollableBound + widening.inserted());
   }
 
-  static long computeAllowance(long minCount) {
+  public static long computeAllowance(long minCount) {
     return (long) (ALLOWANCE * minCount);
   }
 }

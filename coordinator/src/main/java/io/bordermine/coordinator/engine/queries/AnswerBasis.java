@@ -18,14 +18,21 @@ import io.bordermine.core.Threshold;
 import io.bordermine.core.result.ItemsetListing;
 import java.util.List;
 
-/** A snapshot, and the cut at which one query reads it. */
+/**
+ * A snapshot, and the cut at which one query reads it.
+ *
+ * @param minCount the threshold for {@code basketCount}
+ * @param lowestMinCount the threshold for the fewest baskets that may be in scope at {@code cut}.
+ *     It is lower only in a date range, because only a site knows the dates of its expiries.
+ */
 record AnswerBasis(
     TierSnapshot snapshot,
     Cut cut,
     long cutTimeMillis,
     CutChanges widening,
     long basketCount,
-    long minCount) {
+    long minCount,
+    long lowestMinCount) {
   /** Selects the lowest permitted cut. */
   static AnswerBasis select(
       TierSnapshot snapshot, List<Site> sites, Cut minimumCut, Threshold threshold) {
@@ -42,8 +49,27 @@ record AnswerBasis(
             .orElse(0);
     CutChanges widening = CutChanges.between(layout.cut(), cut);
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
+    long undatedExpiries = layout.space().scope().limitsDates() ? widening.expired() : 0;
     return new AnswerBasis(
-        snapshot, cut, timeMillis, widening, basketCount, threshold.getMinCount(basketCount));
+        snapshot,
+        cut,
+        timeMillis,
+        widening,
+        basketCount,
+        threshold.getMinCount(basketCount),
+        threshold.getMinCount(Math.max(0, basketCount - undatedExpiries)));
+  }
+
+  /** Returns the threshold of an approximate listing: the lowest one, within the allowance. */
+  long getListedMinCount() {
+    return Math.max(lowestMinCount, minCount - TierSnapshot.computeAllowance(minCount));
+  }
+
+  /** Clients compare the bound with {@code minCount} to learn whether the listing is complete. */
+  private long raiseIfIncomplete(long unlistedUpperBound) {
+    return unlistedUpperBound < lowestMinCount
+        ? unlistedUpperBound
+        : Math.max(unlistedUpperBound, minCount + 1);
   }
 
   boolean isExact() {
@@ -86,7 +112,7 @@ record AnswerBasis(
         cutTimeMillis,
         membership,
         minCount,
-        unlistedUpperBound,
+        raiseIfIncomplete(unlistedUpperBound),
         lag.sites(),
         lag.unreachableSites(),
         listing,

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -12,9 +13,9 @@ import io.bordermine.core.Membership;
 import io.bordermine.core.Validation;
 import io.bordermine.server.ErrorResponses;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,22 +35,34 @@ public abstract class Execution {
   private @Nullable Cut minimumCut;
   private boolean closed;
 
-  /** {@code siteNames} is empty for all members. */
-  Execution(QuerySources sources, ClientRequest request, Set<String> siteNames) {
+  Execution(QuerySources sources, ClientRequest request, List<Site> sites) {
     this.sources = sources;
     this.context = sources.context();
     this.request = request;
-    this.sites = sources.directory().selectSites(siteNames);
+    this.sites = sites;
     this.membership = sources.directory().getMembership();
     this.probeRound = sources.prober().requestRound();
     this.startNanos = context.nanoTime();
-    siteNames.stream()
-        .sorted()
-        .filter(name -> sources.directory().findSite(name).isEmpty())
-        .findFirst()
-        .ifPresent(name ->
-            request.fail(
-                Validation.createError("scope names site '" + name + "', which is not a member")));
+  }
+
+  /** Returns the members in {@code scope}, and fails {@code request} if the scope is invalid. */
+  static List<Site> resolveSites(
+      QuerySources sources, ClientRequest request, QueryEngine.Scope scope) {
+    List<Site> sites = sources.directory().selectSites(scope.sites());
+    if (!scope.skipsRetiredSites()) {
+      scope.sites().stream()
+          .filter(name -> sources.directory().findSite(name).isEmpty())
+          .min(Comparator.naturalOrder())
+          .ifPresent(name ->
+              request.fail(
+                  Validation.createError(
+                      "scope names site '" + name + "', which is not a member")));
+    } else if (sites.isEmpty()) {
+      request.fail(
+          Validation.createError(
+              "the scope has no site, because no site of its siteGroup is still a member"));
+    }
+    return sites;
   }
 
   /** Takes the next step if one is possible. Called only while the published cut is certain. */

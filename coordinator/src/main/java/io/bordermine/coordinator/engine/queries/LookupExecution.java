@@ -29,12 +29,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Counts given itemsets at every site, and bounds them by its vector at a site that may lag. */
 public final class LookupExecution extends Execution {
@@ -42,6 +42,7 @@ public final class LookupExecution extends Execution {
 
   private final QueryEngine.CountRequest countRequest;
   private final PlanScope scope;
+  private final @Nullable Cut answeredCut;
   private final Consumer<QueryEngine.ItemsetCounts> onResult;
   private final Map<String, SitePosition> positions = new HashMap<>();
   private final Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>();
@@ -53,16 +54,31 @@ public final class LookupExecution extends Execution {
       ClientRequest request,
       QueryEngine.CountRequest countRequest,
       Consumer<QueryEngine.ItemsetCounts> onResult) {
-    super(sources, request, countRequest.scope().sites());
+    super(
+        sources,
+        request,
+        countRequest.cut() == null
+            ? resolveSites(sources, request, countRequest.scope())
+            : selectAnsweredSites(sources, countRequest.cut()));
     this.countRequest = countRequest;
     this.scope = countRequest.scope().baskets();
     this.onResult = onResult;
-    Cut cut = countRequest.cut();
-    if (cut != null
-        && (!cut.positions().keySet().equals(Set.copyOf(SiteDirectory.listNames(sites, _ -> true)))
-            || !sources.publisher().getPublished().includes(cut))) {
-      failAsExpired("the members have changed");
+    this.answeredCut = countRequest.cut() == null ? null : countRequest.cut().cut();
+    if (answeredCut != null
+        && (sites.size() < answeredCut.positions().size()
+            || !sources.publisher().getPublished().includes(answeredCut))) {
+      failAsExpired("one of its sites has been retired or restored");
     }
+  }
+
+  /** Returns the sites of {@code answered} that have been members ever since. */
+  private static List<Site> selectAnsweredSites(
+      QuerySources sources, QueryEngine.AnsweredCut answered) {
+    return sources.directory().getSites().stream()
+        .filter(site ->
+            answered.cut().positions().containsKey(site.getName())
+                && site.getMember().joinedVersion() <= answered.membershipVersion())
+        .toList();
   }
 
   private void failAsExpired(String reason) {
@@ -119,9 +135,9 @@ public final class LookupExecution extends Execution {
                 new CountCollector());
     for (Site site : probedSites) {
       SitePosition position =
-          countRequest.cut() == null
+          answeredCut == null
               ? site.getVerified().getPosition()
-              : countRequest.cut().getPosition(site.getName());
+              : answeredCut.getPosition(site.getName());
       positions.put(site.getName(), position);
       call.addSite(site, SitePosition.ORIGIN, position);
     }
@@ -146,7 +162,7 @@ public final class LookupExecution extends Execution {
 
     @Override
     public void onRefusal(Refusal refusal, Site site) {
-      if (countRequest.cut() != null) {
+      if (answeredCut != null) {
         failAsExpired("site " + site.getName() + " no longer has its batches");
       } else if (refusal.getReason() == RefusalReason.HISTORY_RECLAIMED) {
         calls.forEach(call -> call.removeSite(site));
@@ -183,9 +199,9 @@ public final class LookupExecution extends Execution {
     SiteState counted =
         source.map(counts -> counts.getContribution(site).state()).orElse(SiteState.NONE);
     SitePosition position =
-        countRequest.cut() == null
+        answeredCut == null
             ? site.selectAnswerPosition(counted.position(), getMinimumCut())
-            : countRequest.cut().getPosition(site.getName());
+            : answeredCut.getPosition(site.getName());
     positions.put(site.getName(), position);
     countsBySite.put(
         site.getName(), widenCounts(SiteState.NONE, position, _ -> new SiteReport.Interval(0, 0)));

@@ -75,7 +75,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       ClientRequest request,
       QueryEngine.Query query,
       Consumer<Answer> onAnswer) {
-    super(sources, request, query.scope().sites());
+    super(sources, request, resolveSites(sources, request, query.scope()));
     this.query = query;
     this.demand = createDemand(query);
     this.onAnswer = onAnswer;
@@ -312,7 +312,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             () -> {
               Approximation current =
                   Approximation.create(
-                      basis.snapshot(), basis.widening(), basis.minCount(), estimates);
+                      basis.snapshot(), basis.widening(), basis.getListedMinCount(), estimates);
               return previous == null
                   ? current
                   : previous.refineSuccessor(basis.cut(), current, demand.space());

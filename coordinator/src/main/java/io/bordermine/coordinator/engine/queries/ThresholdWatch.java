@@ -28,6 +28,7 @@ public final class ThresholdWatch {
   private @Nullable ClientRequest runningRequest;
   private @Nullable CompletableFuture<FrequentSet> answeredSet;
   private List<String> answeredWithout = List.of();
+  private boolean followsConvergedAnswer;
   private boolean sendingProvenSet;
   private boolean cancelled;
 
@@ -121,7 +122,8 @@ public final class ThresholdWatch {
   private boolean isOutdated(CompletableFuture<FrequentSet> set, QuerySources sources) {
     return set.isDone()
         && (sources.monitor().mayHaveChanged(demand, set.resultNow())
-            || (listener.needsCountChanges() && hasLaterCommit(set.resultNow().cut(), sources))
+            || ((listener.needsCountChanges() || followsConvergedAnswer)
+                && hasLaterCommit(set.resultNow().cut(), sources))
             || !answeredWithout.equals(
                 SiteDirectory.listNames(
                     sources.directory().selectSites(demand.space().sites()), Site::isUnreachable)));
@@ -146,6 +148,9 @@ public final class ThresholdWatch {
   void deliverAnswer(Answer answer) {
     runningRequest = null;
     answeredWithout = answer.unreachableSites();
+    // A converged listing depends on estimates and lower bounds, which no monitored set reflects.
+    followsConvergedAnswer =
+        answer.converged() && query.allowLag() == QueryEngine.AllowLag.UNREACHABLE;
     listener.onAnswer(answer);
   }
 

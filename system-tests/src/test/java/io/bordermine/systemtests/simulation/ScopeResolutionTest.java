@@ -1,0 +1,144 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Watches and converged answers where a scope meets a membership change or an outage. */
+class ScopeResolutionTest extends SimulatedClusterTest {
+  private static final Threshold TEN_PERCENT = Threshold.parseSupport("10%");
+
+  @Test
+  void groupWatchFollowsTheRetirementAndTheReturnOfASite() {
+    startCluster(3);
+    client.insertBatch(0, "100x milk");
+    client.insertBatch(1, "100x jam");
+    client.insertBatch(2, "100x tea");
+    Site site = cluster.sites.get(1);
+    var group = new QueryEngine.Scope(Set.of("site-000", site.id()), PlanScope.ALL, true);
+    AnswerStream watch = startWatch(TEN_PERCENT, group);
+    assertEquals(Set.of("milk", "jam"), watch.getCounts().keySet());
+
+    client.history.startAbsence(site);
+    var membership = cluster.getLeader().getMembership();
+    cluster.simulation.waitFor(membership.retireSite(site.id()), SimulatedCluster.TIMEOUT);
+    AnswerStream laterWatch = startWatch(TEN_PERCENT, group);
+    assertEquals(Set.of("milk"), watch.getCounts().keySet());
+    assertEquals(Set.of("milk"), laterWatch.getCounts().keySet());
+
+    cluster.simulation.waitFor(membership.addSite(site.toSiteNodes()), SimulatedCluster.TIMEOUT);
+    client.history.endAbsence(site);
+    runSeconds(20);
+    assertEquals(Set.of("milk", "jam"), watch.getCounts().keySet());
+    assertEquals(Set.of("milk", "jam"), laterWatch.getCounts().keySet());
+  }
+
+  @Test
+  void convergedWatchListsAnItemWhoseUpperBoundWasAlreadyFrequent() {
+    startCluster(2);
+    client.insertBatch(0, "8940x milk / 60x jam");
+    client.insertBatch(1, "1000x milk");
+    client.queryCounts("10%");
+    stopSecondSite();
+    queryUntilConverged(Threshold.parseSupport("0.5%"), QueryEngine.Scope.ALL);
+    AnswerStream watch = startWatch(Threshold.parseSupport("1%"), QueryEngine.Scope.ALL);
+    assertEquals(List.of("milk"), listItems(watch.answers.getLast()));
+
+    client.insertBatch(0, "1000x jam");
+    runSeconds(5);
+    assertEquals(List.of("milk", "jam"), listItems(watch.answers.getLast()));
+  }
+
+  @Test
+  void uncountedExpiryInADateRangeIsWithinTheListingOrTheAnswerIsIncomplete() {
+    startCluster(2);
+    var dates =
+        new QueryEngine.Scope(
+            Set.of(),
+            new PlanScope(
+                SimulatedHistory.START_DATE.minusDays(1), LocalDate.MAX, null, List.of()));
+    client.insertBatch(0, "880x milk / 120x jam");
+    String batchId = client.insertBatch(1, "900x milk");
+    client.insertBatch(1, "100x milk");
+    assertTrue(queryUntilConverged(TEN_PERCENT, dates).isExact());
+    runSeconds(125);
+    client.expireBatch(1, batchId);
+    publishCut();
+    stopSecondSite();
+
+    Answer answer = queryUntilConverged(TEN_PERCENT, dates);
+    assertEquals(1100, answer.getBasketCountBounds(dates).lowerBound());
+    assertEquals(List.of("milk"), listItems(answer));
+    assertTrue(answer.unlistedUpperBound() > answer.minCount(), "jam is in 120 of 1100 baskets");
+  }
+
+  @Test
+  void unlistedBoundExceedsMinCountIfAnItemsetAtMinCountMayBeMissing() {
+    startCluster(2);
+    client.insertBatch(0, "95x milk / 5x jam");
+    client.insertBatch(1, "5x jam");
+    publishCut();
+    stopSecondSite();
+
+    Answer answer = queryUntilConverged(new Threshold.MinCount(10), QueryEngine.Scope.ALL);
+    assertEquals(List.of("milk"), listItems(answer));
+    assertEquals(11, answer.unlistedUpperBound());
+  }
+
+  private AnswerStream startWatch(Threshold threshold, QueryEngine.Scope scope) {
+    AnswerStream watch =
+        client.startWatch(cluster.getLeader().getEngine(), threshold, AllowLag.UNREACHABLE, scope);
+    runSeconds(5);
+    return watch;
+  }
+
+  private void publishCut() {
+    cluster.simulation.waitFor(
+        cluster
+            .getLeader()
+            .getEngine()
+            .countItemsets(List.of(List.of("milk")), SimulatedCluster.TIMEOUT),
+        SimulatedCluster.TIMEOUT);
+  }
+
+  private void stopSecondSite() {
+    cluster.sites.get(1).nodes().forEach(node -> node.machine.crash());
+    runSeconds(12);
+  }
+
+  private Answer queryUntilConverged(Threshold threshold, QueryEngine.Scope scope) {
+    AnswerStream stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                threshold,
+                AllowLag.SLOW,
+                SimulatedCluster.TIMEOUT,
+                true,
+                true,
+                scope,
+                QueryEngine.Restriction.NONE));
+    cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
+    return stream.answers.getLast();
+  }
+
+  private static List<String> listItems(Answer answer) {
+    ItemsetTable table = answer.itemsets();
+    return IntStream.range(0, table.getRowCount())
+        .mapToObj(row -> String.join(" ", table.getItems(row)))
+        .toList();
+  }
+}
