@@ -23,6 +23,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -243,7 +245,9 @@ public final class ReplayCommand implements Callable<Integer> {
 
   private void printProgress(String message) {
     System.err.printf(
-        "[%tT, %6.1f s] %s%n",
-        System.currentTimeMillis(), (System.nanoTime() - startNanos) / 1e9, message);
+        "[%s, %6.1f s] %s%n",
+        Instant.now().truncatedTo(ChronoUnit.SECONDS),
+        (System.nanoTime() - startNanos) / 1e9,
+        message);
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One analyst, with an HTTP client of its own so that downloads share no selector thread. */
@@ -26,7 +27,7 @@ final class Analyst implements AutoCloseable {
   private final Features features;
   private final BordermineClient client;
   private final ResultSpool spool;
-  private final PhaseRecorder phases;
+  private final Supplier<String> phaseName;
   private volatile boolean repeated;
 
   /** What is kept of a query for the check. */
@@ -43,11 +44,11 @@ final class Analyst implements AutoCloseable {
       Features features,
       ClientSettings settings,
       ResultSpool spool,
-      PhaseRecorder phases) {
+      Supplier<String> phaseName) {
     this.scenario = scenario;
     this.features = features;
     this.spool = spool;
-    this.phases = phases;
+    this.phaseName = phaseName;
     this.client = new BordermineClient(settings).withFailureListener(this::handleFailure);
   }
 
@@ -77,7 +78,7 @@ final class Analyst implements AutoCloseable {
       fields.put("heartbeats", true);
     }
     AnswerRecorder recorder = new AnswerRecorder(retention != Retention.HEADERS);
-    String phase = phases.getName();
+    String phase = phaseName.get();
     repeated = false;
     long sentNanos = System.nanoTime();
     List<Chunk> body = null;

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The analysts of a replay, and one more who sends the probes, such as a lower threshold. */
-final class AnalystPool implements AutoCloseable {
+public final class AnalystPool implements AutoCloseable {
   private static final long POLL_NANOS = 50_000_000;
   private static final double THINK_TIME_LOG_DEVIATION = 0.7;
 
@@ -32,11 +32,11 @@ final class AnalystPool implements AutoCloseable {
   private CompletableFuture<?> running = CompletableFuture.allOf();
   private volatile double thinkTimeFactor = 1;
 
-  AnalystPool(
+  public AnalystPool(
       Scenario scenario,
       Features features,
       ClientSettings settings,
-      PhaseRecorder phases,
+      Supplier<String> phaseName,
       int retentionInterval) {
     this.scenario = scenario;
     this.retentionInterval = retentionInterval;
@@ -48,12 +48,17 @@ final class AnalystPool implements AutoCloseable {
             .toList();
     analysts =
         randoms.stream()
-            .map(_ -> new Analyst(scenario, features, settings, spool, phases))
+            .map(_ -> new Analyst(scenario, features, settings, spool, phaseName))
             .toList();
   }
 
-  void lowerThreshold(BigDecimal support) {
+  public void lowerThreshold(BigDecimal support) {
     runProbe(Request.createPlain(support));
+  }
+
+  /** Lets the analysts go down to {@code support}, which an earlier pool has had answered. */
+  public void markAnswered(BigDecimal support) {
+    lowestAnswered.accumulateAndGet(support, BigDecimal::min);
   }
 
   void runProbe(Request request) {
@@ -69,7 +74,7 @@ final class AnalystPool implements AutoCloseable {
     thinkTimeFactor = factor;
   }
 
-  void startQueries() {
+  public void startQueries() {
     running =
         runOnAllAnalysts(index -> {
           SplittableRandom random = randoms.get(index);
@@ -100,7 +105,7 @@ final class AnalystPool implements AutoCloseable {
   }
 
   /** Returns once {@code minQueryCount} warm queries were sent and every query has ended. */
-  void stopQueries(int minQueryCount) {
+  public void stopQueries(int minQueryCount) {
     while (warmQueryCount.get() < minQueryCount && !running.isDone()) {
       Tasks.sleepUntil(System.nanoTime() + POLL_NANOS);
     }
@@ -118,7 +123,7 @@ final class AnalystPool implements AutoCloseable {
         .join();
   }
 
-  List<QuerySample> getSamples() {
+  public List<QuerySample> getSamples() {
     return List.copyOf(samples);
   }
 
@@ -142,7 +147,7 @@ final class AnalystPool implements AutoCloseable {
             .runQuery(
                 request, cold, outage, analystIndex == 0 ? Analyst.Retention.PROBE : retention);
     if (request.isPlain() && sample.error() == null) {
-      lowestAnswered.accumulateAndGet(request.support(), BigDecimal::min);
+      markAnswered(request.support());
     }
     samples.add(sample);
     return sample;

@@ -19,7 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Scrapes the Prometheus counters of every process. */
-final class ClusterCounters implements AutoCloseable {
+public final class ClusterCounters implements AutoCloseable {
   static final String SENT_BYTES = "cross_site_sent_bytes";
   static final String HEARTBEAT_BYTES = "cross_site_heartbeat_bytes";
   static final String FAILED_SCRAPES = "failed_scrapes";
@@ -40,9 +40,9 @@ final class ClusterCounters implements AutoCloseable {
    * @param totals sums over all processes, under {@code NAME} and under {@code NAME/LABEL_VALUE}
    * @param bytesBySite the bytes that left each site, without heartbeats
    */
-  record Increase(Map<String, Long> totals, Map<String, Long> bytesBySite) {}
+  public record Increase(Map<String, Long> totals, Map<String, Long> bytesBySite) {}
 
-  ClusterCounters(List<ProcessEntry> processes, ClientSettings settings) {
+  public ClusterCounters(List<ProcessEntry> processes, ClientSettings settings) {
     this.processes = processes;
     client =
         new BordermineClient(
@@ -57,21 +57,23 @@ final class ClusterCounters implements AutoCloseable {
   /**
    * Returns the increase since the last call. A process that is down is counted when it returns.
    */
-  Increase scrapeIncrease() {
+  public Increase scrapeIncrease() {
     Increase increase = new Increase(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
     Tasks.runConcurrently(processes, CONCURRENCY, process -> scrapeProcess(process, increase));
     addDriverUsage(increase);
     return increase;
   }
 
+  public String fetchMetrics(ProcessEntry process) {
+    return client.callSite(
+        process.id(),
+        ApiRequest.createGet("/metrics"),
+        body -> new String(body.readAllBytes(), UTF_8));
+  }
+
   private void scrapeProcess(ProcessEntry process, Increase increase) {
     try {
-      String text =
-          client.callSite(
-              process.id(),
-              ApiRequest.createGet("/metrics"),
-              body -> new String(body.readAllBytes(), UTF_8));
-      for (Matcher line = COUNTER.matcher(text); line.find(); ) {
+      for (Matcher line = COUNTER.matcher(fetchMetrics(process)); line.find(); ) {
         addSeries(
             process, line.group(1), line.group(2), Double.parseDouble(line.group(3)), increase);
       }

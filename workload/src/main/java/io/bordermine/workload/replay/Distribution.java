@@ -5,7 +5,8 @@ import java.util.function.ToDoubleFunction;
 
 /** Nearest-rank percentiles; all 0 without values. */
 public record Distribution(int count, double min, double p50, double p90, double p99, double max) {
-  static <T> Distribution summarizeValues(Collection<T> elements, ToDoubleFunction<T> getValue) {
+  public static <T> Distribution summarizeValues(
+      Collection<T> elements, ToDoubleFunction<T> getValue) {
     double[] sorted = elements.stream().mapToDouble(getValue).sorted().toArray();
     return new Distribution(
         sorted.length,

@@ -11,7 +11,7 @@ import java.util.Map;
 public record Features(boolean convergedAnswers, boolean heartbeats, boolean scopes) {
   static final Features NONE = new Features(false, false, false);
 
-  static Features detectFeatures(BordermineClient client) {
+  public static Features detectFeatures(BordermineClient client) {
     return new Features(
         acceptsField(client, "stopWhenConverged", true),
         acceptsField(client, "heartbeats", true),

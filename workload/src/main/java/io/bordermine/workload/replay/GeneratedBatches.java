@@ -1,11 +1,15 @@
 package io.bordermine.workload.replay;
 
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.RequestBody;
 import io.bordermine.core.Validation;
 import io.bordermine.workload.generator.Baskets;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.oracle.BatchSource;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Regenerates batches from their ids, which name the chain so that other data is recognized. */
-final class GeneratedBatches implements BatchSource {
+public final class GeneratedBatches implements BatchSource {
   static final String LEVEL = "category";
   static final int WINDOW_DAYS = Chain.WINDOW_INTERVALS / Chain.DAY_INTERVALS;
 
@@ -25,7 +29,7 @@ final class GeneratedBatches implements BatchSource {
   private final String prefix;
   private final Pattern batchIdPattern;
 
-  GeneratedBatches(Scenario scenario) {
+  public GeneratedBatches(Scenario scenario) {
     chain = scenario.createChain();
     firstDate = scenario.firstDate();
     prefix =
@@ -45,6 +49,16 @@ final class GeneratedBatches implements BatchSource {
     return IntStream.rangeClosed(1, Chain.MAX_ITEM_CODE)
         .boxed()
         .collect(Collectors.toMap(String::valueOf, code -> "category-" + code % CATEGORY_COUNT));
+  }
+
+  /** Stores the categories as the cluster's catalog. */
+  public static void uploadCatalog(BordermineClient client) {
+    List<Map<String, String>> items =
+        createCategories().entrySet().stream()
+            .map(item -> Map.of("code", item.getKey(), LEVEL, item.getValue()))
+            .toList();
+    client.callCoordinator(
+        new ApiRequest("PUT", "/v1/catalog", RequestBody.ofJson(Map.of("items", items))));
   }
 
   Chain getChain() {

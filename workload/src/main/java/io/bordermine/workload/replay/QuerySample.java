@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param completedNanos when the last byte of the exact or converged result, or the error, arrived
  * @param error null also after a timely refusal of a mistyped threshold
  */
-record QuerySample(
+public record QuerySample(
     String phase,
     Request request,
     String allowLag,
@@ -26,7 +26,7 @@ record QuerySample(
     List<ReceivedAnswer> answers,
     @Nullable String error) {
   /** Returns infinity after a refusal or a timeout. */
-  double getExactMillis() {
+  public double getExactMillis() {
     return error == null ? (completedNanos - sentNanos) / 1e6 : Double.POSITIVE_INFINITY;
   }
 
@@ -37,7 +37,7 @@ record QuerySample(
         : (answers.getLast().receivedNanos() - sentNanos) / 1e6;
   }
 
-  double getFirstAnswerMillis() {
+  public double getFirstAnswerMillis() {
     return answers.isEmpty()
         ? getExactMillis()
         : (answers.getFirst().receivedNanos() - sentNanos) / 1e6;

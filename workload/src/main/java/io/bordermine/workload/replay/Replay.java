@@ -44,7 +44,7 @@ public final class Replay implements AutoCloseable {
     features = scenario.workload().hasTargets() ? Features.detectFeatures(client) : Features.NONE;
     counters = new ClusterCounters(cluster.processes(), settings);
     phases = new PhaseRecorder(counters, progress);
-    analysts = new AnalystPool(scenario, features, settings, phases, retentionInterval);
+    analysts = new AnalystPool(scenario, features, settings, phases::getName, retentionInterval);
     sideRequests = new SideRequests(scenario, settings, history);
   }
 

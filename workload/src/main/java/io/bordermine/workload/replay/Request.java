@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param label {@link #PLAIN}, {@link #MISTYPED} or a description of the scope
  * @param support ignored if the restriction has {@code topK}
  */
-record Request(String label, BigDecimal support, Scope scope, Restriction restriction) {
+public record Request(String label, BigDecimal support, Scope scope, Restriction restriction) {
   static final String PLAIN = "plain";
   static final String MISTYPED = "mistyped";
 
@@ -70,7 +70,7 @@ record Request(String label, BigDecimal support, Scope scope, Restriction restri
             new Restriction(Set.of(rareItem), Restriction.UNLIMITED, PARTNER_COUNT)));
   }
 
-  boolean isPlain() {
+  public boolean isPlain() {
     return label.equals(PLAIN);
   }
 

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The watches and count requests that run beside the analysts' queries. */
-final class SideRequests implements AutoCloseable {
+public final class SideRequests implements AutoCloseable {
   private static final long LOOKUP_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int LOOKUP_ITEMSET_COUNT = 10;
   private static final int LOOKUP_RANK_COUNT = 3_000;
@@ -40,14 +40,14 @@ final class SideRequests implements AutoCloseable {
   private final AtomicInteger watchLineCount = new AtomicInteger();
   private CompletableFuture<?> lookups = CompletableFuture.allOf();
 
-  SideRequests(Scenario scenario, ClientSettings settings, History history) {
+  public SideRequests(Scenario scenario, ClientSettings settings, History history) {
     this.scenario = scenario;
     this.client = new BordermineClient(settings);
     this.history = history;
     lagField = scenario.hasOutage() ? Map.of("allowLag", "unreachable") : Map.of();
   }
 
-  void startRequests() {
+  public void startRequests() {
     for (BigDecimal support : List.of(ThresholdMix.STANDARD_SUPPORT, new BigDecimal("0.0002"))) {
       Thread.startVirtualThread(() -> followWatch(support.max(scenario.lowestSupport())));
     }
@@ -130,7 +130,7 @@ final class SideRequests implements AutoCloseable {
   }
 
   /** Waits for the count request in progress, and returns the measures of all requests. */
-  List<Measure> stopRequests() {
+  public List<Measure> stopRequests() {
     stop.countDown();
     Tasks.joinTask(lookups);
     Distribution seconds = Distribution.summarizeValues(lookupSeconds, Double::doubleValue);
@@ -142,7 +142,7 @@ final class SideRequests implements AutoCloseable {
             Measure.ofCount("", "snapshots and changes of watches", watchLineCount.get()));
   }
 
-  List<String> getErrors() {
+  public List<String> getErrors() {
     return List.copyOf(errors);
   }
 

@@ -9,6 +9,7 @@ import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.history.History;
 import io.bordermine.workload.history.Write;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.function.DoubleToLongFunction;
 import java.util.stream.Collectors;
 
 /** The inserts and expiries of one site. It continues from the site's log. */
-final class SiteWriter {
+public final class SiteWriter {
   /** History for this many replays is loaded as 10-minute batches, which expire one by one. */
   private static final int SEPARATELY_LOADED_RUNS = 6;
 
@@ -43,7 +44,7 @@ final class SiteWriter {
   private int nextInterval;
   private int firstEventInterval;
 
-  SiteWriter(
+  public SiteWriter(
       Scenario scenario,
       GeneratedBatches batches,
       BordermineClient client,
@@ -58,12 +59,12 @@ final class SiteWriter {
     this.random = new Random(new SplittableRandom(scenario.seed() + siteIndex).nextLong());
   }
 
-  String getSite() {
+  public String getSite() {
     return site;
   }
 
   /** Inserts what the site lacks of the history, and expires the events of earlier replays. */
-  void loadHistory() {
+  public void loadHistory() {
     List<LogEntry> log = client.readLog(site, 1);
     firstEventInterval = Chain.WINDOW_INTERVALS + log.size();
     long nanos = System.nanoTime();
@@ -110,7 +111,7 @@ final class SiteWriter {
     for (long due = startNanos + (long) (random.nextDouble() * periodNanos);
         Tasks.waitUntil(due, stop);
         due += periodNanos) {
-      applyOperation(new BatchKey(selectKind(due - originNanos), siteIndex, nextInterval, 1), true);
+      insertNextBatch(selectKind(due - originNanos));
       if (scenario.workload() == Scenario.Workload.ROLLOUT
           && due - startNanos >= scenario.computeOffsetNanos(Timeline.ROLLOUT_START)) {
         sendOperation(new BatchKey(BatchKey.Kind.ROLLOUT, siteIndex, nextInterval, 1), true);
@@ -123,6 +124,29 @@ final class SiteWriter {
       }
     }
     Tasks.joinTask(events);
+  }
+
+  /** Inserts the batch of the next 10-minute interval. {@code kind} must be periodic. */
+  public void insertNextBatch(BatchKey.Kind kind) {
+    applyOperation(new BatchKey(kind, siteIndex, nextInterval, 1), true);
+  }
+
+  /** Expires the oldest day now. Do not call it while {@link #streamBatches} runs. */
+  public void expireOldestDay() {
+    List<BatchKey> day = groupByDate(window).next();
+    expireBatches(day);
+    day.forEach(window::remove);
+  }
+
+  private Iterator<List<BatchKey>> groupByDate(Collection<BatchKey> keys) {
+    return keys.stream()
+        .collect(Collectors.groupingBy(batches::getDate, TreeMap::new, Collectors.toList()))
+        .values()
+        .iterator();
+  }
+
+  private void expireBatches(List<BatchKey> keys) {
+    Tasks.runConcurrently(keys, keys.size(), key -> sendOperation(key, false));
   }
 
   private BatchKey.Kind selectKind(long offsetNanos) {
@@ -140,11 +164,7 @@ final class SiteWriter {
     if (scenario.automaticExpiry()) {
       return;
     }
-    Iterator<List<BatchKey>> days =
-        keys.stream()
-            .collect(Collectors.groupingBy(batches::getDate, TreeMap::new, Collectors.toList()))
-            .values()
-            .iterator();
+    Iterator<List<BatchKey>> days = groupByDate(keys);
     long spreadNanos = Math.min(EXPIRY_SPREAD_NANOS, scenario.computeOffsetNanos(0.2));
     for (double fraction : Timeline.listExpiries(scenario)) {
       long dueNanos =
@@ -152,8 +172,7 @@ final class SiteWriter {
               + scenario.computeOffsetNanos(fraction)
               + (long) (random.nextDouble() * spreadNanos);
       if (days.hasNext() && Tasks.waitUntil(dueNanos, stop)) {
-        List<BatchKey> day = days.next();
-        Tasks.runConcurrently(day, day.size(), key -> sendOperation(key, false));
+        expireBatches(days.next());
       }
     }
   }

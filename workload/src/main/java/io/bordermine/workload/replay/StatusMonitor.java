@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Follows {@code /v1/status}: the leader, the tiers and the unreachable sites. */
-final class StatusMonitor implements AutoCloseable {
+public final class StatusMonitor implements AutoCloseable {
   private static final long POLL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETURN_POLL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_SETTLE_NANOS = Duration.ofMinutes(10).toNanos();
@@ -22,15 +22,15 @@ final class StatusMonitor implements AutoCloseable {
   private final CountDownLatch stop = new CountDownLatch(1);
   private final AtomicInteger leaderChangeCount = new AtomicInteger();
 
-  StatusMonitor(BordermineClient client) {
+  public StatusMonitor(BordermineClient client) {
     this.client = client;
   }
 
-  static JsonNode fetchStatus(BordermineClient client) {
+  public static JsonNode fetchStatus(BordermineClient client) {
     return client.callCoordinator(ApiRequest.createGet("/v1/status"));
   }
 
-  void startMonitoring() {
+  public void startMonitoring() {
     String firstLeader = fetchStatus(client).path("coordinator").asString();
     Thread.startVirtualThread(() -> {
       String leader = firstLeader;
@@ -46,7 +46,7 @@ final class StatusMonitor implements AutoCloseable {
     });
   }
 
-  int getLeaderChangeCount() {
+  public int getLeaderChangeCount() {
     return leaderChangeCount.get();
   }
 
@@ -54,7 +54,7 @@ final class StatusMonitor implements AutoCloseable {
    * Waits until all tiers have been ready, with the same floors, for {@code seconds}; returns the
    * lowest.
    */
-  JsonNode awaitSettledTier(double seconds) {
+  public JsonNode awaitSettledTier(double seconds) {
     long startNanos = System.nanoTime();
     long changeNanos = startNanos;
     List<JsonNode> floors = List.of();

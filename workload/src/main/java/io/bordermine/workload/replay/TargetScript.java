@@ -90,12 +90,7 @@ final class TargetScript {
 
   private void prepareCluster(StatusMonitor status) {
     if (features.scopes()) {
-      List<Map<String, String>> items =
-          GeneratedBatches.createCategories().entrySet().stream()
-              .map(item -> Map.of("code", item.getKey(), GeneratedBatches.LEVEL, item.getValue()))
-              .toList();
-      client.callCoordinator(
-          new ApiRequest("PUT", "/v1/catalog", RequestBody.ofJson(Map.of("items", items))));
+      GeneratedBatches.uploadCatalog(client);
     }
     phases.beginPhase("first query");
     analysts.lowerThreshold(getStandardSupport());

@@ -10,15 +10,15 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
 /** Blocking tasks on virtual threads. */
-final class Tasks {
+public final class Tasks {
   private Tasks() {}
 
-  static CompletableFuture<Void> startTask(Runnable task) {
+  public static CompletableFuture<Void> startTask(Runnable task) {
     return CompletableFuture.runAsync(task, Thread::startVirtualThread);
   }
 
   /** Waits for a task and rethrows its failure unwrapped, so that it keeps its error code. */
-  static void joinTask(CompletableFuture<?> task) {
+  public static void joinTask(CompletableFuture<?> task) {
     try {
       task.join();
     } catch (CompletionException e) {
@@ -27,7 +27,8 @@ final class Tasks {
   }
 
   /** Returns when {@code action} has run for every element, or has failed for one. */
-  static <T> void runConcurrently(Collection<T> elements, int concurrency, Consumer<T> action) {
+  public static <T> void runConcurrently(
+      Collection<T> elements, int concurrency, Consumer<T> action) {
     elements.stream()
         .gather(
             Gatherers.mapConcurrent(
@@ -42,7 +43,7 @@ final class Tasks {
   /**
    * Waits until {@code deadlineNanos} and returns true, or returns false once {@code stop} opens.
    */
-  static boolean waitUntil(long deadlineNanos, CountDownLatch stop) {
+  public static boolean waitUntil(long deadlineNanos, CountDownLatch stop) {
     try {
       return !stop.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
@@ -51,7 +52,7 @@ final class Tasks {
     }
   }
 
-  static void sleepUntil(long deadlineNanos) {
+  public static void sleepUntil(long deadlineNanos) {
     waitUntil(deadlineNanos, new CountDownLatch(1));
   }
 }

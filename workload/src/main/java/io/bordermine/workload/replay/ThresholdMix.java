@@ -5,9 +5,9 @@ import java.math.MathContext;
 import java.util.random.RandomGenerator;
 
 /** The thresholds that analysts ask for. */
-final class ThresholdMix {
+public final class ThresholdMix {
   static final BigDecimal HIGHEST_SUPPORT = new BigDecimal("0.005");
-  static final BigDecimal STANDARD_SUPPORT = new BigDecimal("0.0005");
+  public static final BigDecimal STANDARD_SUPPORT = new BigDecimal("0.0005");
 
   private static final double STANDARD_SHARE = 0.55;
   private static final double LOWEST_SHARE = 0.05;
@@ -28,7 +28,7 @@ final class ThresholdMix {
     return support.multiply(BigDecimal.valueOf(factor), new MathContext(3));
   }
 
-  static String formatSupport(BigDecimal support) {
+  public static String formatSupport(BigDecimal support) {
     return support.movePointRight(2).stripTrailingZeros().toPlainString() + "%";
   }
 }

@@ -1,0 +1,197 @@
+package io.bordermine.benchmarks.multiplied;
+
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Heartbeat;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uplink of a clone's primary or replica. It answers probes itself, and treats all other tasks
+ * and their replies as opaque. Confined to the real site's event loop.
+ */
+final class CloneCopy implements Uplink.Listener {
+  // As at a real site, these decide the lane of a reply and how long its repeats are ignored.
+  private static final int MIN_BULK_BYTES = 8 << 10;
+  private static final int LARGE_REPLY_BYTES = 64 << 10;
+  private static final long TRANSIT_NANOS_PER_BYTE = 8_000;
+
+  private final Clone clone;
+  private final int copyIndex;
+  private final String node;
+  private final NodeRuntime runtime;
+  private final Uplink.Parents parents;
+  private final Map<Long, Attempt> attempts = new HashMap<>();
+  private @Nullable Uplink uplink;
+  private Uplink.@Nullable Link leaderLink;
+
+  CloneCopy(Clone clone, int copyIndex, String node, NodeRuntime runtime, Uplink.Parents parents) {
+    this.clone = clone;
+    this.copyIndex = copyIndex;
+    this.node = node;
+    this.runtime = runtime;
+    this.parents = parents;
+  }
+
+  void setConnected(boolean connected) {
+    if (connected && uplink == null) {
+      uplink = new Uplink(runtime, parents, this);
+      uplink.start();
+    } else if (!connected && uplink != null) {
+      uplink.close();
+      uplink = null;
+      attempts.values().forEach(Attempt::cancel);
+      attempts.clear();
+    }
+  }
+
+  void announceCommit() {
+    if (uplink != null) {
+      uplink.sendHeartbeat();
+    }
+  }
+
+  void sendToLeader(UpstreamMessage message) {
+    if (leaderLink != null) {
+      leaderLink.send(message);
+    }
+  }
+
+  @Override
+  public Heartbeat createHeartbeat() {
+    CopyStatus real = clone.realSite.findStatus(copyIndex);
+    if (real == null) {
+      return Heartbeat.getDefaultInstance();
+    }
+    CopyStatus.Builder status = real.toBuilder().setSite(clone.name).setNode(node);
+    if (real.hasCommitted()) {
+      status.setCommitted(clone.getHead()).setLoggedSequence(clone.getHead().getSequence());
+    }
+    return Heartbeat.newBuilder().addCopies(status).build();
+  }
+
+  @Override
+  public void onMessage(Uplink.Link link, DownstreamMessage message) {
+    leaderLink = link;
+    if (message.hasRequest()) {
+      handleRequest(link, message.getRequest());
+    } else if (message.hasCancelledRequestId()) {
+      Attempt attempt = attempts.remove(message.getCancelledRequestId());
+      if (attempt != null) {
+        attempt.cancel();
+      }
+    } else if (clone.isOriginal()
+        && (copyIndex == RealSite.PRIMARY_INDEX || !message.hasActivePlans())) {
+      // Without the active plans, the real replica spends nothing on standby counts.
+      clone.realSite.sendMessage(copyIndex, message);
+    }
+  }
+
+  private void handleRequest(Uplink.Link link, Request request) {
+    CopyStatus real = clone.realSite.findStatus(copyIndex);
+    if (real == null || !real.hasCommitted()) {
+      link.sendUnavailable(request.getId(), clone.name, "the real site does not serve");
+    } else if (request.hasProbe()) {
+      SiteRange.Builder range =
+          request.getRanges(0).toBuilder().setEpoch(real.getEpoch()).clearTo();
+      if (clone.getHead().getSequence() > range.getFrom().getSequence()) {
+        range.setTo(clone.getHead());
+      }
+      link.send(
+          UpstreamMessage.newBuilder()
+              .setReply(
+                  Reply.newBuilder().setRequestId(request.getId()).addRanges(range.clearFrom()))
+              .build());
+    } else {
+      Attempt running = attempts.get(request.getId());
+      if (running != null && running.link.equals(link)) {
+        running.repeat(request);
+        return;
+      }
+      Attempt attempt = new Attempt(link, request);
+      attempts.put(request.getId(), attempt);
+      attempt.start();
+    }
+  }
+
+  /** A request from its arrival until its reply is presumed to have reached the coordinator. */
+  private final class Attempt implements ReplyCache.Waiter {
+    private final Uplink.Link link;
+    private Request request;
+    private ReplyCache.@Nullable Computation computation;
+
+    Attempt(Uplink.Link link, Request request) {
+      this.link = link;
+      this.request = request;
+    }
+
+    void start() {
+      computation = clone.realSite.replies.addWaiter(request, this);
+    }
+
+    void repeat(Request repeated) {
+      request = repeated;
+      if (computation != null) {
+        computation.raisePriority(repeated);
+      }
+    }
+
+    void cancel() {
+      if (computation != null) {
+        computation.removeWaiter(this);
+      }
+    }
+
+    @Override
+    public String getSite() {
+      return clone.name;
+    }
+
+    @Override
+    public void sendOutcome(UpstreamMessage outcome) {
+      if (!equals(attempts.get(request.getId()))) {
+        return;
+      }
+      UpstreamMessage.Builder message = outcome.toBuilder();
+      if (outcome.hasReply()) {
+        message
+            .getReplyBuilder()
+            .setRequestId(request.getId())
+            .getRangesBuilder(0)
+            .setSite(clone.name)
+            .setNode(node);
+      } else {
+        message.getRefusalBuilder().setRequestId(request.getId()).setSite(clone.name);
+      }
+      int byteCount = outcome.getSerializedSize();
+      if (byteCount >= MIN_BULK_BYTES || request.getBackground()) {
+        link.sendBulk(message.build(), selectPriority(byteCount));
+      } else {
+        link.send(message.build());
+      }
+      if (byteCount < LARGE_REPLY_BYTES) {
+        attempts.remove(request.getId());
+      } else {
+        runtime
+            .loop()
+            .schedule(
+                Duration.ofSeconds(1).plusNanos(byteCount * TRANSIT_NANOS_PER_BYTE),
+                () -> attempts.remove(request.getId(), this));
+      }
+    }
+
+    /** Orders replies by class, and within it shorter ones first. */
+    private int selectPriority(int byteCount) {
+      int classPriority = request.getBackground() ? 6 : request.getCold() ? 4 : 0;
+      return classPriority + (byteCount < LARGE_REPLY_BYTES * 4 ? 0 : 1);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.bordermine.benchmarks.multiplied;
+
+import io.bordermine.client.ClientSettings;
+import io.bordermine.client.ClusterFile;
+import io.bordermine.client.ClusterFile.ProcessEntry;
+import io.bordermine.core.BordermineException;
+import io.bordermine.workload.replay.ClusterCounters;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** The CPU time, disk space and counters of each coordinator, from its metrics. */
+final class CoordinatorUsage implements AutoCloseable {
+  private static final Pattern FREE_BYTES = Pattern.compile("(?m)^disk_free_bytes\\S* (\\S+)$");
+  private static final List<String> LEADER_COUNTERS =
+      List.of(
+          "site_refreshes",
+          "repeated_requests",
+          "expansion_steps",
+          "polled_itemsets",
+          "tier_constructions",
+          "tier_evictions");
+
+  private final Map<ProcessEntry, ClusterCounters> counters = new LinkedHashMap<>();
+  private final Map<ProcessEntry, Double> freeBytes = new LinkedHashMap<>();
+  private long startNanos = System.nanoTime();
+
+  CoordinatorUsage(ClusterFile cluster, ClientSettings settings) {
+    cluster.processes().stream()
+        .filter(process -> process.role().equals("coordinator"))
+        .forEach(process -> counters.put(process, new ClusterCounters(List.of(process), settings)));
+  }
+
+  /** Describes the time since the previous call. */
+  String drainSummary(String leader) {
+    double elapsedNanos = System.nanoTime() - startNanos;
+    startNanos = System.nanoTime();
+    StringBuilder text = new StringBuilder();
+    counters.forEach((process, scraper) -> {
+      Map<String, Long> totals = scraper.scrapeIncrease().totals();
+      text.append(
+          "  %s: %.1f cores; disk %+.2f GB"
+              .formatted(
+                  process.id(),
+                  totals.getOrDefault("cpu_time_ns/coordinator", 0L) / elapsedNanos,
+                  measureDiskGrowth(process, scraper) / 1e9));
+      if (process.id().equals(leader)) {
+        text.append(
+            "; LEADER; replies %.2f GB"
+                .formatted(totals.getOrDefault("reply_received_bytes", 0L) / 1e9));
+        LEADER_COUNTERS.forEach(
+            name -> text.append("; " + name + " " + totals.getOrDefault(name, 0L)));
+        text.append(
+            "; analysts use %.1f cores"
+                .formatted(totals.getOrDefault("cpu_time_ns/driver", 0L) / elapsedNanos));
+      }
+      text.append('\n');
+    });
+    return text.toString();
+  }
+
+  /** Returns the bytes by which the free space of the file system has shrunk, or NaN. */
+  private double measureDiskGrowth(ProcessEntry process, ClusterCounters scraper) {
+    try {
+      double current =
+          FREE_BYTES
+              .matcher(scraper.fetchMetrics(process))
+              .results()
+              .mapToDouble(match -> Double.parseDouble(match.group(1)))
+              .findFirst()
+              .orElse(Double.NaN);
+      double growth = freeBytes.getOrDefault(process, current) - current;
+      freeBytes.put(process, current);
+      return growth;
+    } catch (BordermineException e) {
+      return Double.NaN;
+    }
+  }
+
+  @Override
+  public void close() {
+    counters.values().forEach(ClusterCounters::close);
+  }
+}

@@ -1,0 +1,92 @@
+package io.bordermine.benchmarks.multiplied;
+
+import io.bordermine.core.Validation;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The load of one phase.
+ *
+ * @param commitRate commits a second of 600 sites; more sites commit at the same rate each
+ */
+record Phase(String name, double seconds, double commitRate, int analystCount, Set<Trait> traits) {
+  enum Trait {
+    /** The day's mix, with deep and scoped queries, watches and count requests. */
+    DAY_MIX,
+    /** 1% of the sites are disconnected. */
+    OUTAGE,
+    /** All sites expire their oldest day from the fifth to the tenth second. */
+    EXPIRY,
+    /** The batches have the new items of a launch. */
+    LAUNCH,
+    /** The leader is paused from the fifth second on. */
+    FROZEN_LEADER
+  }
+
+  private static final Set<Trait> DAY = EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE);
+  private static final Set<Trait> LAUNCH = EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.LAUNCH);
+
+  private static final List<Phase> PRESETS =
+      List.of(
+          new Phase("undisturbed", 60, 24, 40, Set.of()),
+          new Phase("400-analysts", 30, 35, 400, Set.of()),
+          new Phase("expiry", 35, 0, 40, Set.of(Trait.EXPIRY)),
+          new Phase("deep-scoped", 60, 30, 40, Set.of(Trait.DAY_MIX)),
+          new Phase("sites-off", 60, 30, 40, DAY),
+          new Phase("150-commits", 60, 150, 40, DAY),
+          new Phase("600-commits", 60, 600, 40, DAY),
+          new Phase("launch", 90, 150, 40, LAUNCH),
+          new Phase("launch-slow", 60, 20, 40, LAUNCH),
+          new Phase(
+              "frozen-leader",
+              60,
+              0,
+              40,
+              EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.FROZEN_LEADER)));
+
+  /** Parses {@code PRESET[:MODIFIER]...}, such as {@code launch:seconds=30:-outage}. */
+  static Phase parseText(String text) {
+    String[] parts = text.split(":", -1);
+    Phase preset =
+        PRESETS.stream()
+            .filter(phase -> phase.name.equals(parts[0]))
+            .findFirst()
+            .orElseThrow(() ->
+                Validation.createError(
+                    "the phase is %s, expected one of %s"
+                        .formatted(parts[0], PRESETS.stream().map(Phase::name).toList())));
+    double seconds = preset.seconds;
+    double commitRate = preset.commitRate;
+    int analystCount = preset.analystCount;
+    Set<Trait> traits = EnumSet.noneOf(Trait.class);
+    traits.addAll(preset.traits);
+    for (String modifier : Arrays.asList(parts).subList(1, parts.length)) {
+      String value = modifier.substring(modifier.indexOf('=') + 1);
+      switch (modifier.replaceFirst("=.*", "=")) {
+        case "seconds=" -> seconds = Double.parseDouble(value);
+        case "commits=" -> commitRate = Double.parseDouble(value);
+        case "analysts=" -> analystCount = Integer.parseInt(value);
+        case "+outage" -> traits.add(Trait.OUTAGE);
+        case "-outage" -> traits.remove(Trait.OUTAGE);
+        case "+day" -> traits.add(Trait.DAY_MIX);
+        case "-day" -> traits.remove(Trait.DAY_MIX);
+        default ->
+            throw Validation.createError(
+                "the modifier is %s, expected seconds=N, commits=N, analysts=N, +outage, -outage, +day or -day"
+                    .formatted(modifier));
+      }
+    }
+    return new Phase(text, seconds, commitRate, analystCount, traits);
+  }
+
+  boolean hasTrait(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  /** Returns the time between two commits of a site, or 0 if there are none. */
+  long getCommitPeriodMillis() {
+    return commitRate == 0 ? 0 : Math.round(600_000 / commitRate);
+  }
+}

@@ -1,0 +1,88 @@
+package io.bordermine.benchmarks.multiplied;
+
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
+import io.bordermine.client.ClusterFile;
+import io.bordermine.core.Threshold;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.workload.replay.GeneratedBatches;
+import io.bordermine.workload.replay.QuerySample;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command line of a run. The exit status is 1 after a wrong count. */
+@Command(name = "drive", description = "Loads what the real sites lack, and runs phases in order.")
+final class PhaseDriver implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "DEPLOYMENT")
+  private Path directory = Path.of("");
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "PHASE",
+      description = "See docs/multiplied-sites.md. Without one, only load the sites.")
+  private List<String> phaseTexts = new ArrayList<>();
+
+  @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
+  private long seed = 1;
+
+  @Option(names = "--baskets", description = "Of all presented sites. Default: ${DEFAULT-VALUE}.")
+  private long basketCount = 4_500_000_000L;
+
+  @Option(names = "--lowest-support", description = "Default: 0.005%%.")
+  private String lowestSupport = "0.005%";
+
+  @Option(names = "--query-timeout", description = "In seconds. Default: ${DEFAULT-VALUE}.")
+  private int queryTimeoutSeconds = 30;
+
+  @Option(
+      names = "--settle",
+      description = "First wait until the tiers are unchanged for this many seconds. Default: 0.")
+  private double settleSeconds;
+
+  @Option(names = "--check", description = "Afterwards recount a sample of each phase's results.")
+  private boolean check;
+
+  @Override
+  public Integer call() throws IOException {
+    List<Phase> phases = phaseTexts.stream().map(Phase::parseText).toList();
+    Path file = ClusterConfiguration.resolveFile(directory);
+    Topology topology = Topology.fromCluster(ClusterConfiguration.readFile(file));
+    ClusterFile cluster = ClusterFile.read(file);
+    ClientSettings anonymous = ClientSettings.fromClusterFile(cluster);
+    var settings =
+        new ClientSettings(
+            anonymous.queryUrls(),
+            anonymous.siteUrls(),
+            Files.readString(directory.resolve("tokens", "administrator.token")).strip(),
+            anonymous.caFile(),
+            anonymous.retryTimeout());
+    var scenarios =
+        new Scenarios(
+            topology,
+            seed,
+            basketCount,
+            Threshold.parseSupport(lowestSupport).fraction(),
+            queryTimeoutSeconds);
+    try (var client = new BordermineClient(settings)) {
+      var batches = new GeneratedBatches(scenarios.createForRealSites());
+      var writers = new RealSiteWriters(scenarios.createForRealSites(), batches, client);
+      writers.loadHistory();
+      if (phases.isEmpty()) {
+        return 0;
+      }
+      List<QuerySample> samples = new ArrayList<>();
+      try (var runner = new PhaseRunner(scenarios, cluster, settings, writers)) {
+        runner.prepareCluster(settleSeconds);
+        phases.forEach(phase -> samples.addAll(runner.runPhase(phase)));
+      }
+      return !check || new WeightedRecount(topology, batches, client).checkSamples(samples) ? 0 : 1;
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.bordermine.benchmarks.multiplied;
+
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Position;
+import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The multiplier's side of one real site. Only its primary gets requests. Confined to {@code loop},
+ * like its clones.
+ */
+final class RealSite {
+  static final int PRIMARY_INDEX = 0;
+
+  /** Commits within this delay, such as the expiries of one day, reach the clones as one. */
+  private static final Duration COMMIT_DELAY = Duration.ofMillis(200);
+
+  final EventLoop loop;
+  final ReplyCache replies;
+
+  /** The first one has the name of the real site, and relays what is not about a request. */
+  final List<Clone> clones = new ArrayList<>();
+
+  private final Supplier<Conditions> conditions;
+  private final Map<Integer, Connection> connections = new HashMap<>();
+  private final Map<Integer, CopyStatus> statuses = new HashMap<>();
+  private Position head = Position.getDefaultInstance();
+  private boolean commitScheduled;
+
+  RealSite(String name, EventLoop loop, Supplier<Conditions> conditions, Usage usage) {
+    this.loop = loop;
+    this.conditions = conditions;
+    replies = new ReplyCache(loop, name, message -> sendMessage(PRIMARY_INDEX, message), usage);
+  }
+
+  @Nullable CopyStatus findStatus(int copyIndex) {
+    return statuses.get(copyIndex);
+  }
+
+  void sendMessage(int copyIndex, DownstreamMessage message) {
+    Connection connection = connections.get(copyIndex);
+    if (connection != null) {
+      connection.send(message.toByteArray());
+    }
+  }
+
+  void handleMessage(int copyIndex, Connection connection, UpstreamMessage message) {
+    if (!connection.equals(connections.put(copyIndex, connection)) && copyIndex == PRIMARY_INDEX) {
+      replies.repeatRequests();
+    }
+    if (message.hasHeartbeat()) {
+      handleStatus(copyIndex, message.getHeartbeat().getCopies(0));
+    } else if (message.hasReply() || message.hasRefusal()) {
+      replies.acceptOutcome(message);
+    } else {
+      clones.getFirst().copies.get(copyIndex).sendToLeader(message);
+    }
+  }
+
+  private void handleStatus(int copyIndex, CopyStatus status) {
+    statuses.put(copyIndex, status);
+    if (copyIndex != PRIMARY_INDEX || status.getCommitted().getSequence() <= head.getSequence()) {
+      return;
+    }
+    boolean first = head.getSequence() == 0;
+    head = status.getCommitted();
+    if (first) {
+      clones.forEach(clone -> clone.commitPosition(head));
+    } else if (!commitScheduled) {
+      commitScheduled = true;
+      loop.schedule(COMMIT_DELAY, this::spreadCommit);
+    }
+  }
+
+  private void spreadCommit() {
+    commitScheduled = false;
+    Position position = head;
+    long spreadMillis = conditions.get().spreadMillis();
+    for (Clone clone : clones) {
+      loop.schedule(
+          Duration.ofMillis((long) (clone.commitOffset * spreadMillis)),
+          () -> clone.commitPosition(position));
+    }
+  }
+}
