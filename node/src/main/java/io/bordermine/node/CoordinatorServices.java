@@ -1,5 +1,8 @@
 package io.bordermine.node;
 
+import io.bordermine.coordinator.engine.storage.LogReplicator;
+import io.bordermine.coordinator.engine.storage.ReplyLog;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.MiningEngine;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
@@ -18,7 +21,10 @@ public record CoordinatorServices(
   public static CoordinatorServices start(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
     NodeRuntime runtime = context.platform().createRuntime("engine");
-    var engine = new MiningEngine(runtime, context.tuning().engine(), store, context.metrics());
+    EngineSettings settings = context.tuning().engine();
+    var log = new ReplyLog(runtime, settings.tuning().logSegmentBytes(), context.metrics());
+    var replicator = new LogReplicator(runtime, log, context.processId(), listPeers(context), store::getLeaderId);
+    var engine = new MiningEngine(runtime, settings, store, replicator, context.metrics());
     engine.start();
     new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();
     var membership = new MembershipService(store, engine);
@@ -31,17 +37,20 @@ public record CoordinatorServices(
     return store.findProblem().or(engine::findProblem).orElse("");
   }
 
+  private static List<NodeEndpoint> listPeers(NodeContext context) {
+    return context.cluster().listProcesses(Role.COORDINATOR).stream()
+        .map(ProcessConfiguration::id)
+        .filter(peerId -> !peerId.equals(context.processId()))
+        .map(context.cluster()::createEndpoint)
+        .toList();
+  }
+
   private static CoordinatorStore openStore(NodeContext context) throws IOException {
     ClusterConfiguration cluster = context.cluster();
     List<SiteNodes> initialSites = cluster.sites().stream().map(cluster::createSiteNodes).toList();
     NodeRuntime runtime = context.platform().createRuntime("state");
     String id = context.processId();
-    List<NodeEndpoint> peers =
-        cluster.listProcesses(Role.COORDINATOR).stream()
-            .map(ProcessConfiguration::id)
-            .filter(peerId -> !peerId.equals(id))
-            .map(cluster::createEndpoint)
-            .toList();
+    List<NodeEndpoint> peers = listPeers(context);
     return peers.isEmpty()
         ? CoordinatorStore.openSingle(
             runtime, id, initialSites, context.platform().openSharedMemory(id).orElse(null))

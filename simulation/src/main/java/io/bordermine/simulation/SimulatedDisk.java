@@ -22,6 +22,7 @@ public final class SimulatedDisk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
   private boolean full;
+  private boolean almostFull;
   private long syncCount;
   private long writtenBytes;
   private @Nullable Runnable fault;
@@ -64,6 +65,11 @@ public final class SimulatedDisk {
   /** While the disk is full, a write that extends a file stores a random prefix and fails. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Sets what {@link Disk#isAlmostFull} reports. Writes still succeed. */
+  public void setAlmostFull(boolean almostFull) {
+    this.almostFull = almostFull;
   }
 
   /** Flips one bit of the byte at {@code offset}. */
@@ -167,6 +173,11 @@ public final class SimulatedDisk {
       unsyncedChanges.forEach(change -> change.accept(durableFiles));
       unsyncedChanges.clear();
       syncCount++;
+    }
+
+    @Override
+    public boolean isAlmostFull() {
+      return almostFull;
     }
 
     private void changeDirectory(Consumer<Map<String, SimulatedFile>> change) throws IOException {

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.storage.LogReplicator;
+import io.bordermine.coordinator.engine.tiers.StandbyTiers;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -76,7 +78,8 @@ final class LeaderSession implements ChildRegistry.Listener {
       EngineMetrics metrics,
       ChildRegistry children,
       EpochVerifier epochs,
-      ClusterStateStore store) {
+      ClusterStateStore store,
+      LogReplicator replicator) {
     this.children = children;
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
     directory = new SiteDirectory(runtime.loop(), children, epochs, store);
@@ -89,7 +92,7 @@ final class LeaderSession implements ChildRegistry.Listener {
             directory,
             dispatcher,
             publisher,
-            new VectorStore(context, store),
+            new VectorStore(context, replicator),
             this::refuseDemand);
     monitor = new FrequentSetMonitor(context, directory, dispatcher, tiers);
     sources = new QuerySources(context, directory, dispatcher, prober, publisher, tiers, monitor);
@@ -98,9 +101,9 @@ final class LeaderSession implements ChildRegistry.Listener {
     nextPassNanos = context.nanoTime();
   }
 
-  void start(ClusterStateStore store, ClusterStateStore.LeaderState state) {
+  void start(StandbyTiers standby, ClusterStateStore.LeaderState state) {
     updateMembership(state);
-    tiers.restoreTiers(store);
+    tiers.restoreTiers(standby, state.term());
     runMaintenance();
   }
 

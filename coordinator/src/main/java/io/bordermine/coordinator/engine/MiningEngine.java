@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.storage.LogReplicator;
+import io.bordermine.coordinator.engine.tiers.StandbyTiers;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
@@ -29,11 +31,13 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers queries while this coordinator leads. A follower only keeps its children connected. */
+/** Answers queries while this coordinator leads. A follower keeps its children connected and its tiers current. */
 public final class MiningEngine implements QueryEngine {
   private final NodeRuntime runtime;
   private final EngineSettings settings;
   private final ClusterStateStore store;
+  private final LogReplicator replicator;
+  private final StandbyTiers standby;
   private final EngineMetrics metrics;
   private final ChildRegistry children;
   private final EpochVerifier epochs;
@@ -44,10 +48,13 @@ public final class MiningEngine implements QueryEngine {
       NodeRuntime runtime,
       EngineSettings settings,
       ClusterStateStore store,
+      LogReplicator replicator,
       MeterRegistry registry) {
     this.runtime = runtime;
     this.settings = settings;
     this.store = store;
+    this.replicator = replicator;
+    this.standby = new StandbyTiers(runtime, replicator);
     this.metrics = EngineMetrics.register(registry);
     this.children = new ChildRegistry(runtime, this::findAnnouncement);
     this.epochs = new EpochVerifier(runtime.random(), children::getCopies);
@@ -62,6 +69,7 @@ public final class MiningEngine implements QueryEngine {
   /** Starts accepting children and following the leadership. Any thread may call it. */
   public void start() {
     runtime.loop().execute(children::start);
+    runtime.loop().execute(() -> replicator.start(standby));
     runtime.loop().execute(this::reportCopies);
     store.subscribe(
         runtime.loop(),
@@ -74,8 +82,8 @@ public final class MiningEngine implements QueryEngine {
             epochs.updateMembership(state);
             if (session == null) {
               term = state.term();
-              session = new LeaderSession(runtime, settings, metrics, children, epochs, store);
-              session.start(store, state);
+              session = new LeaderSession(runtime, settings, metrics, children, epochs, store, replicator);
+              session.start(standby, state);
             } else {
               session.updateMembership(state);
             }
@@ -99,14 +107,14 @@ public final class MiningEngine implements QueryEngine {
     runtime.loop().schedule(Duration.ofSeconds(1), this::reportCopies);
   }
 
-  /** Returns why this coordinator leads but cannot answer yet. Any thread may call it. */
+  /** Returns why this coordinator cannot answer or take over yet. Any thread may call it. */
   public Optional<String> findProblem() {
     return Optional.ofNullable(session)
         .map(LeaderSession::getUncertainSites)
         .filter(sites -> !sites.isEmpty())
         .map(sites ->
             "waiting for every site to confirm the published cut, such as %s. %s"
-                .formatted(sites.getFirst(), ClusterStateStore.UNCERTAIN_SITE_REMEDY));
+                .formatted(sites.getFirst(), ClusterStateStore.UNCERTAIN_SITE_REMEDY)).or(replicator::findProblem);
   }
 
   private static BordermineException createNotLeadingError() {
@@ -120,6 +128,7 @@ public final class MiningEngine implements QueryEngine {
     session = null;
     if (closing != null) {
       closing.close(createNotLeadingError());
+      standby.stopLeading();
     }
   }
 

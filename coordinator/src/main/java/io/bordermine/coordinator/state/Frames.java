@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state;
 
+import java.util.Arrays;
 import io.bordermine.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,14 +8,14 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * The framing of every file in this package: a CRC-32C of all that follows, the format version and
+ * The framing of every file of a coordinator: a CRC-32C of all that follows, the format version and
  * the payload length, each as 4 big-endian bytes, and then the payload.
  */
-final class Frames {
-  static final int HEADER_BYTES = 12;
+public final class Frames {
+  public static final int HEADER_BYTES = 12;
 
   /** The most that is written between two syncs, so that the state log's own syncs stay short. */
-  static final int CHUNK_BYTES = 4 << 20;
+  public static final int CHUNK_BYTES = 4 << 20;
 
   private static final int FORMAT_VERSION = 2;
   private static final int VERSION_OFFSET = 4;
@@ -33,13 +34,23 @@ final class Frames {
 
   /** Writes a frame in one operation, and returns the offset of its end. */
   static long writeFrame(Disk.File file, long offset, byte[] payload) throws IOException {
-    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-    file.write(offset, frame.put(createHeader(FORMAT_VERSION, payload)).put(payload).flip());
-    return offset + frame.limit();
+    file.write(offset, encodeFrames(payload));
+    return offset + HEADER_BYTES + payload.length;
+  }
+
+  /** Returns one frame for each of {@code payloads}. */
+  public static ByteBuffer encodeFrames(byte[]... payloads) {
+    ByteBuffer frames =
+        ByteBuffer.allocate(
+            Arrays.stream(payloads).mapToInt(payload -> HEADER_BYTES + payload.length).sum());
+    for (byte[] payload : payloads) {
+      frames.put(createHeader(FORMAT_VERSION, payload)).put(payload);
+    }
+    return frames.flip();
   }
 
   /** Returns the payload of the frame at {@code offset}; empty if it is incomplete or corrupt. */
-  static Optional<byte[]> readFrame(Disk.File file, long offset) throws IOException {
+  public static Optional<byte[]> readFrame(Disk.File file, long offset) throws IOException {
     long available = file.size() - offset - HEADER_BYTES;
     if (available < 0) {
       return Optional.empty();

@@ -15,20 +15,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs blocking operations that throw checked exceptions. */
-final class Tasks {
+public final class Tasks {
   private static final Logger LOGGER = LoggerFactory.getLogger(Tasks.class);
 
   private Tasks() {}
 
-  interface IoTask<T> {
+  public interface IoTask<T> {
     T run() throws IOException;
   }
 
-  interface IoAction {
+  public interface IoAction {
     void run() throws IOException;
   }
 
-  static <T> CompletableFuture<T> supplyAsync(Executor executor, IoTask<T> task) {
+  public static <T> CompletableFuture<T> supplyAsync(Executor executor, IoTask<T> task) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -40,7 +40,7 @@ final class Tasks {
         executor);
   }
 
-  static CompletableFuture<Void> runAsync(Executor executor, IoAction action) {
+  public static CompletableFuture<Void> runAsync(Executor executor, IoAction action) {
     return supplyAsync(
             executor,
             () -> {
@@ -100,7 +100,7 @@ final class Tasks {
   /**
    * Checks {@code condition} every 10 ms. Returns false if it still fails after {@code timeout}.
    */
-  static CompletableFuture<Boolean> waitUntil(
+  public static CompletableFuture<Boolean> waitUntil(
       EventLoop loop, BooleanSupplier condition, Duration timeout) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     long deadlineNanos = loop.nanoTime() + timeout.toNanos();

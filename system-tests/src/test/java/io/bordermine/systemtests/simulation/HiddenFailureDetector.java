@@ -55,8 +55,7 @@ final class HiddenFailureDetector extends TurboFilter {
     }
     if (level.isGreaterOrEqual(Level.INFO)) {
       String message = format + " " + Arrays.toString(arguments) + " " + cause;
-      // A follower may have copied only part of a checkpoint.
-      if (PROGRAMMING_ERROR.matcher(message).find() && !message.contains("older than its sums")) {
+      if (PROGRAMMING_ERROR.matcher(message).find()) {
         failures.add(new AssertionError(logger.getName() + " logged " + message, cause));
       }
     }

@@ -29,20 +29,7 @@ class IncrementalWorkTest extends SimulatedClusterTest {
   private static final String REFRESHES = "bordermine.site.refreshes";
 
   private void startWithLargePlanSize(int size) {
-    EngineTuning tuning =
-        new EngineTuning(
-            1L << 30,
-            size,
-            5,
-            1000,
-            1024,
-            32,
-            20_000,
-            12,
-            Duration.ofMinutes(2),
-            Duration.ofHours(2),
-            Duration.ofSeconds(3),
-            Duration.ofSeconds(10));
+    EngineTuning tuning = SimulatedTuning.createEngineTuning(size, 64 << 20);
     startCluster(
         SimulatedCluster.Shape.createFlat(2)
             .withEngine(EngineSettings.create(false, 100_000, 0.75).withTuning(tuning)));

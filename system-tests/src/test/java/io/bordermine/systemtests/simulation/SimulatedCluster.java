@@ -373,6 +373,10 @@ final class SimulatedCluster {
       return machine.isRunning() && getStore().findProblem().isEmpty();
     }
 
+    boolean isReady() {
+      return machine.isRunning() && requireNonNull(services).getNotReadyReason().isEmpty();
+    }
+
     @Override
     public String toString() {
       return machine.getHost()

@@ -20,6 +20,10 @@ final class SimulatedTuning {
     return new NodeTuning(engine, LOG, BorderTuning.DEFAULT, borderBytes);
   }
 
+  static EngineTuning createEngineTuning(int largePlanSize, int logSegmentBytes) {
+    return new EngineTuning(1L << 30, largePlanSize, 5, 1000, 1024, 32, 20_000, 12, Duration.ofMinutes(2), Duration.ofHours(2), Duration.ofSeconds(3), Duration.ofSeconds(10), logSegmentBytes);
+  }
+
   /** Draws thresholds that a few hundred baskets and a few minutes reach. */
   static NodeTuning drawRandom(RandomGenerator random, int maxResultItemsets) {
     return new NodeTuning(
@@ -56,6 +60,7 @@ final class SimulatedTuning {
                 /* activePeriod= */ Duration.ofSeconds(1L << random.nextInt(8)),
                 /* unusedTierLifetime= */ Duration.ofSeconds(4L << random.nextInt(8)),
                 /* minStepTimeout= */ Duration.ofMillis(1L << random.nextInt(13)),
-                /* checkpointInterval= */ Duration.ofMillis(250L << random.nextInt(7))));
+                /* checkpointInterval= */ Duration.ofMillis(250L << random.nextInt(7)),
+ /* logSegmentBytes= */ 1 << random.nextInt(9, 17)));
   }
 }

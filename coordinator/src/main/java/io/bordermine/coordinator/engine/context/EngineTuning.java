@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param maxTierCount the most tiers of the default scope; scoped tiers may be twice as many
  * @param minObsoleteItemsets a tier with fewer obsolete itemsets is not rebuilt
  * @param maxDeltaCount a tier that has grown in more steps is rebuilt
- * @param maxChunkCount a site's vector with more stored replies is compacted
+ * @param maxChunkCount a site's vector with more stored replies is merged
  * @param bulkChangeCount a refresh over more baskets is a bulk load, which can take seconds
  * @param minSiteCount count-ahead stops where the threshold is this many baskets a site, because
  *     lower quotas prune little
@@ -20,6 +20,7 @@ import java.time.Duration;
  *     one
  * @param minStepTimeout the least time that a step waits for a reachable site
  * @param checkpointInterval the least time between two checkpoints of a tier's sums
+ * @param logSegmentBytes the size at which the reply log starts a new file
  */
 public record EngineTuning(
     long memoryBytes,
@@ -33,7 +34,8 @@ public record EngineTuning(
     Duration activePeriod,
     Duration unusedTierLifetime,
     Duration minStepTimeout,
-    Duration checkpointInterval) {
+    Duration checkpointInterval,
+    int logSegmentBytes) {
   public static final EngineTuning DEFAULT = createForHeap(4L << 30);
 
   /** Leaves the other half of the heap to replies, snapshots and downloads in progress. */
@@ -44,12 +46,13 @@ public record EngineTuning(
         5,
         1000,
         1024,
-        32,
+        256,
         20_000,
         12,
         Duration.ofMinutes(2),
         Duration.ofHours(2),
         Duration.ofSeconds(3),
-        Duration.ofSeconds(10));
+        Duration.ofSeconds(10),
+        64 << 20);
   }
 }

@@ -28,23 +28,27 @@ public final class SharedPlan {
     this.chain = chain;
   }
 
-  /** Decodes a stored chain, and passes each of its versions to {@code onVersion}. */
-  public static SharedPlan decode(PlanChain chain, Consumer<PlanVersion> onVersion) {
-    Plan plan = Plan.EMPTY;
-    PlanVersion version = PlanVersion.EMPTY;
-    onVersion.accept(version);
-    for (ByteString bytes : chain.getDeltasList()) {
-      PlanDelta delta = PlanCodec.decode(plan, bytes);
-      plan = plan.extend(delta);
-      version = version.extend(plan.getVersion(), delta);
-      onVersion.accept(version);
+  /**
+   * Applies the deltas of {@code suffix} from this version on, and passes each new version to {@code
+   * onVersion}.
+   */
+  public SharedPlan extend(PlanChain suffix, Consumer<PlanVersion> onVersion) {
+    Plan extended = plan;
+    PlanVersion last = version;
+    PlanChain.Builder joined = chain.toBuilder().setVersion(suffix.getVersion());
+    int first = suffix.getBaseVersionsList().indexOf(version.id());
+    for (int index = first; first >= 0 && index < suffix.getDeltasCount(); index++) {
+      joined.addBaseVersions(last.id()).addDeltas(suffix.getDeltas(index));
+      PlanDelta delta = PlanCodec.decode(extended, suffix.getDeltas(index));
+      extended = extended.extend(delta);
+      last = last.extend(extended.getVersion(), delta);
+      onVersion.accept(last);
     }
-    if (plan.getVersion() != chain.getVersion()
-        || chain.getBaseVersionsCount() != chain.getDeltasCount()) {
+    if (last.id() != suffix.getVersion()) {
       throw new IllegalArgumentException(
-          "the deltas do not lead to plan version %x".formatted(chain.getVersion()));
+          "the deltas do not lead to plan version %x".formatted(suffix.getVersion()));
     }
-    return new SharedPlan(plan, version, chain);
+    return new SharedPlan(extended, last, joined.build());
   }
 
   public SharedPlan extend(PlanDelta delta) {
@@ -69,6 +73,14 @@ public final class SharedPlan {
 
   public PlanChain getChain() {
     return chain;
+  }
+
+  public PlanChain getChainAfter(PlanVersion base) {
+    return PlanChain.newBuilder()
+        .setVersion(version.id())
+        .addAllDeltas(getDeltasAfter(base))
+        .addAllBaseVersions(chain.getBaseVersionsList().subList(base.ordinal(), version.ordinal()))
+        .build();
   }
 
   public List<ByteString> getDeltasAfter(PlanVersion base) {

@@ -1,26 +1,75 @@
 package io.bordermine.coordinator.engine.storage;
 
+import io.bordermine.protocol.wire.StoredChunks;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * What one site has contributed to a tier: the keys of stored replies that add up to its report.
+ * Records whose payloads add up to one value, such as a site's report in a tier.
+ *
+ * @param oldestOffset the least offset of {@code chunks}
+ * @param maxChunkBytes the greatest length of {@code chunks}, which estimates that of their sum
  */
-public record SiteVector(List<String> keys) {
-  public static final SiteVector EMPTY = new SiteVector(List.of());
+public record SiteVector(List<Chunk> chunks, long oldestOffset, int maxChunkBytes) {
+  public static final SiteVector EMPTY = new SiteVector(List.of(), Long.MAX_VALUE, 0);
 
-  /** The vector of a site whose replies are in a tier's sums, but were never stored. */
-  public static final SiteVector UNKNOWN = new SiteVector(List.of("unknown"));
+  /** The vector of a site whose replies are in a tier's sums, but are not stored. */
+  public static final SiteVector UNKNOWN = of(List.of(Chunk.UNKNOWN));
+
+  public static SiteVector of(List<Chunk> chunks) {
+    return new SiteVector(
+        List.copyOf(chunks),
+        chunks.stream().mapToLong(Chunk::offset).min().orElse(Long.MAX_VALUE),
+        chunks.stream().mapToInt(Chunk::length).max().orElse(0));
+  }
+
+  public static SiteVector decode(StoredChunks stored) {
+    List<Chunk> chunks = new ArrayList<>();
+    long offset = 0;
+    for (int index = 0; index < stored.getOffsetsCount(); index++) {
+      offset += stored.getOffsets(index);
+      chunks.add(new Chunk(offset, stored.getLengths(index)));
+    }
+    return of(chunks);
+  }
+
+  public StoredChunks encode() {
+    StoredChunks.Builder stored = StoredChunks.newBuilder();
+    long previousOffset = 0;
+    for (Chunk chunk : chunks) {
+      stored.addOffsets(chunk.offset() - previousOffset).addLengths(chunk.length());
+      previousOffset = chunk.offset();
+    }
+    return stored.build();
+  }
+
+  public boolean isEmpty() {
+    return chunks.isEmpty();
+  }
+
+  public long countBytes() {
+    return chunks.stream().mapToLong(Chunk::length).sum();
+  }
 
   public SiteVector append(SiteVector suffix) {
-    return new SiteVector(Stream.concat(keys.stream(), suffix.keys.stream()).toList());
+    if (suffix.isEmpty()) {
+      return this;
+    }
+    List<Chunk> joined = new ArrayList<>(chunks.size() + suffix.chunks.size());
+    joined.addAll(chunks);
+    joined.addAll(suffix.chunks);
+    return new SiteVector(
+        Collections.unmodifiableList(joined),
+        Math.min(oldestOffset, suffix.oldestOffset),
+        Math.max(maxChunkBytes, suffix.maxChunkBytes));
   }
 
   /** Returns this vector with {@code replacement} instead of {@code prefix}, if it begins so. */
   public SiteVector replacePrefix(SiteVector prefix, SiteVector replacement) {
-    int length = prefix.keys.size();
-    return length <= keys.size() && keys.subList(0, length).equals(prefix.keys)
-        ? replacement.append(new SiteVector(keys.subList(length, keys.size())))
+    int length = prefix.chunks.size();
+    return length <= chunks.size() && chunks.subList(0, length).equals(prefix.chunks)
+        ? replacement.append(of(chunks.subList(length, chunks.size())))
         : this;
   }
 }

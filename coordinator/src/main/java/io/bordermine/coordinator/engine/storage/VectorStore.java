@@ -1,139 +1,207 @@
 package io.bordermine.coordinator.engine.storage;
 
-import com.google.protobuf.Parser;
-import io.bordermine.coordinator.ClusterStateStore;
+import com.google.protobuf.MessageLite;
 import io.bordermine.coordinator.engine.context.EngineContext;
-import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.routing.CountChanges;
-import io.bordermine.coordinator.routing.ReplySum;
+import io.bordermine.protocol.wire.ForecastHeader;
+import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.protocol.wire.Reply;
-import io.bordermine.protocol.wire.StoredReply;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.bordermine.protocol.wire.StoredAdvance;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.OptionalLong;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.ToIntFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The engine's entries in the coordinators' checkpoint store. Confined to the event loop. */
+/** One leader's access to the reply log. Confined to the event loop, except for reads. */
 public final class VectorStore {
-  public static final int FORMAT_VERSION = 4;
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(VectorStore.class);
   private static final Duration SAVE_FAILURE_PERIOD = Duration.ofMinutes(10);
 
+  /** About a second of the disk. Until they are written, replies stay on the heap. */
+  private static final long MAX_UNSAVED_BYTES = 256 << 20;
+
   private final EngineContext context;
-  private final ClusterStateStore store;
-
-  /** Makes the keys of this leader differ from those of any other. */
-  private final int keySuffix;
-
-  /** The entries that are readable, as far as is known. */
-  private final NavigableSet<String> keys = new TreeSet<>();
-
-  private final Map<String, Integer> readCountsByKey = new HashMap<>();
+  private final LogReplicator replicator;
+  private final ReplyLog log;
+  private final NavigableMap<Long, Integer> readCountsByOffset = new TreeMap<>();
   private final Set<String> unflushedSites = new HashSet<>();
-  private Set<String> previouslyUnusedKeys = Set.of();
+  private final Map<Long, Backlog> backlogsByTier = new HashMap<>();
+  private final Map<Long, Map<String, StoredForecast>> forecastsByTier = new HashMap<>();
   private CompletableFuture<Void> lastFlush = CompletableFuture.completedFuture(null);
-  private OptionalLong lastFailureNanos = OptionalLong.empty();
-  private long lastSequence;
-  private long unsavedBytes;
+  private long replyCount;
+  private long refreshBytes;
+  private boolean cleaningOverdue;
+  private boolean closed;
 
-  public VectorStore(EngineContext context, ClusterStateStore store) {
-    this.context = context;
-    this.store = store;
-    keySuffix = context.runtime().random().nextInt();
+  /**
+   * Replies that a restart would add to a tier's checkpoint.
+   *
+   * @param oldestOffset the least offset of those replies and of the forecasts that they use
+   */
+  public record Backlog(long byteCount, long oldestOffset) {
+    public static final Backlog NONE = new Backlog(0, Long.MAX_VALUE);
+
+    public Backlog add(Backlog other) {
+      return new Backlog(byteCount + other.byteCount, Math.min(oldestOffset, other.oldestOffset));
+    }
   }
 
-  /** Learns which entries exist. Nothing may be saved before the result is complete. */
-  public CompletableFuture<Void> open() {
-    return store
-        .listCheckpoints()
+  /** Nothing may be saved before {@link LogReplicator#startLeading} has completed. */
+  public VectorStore(EngineContext context, LogReplicator replicator) {
+    this.context = context;
+    this.replicator = replicator;
+    this.log = replicator.getLog();
+  }
+
+  /** Saves a site's reply, which leaves out the changes in {@code forecast}. */
+  public SiteVector saveReply(
+      long tierId, StoredAdvance.Builder advance, Reply reply, SiteVector forecast) {
+    unflushedSites.add(advance.getTarget().getSite());
+    SiteVector chunk =
+        saveRecord(
+            createHeader(tierId).setAdvance(advance.setForecast(forecast.encode())), reply);
+    SiteVector replayed = chunk.append(forecast);
+    backlogsByTier.merge(
+        tierId, new Backlog(replayed.countBytes(), replayed.oldestOffset()), Backlog::add);
+    replyCount++;
+    if (advance.getBaseVersion() == advance.getTarget().getPlanVersion()) {
+      refreshBytes += replayed.countBytes();
+    }
+    return chunk;
+  }
+
+  public static LogRecord.Builder createHeader(long tierId) {
+    return LogRecord.newBuilder().setTierId(tierId);
+  }
+
+  /** Saves a value that only other records refer to. */
+  public SiteVector savePayload(MessageLite payload) {
+    return saveRecord(LogRecord.newBuilder(), payload);
+  }
+
+  public SiteVector saveHeader(LogRecord.Builder header) {
+    return saveRecord(header, Reply.getDefaultInstance());
+  }
+
+  private SiteVector saveRecord(LogRecord.Builder header, MessageLite payload) {
+    return closed
+        ? SiteVector.UNKNOWN
+        : SiteVector.of(List.of(log.appendRecord(header.build(), payload)));
+  }
+
+  /** Replaces the forecast of {@code site}. */
+  public StoredForecast saveForecast(
+      long tierId, Site site, long id, long obsoleteAt, Reply changes) {
+    ForecastHeader header =
+        ForecastHeader.newBuilder()
+            .setSite(site.getName())
+            .setJoinedVersion(site.getMember().joinedVersion())
+            .setId(id)
+            .setObsoleteAt(obsoleteAt)
+            .build();
+    return putForecast(
+        tierId, header, saveRecord(createHeader(tierId).setForecast(header), changes));
+  }
+
+  /** Adopts the forecast in {@code entry}, which an earlier leader has saved. */
+  public void restoreForecast(LogEntry entry) {
+    putForecast(
+        entry.header().getTierId(),
+        entry.header().getForecast(),
+        SiteVector.of(List.of(entry.chunk())));
+  }
+
+  private StoredForecast putForecast(long tierId, ForecastHeader header, SiteVector changes) {
+    StoredForecast forecast = new StoredForecast(tierId, header, changes);
+    forecastsByTier
+        .computeIfAbsent(tierId, _ -> new LinkedHashMap<>())
+        .put(header.getSite(), forecast);
+    return forecast;
+  }
+
+  /** Returns the last forecast of {@code site}, which may be obsolete; empty if it is unreadable. */
+  public Optional<StoredForecast> findForecast(long tierId, Site site) {
+    return Optional.ofNullable(forecastsByTier.getOrDefault(tierId, Map.of()).get(site.getName()))
+        .filter(forecast ->
+            forecast.header.getJoinedVersion() == site.getMember().joinedVersion()
+                && isReadable(forecast.changes));
+  }
+
+  /** Copies {@code forecast} to the end of the log, unless it is replaced first. */
+  public CompletableFuture<Void> moveForecast(StoredForecast forecast) {
+    return loadReply(forecast.changes.chunks().getFirst())
         .thenAcceptAsync(
-            stored -> {
-              keys.addAll(stored);
-              listKeys("reply-", "")
-                  .forEach(key -> continueAfter(Long.parseLong(key.split("-", -1)[2], 16)));
+            changes -> {
+              if (forecastsByTier.getOrDefault(forecast.tierId, Map.of()).containsValue(forecast)) {
+                forecast.changes =
+                    saveRecord(createHeader(forecast.tierId).setForecast(forecast.header), changes);
+              }
             },
             context.loop());
   }
 
-  /** Returns the keys with {@code prefix} whose remainder is at least {@code start}, in order. */
-  public List<String> listKeys(String prefix, String start) {
-    return List.copyOf(keys.subSet(prefix + start, prefix + Character.MAX_VALUE));
+  /** Returns the replies of a tier since the last call. */
+  public Backlog takeBacklog(long tierId) {
+    return Optional.ofNullable(backlogsByTier.remove(tierId)).orElse(Backlog.NONE);
   }
 
-  /** Returns a tier's replies that were saved after {@code sequence}, in order. */
-  public List<String> listReplyKeys(long tierId, long sequence) {
-    return listKeys("reply-%016x-".formatted(tierId), "%012x".formatted(sequence + 1));
-  }
-
-  public long getLastSequence() {
-    return lastSequence;
-  }
-
-  public void continueAfter(long sequence) {
-    lastSequence = Math.max(lastSequence, sequence);
-  }
-
-  /** Saves a site's reply. A restore replays it if the tier's sums were saved before it. */
-  public SiteVector saveReply(long tierId, StoredReply.Builder reply) {
-    unflushedSites.add(reply.getTarget().getSite());
-    return saveChunk("reply-%016x".formatted(tierId), reply);
-  }
-
-  /** Saves counts that only a vector or a checkpoint refers to. */
-  public SiteVector saveCounts(Reply counts) {
-    return saveChunk("counts", StoredReply.newBuilder().setReply(counts));
-  }
-
-  private SiteVector saveChunk(String prefix, StoredReply.Builder reply) {
-    String key = "%s-%012x-%08x".formatted(prefix, ++lastSequence, keySuffix);
-    byte[] value = reply.setFormatVersion(FORMAT_VERSION).build().toByteArray();
-    var _ = saveEntry(key, value);
-    return new SiteVector(List.of(key));
-  }
-
-  public CompletableFuture<Void> saveEntry(String key, byte[] value) {
-    keys.add(key);
-    CompletableFuture<Void> saved = store.saveCheckpoint(key, value);
-    int byteCount = value.length;
-    unsavedBytes += byteCount;
-    context
-        .loop()
-        .whenComplete(
-            saved,
-            _ -> unsavedBytes -= byteCount,
-            failure -> {
-              unsavedBytes -= byteCount;
-              if (!hasFailedRecently()) {
-                LOGGER.warn(
-                    "Cannot save the sites' counts, so the bounds of an absent site may widen: {}",
-                    failure.toString());
-              }
-              lastFailureNanos = OptionalLong.of(context.nanoTime());
-              keys.remove(key);
-            });
-    return saved;
+  /** Forgets the forecasts of all other tiers. */
+  public void retainTiers(Collection<Long> tierIds) {
+    forecastsByTier.keySet().retainAll(tierIds);
+    backlogsByTier.keySet().retainAll(tierIds);
   }
 
   public long getUnsavedBytes() {
-    return unsavedBytes;
+    return log.getUnwrittenBytes();
+  }
+
+  /** Returns whether the disk or the cleaner lags, so that refreshes should become rarer. */
+  public boolean isBacklogged() {
+    return cleaningOverdue || getUnsavedBytes() > MAX_UNSAVED_BYTES;
+  }
+
+  public void setCleaningOverdue(boolean overdue) {
+    cleaningOverdue = overdue;
+  }
+
+  /** Returns the bytes from the start of the log to its end. */
+  public long getLogBytes() {
+    return log.files.getSegments().countBytes() + log.getUnwrittenBytes();
+  }
+
+  public long getEndOffset() {
+    return log.getEndOffset();
+  }
+
+  public long getReplyCount() {
+    return replyCount;
+  }
+
+  /** Returns the bytes of all replies that changed a vector without making it longer. */
+  public long getRefreshBytes() {
+    return refreshBytes;
+  }
+
+  public long getWriteFailureCount() {
+    return log.getWriteFailureCount();
+  }
+
+  /** Returns a number that changes when a record turns out to be unreadable. */
+  public long getLossRevision() {
+    return log.getWriteFailureCount() + log.getCorruptRecordCount();
   }
 
   public boolean hasFailedRecently() {
-    return lastFailureNanos.isPresent()
-        && !context.hasElapsed(lastFailureNanos.getAsLong(), SAVE_FAILURE_PERIOD);
+    return log.hasFailedWithin(SAVE_FAILURE_PERIOD);
   }
 
   /** Completes when the followers have the replies of {@code sites}, or have had their time. */
@@ -141,95 +209,56 @@ public final class VectorStore {
     if (sites.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    if (sites.stream().anyMatch(unflushedSites::contains)) {
-      unflushedSites.clear();
-      lastFlush = store.flushCheckpoints().exceptionally(_ -> null);
-    }
+    return sites.stream().anyMatch(unflushedSites::contains) ? flushRecords() : lastFlush;
+  }
+
+  /** Completes when the disk has all records, and the followers have them or have had their time. */
+  public CompletableFuture<Void> flushRecords() {
+    unflushedSites.clear();
+    lastFlush = replicator.flushRecords();
     return lastFlush;
   }
 
-  /** Keeps the entries of {@code vector} until {@code read} ends, however long that is queued. */
+  /** Completes when all earlier writes have failed or are durable. */
+  public CompletableFuture<Void> syncRecords() {
+    return log.syncWrites();
+  }
+
+  /** Keeps the records of {@code vector} until {@code read} ends, however long that is queued. */
   public void retainUntil(SiteVector vector, CompletableFuture<?> read) {
-    vector.keys().forEach(key -> readCountsByKey.merge(key, 1, Integer::sum));
+    readCountsByOffset.merge(vector.oldestOffset(), 1, Integer::sum);
     var _ =
         read.whenCompleteAsync(
             (_, _) ->
-                vector
-                    .keys()
-                    .forEach(key ->
-                        readCountsByKey.computeIfPresent(
-                            key, (_, count) -> count > 1 ? count - 1 : null)),
+                readCountsByOffset.computeIfPresent(
+                    vector.oldestOffset(), (_, count) -> count > 1 ? count - 1 : null),
             context.loop());
   }
 
+  /** Deletes the segments that precede both {@code offset} and all retained vectors. */
+  public void deleteBefore(long offset) {
+    if (!closed) {
+      log.deleteBefore(
+          readCountsByOffset.isEmpty() ? offset : Math.min(offset, readCountsByOffset.firstKey()));
+    }
+  }
+
   public boolean isReadable(SiteVector vector) {
-    return keys.containsAll(vector.keys());
+    return log.isReadable(vector);
   }
 
-  /** Loads and parses an entry, and fails if it is absent or corrupt. Any thread may call it. */
-  public <T> CompletableFuture<T> loadEntry(
-      String key, Parser<T> parser, ToIntFunction<T> formatVersion) {
-    CompletableFuture<T> loaded =
-        store
-            .loadCheckpoint(key)
-            .thenApplyAsync(
-                value -> {
-                  try {
-                    T entry =
-                        parser.parseFrom(
-                            value.orElseThrow(() ->
-                                new IOException(
-                                    "checkpoint entry " + key + " is absent or corrupt")));
-                    if (formatVersion.applyAsInt(entry) != FORMAT_VERSION) {
-                      throw new IOException(
-                          "checkpoint entry %s has format version %d, expected %d"
-                              .formatted(key, formatVersion.applyAsInt(entry), FORMAT_VERSION));
-                    }
-                    return entry;
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  }
-                },
-                context.runtime().workers());
-    context.loop().whenComplete(loaded, _ -> {}, _ -> keys.remove(key));
-    return loaded;
-  }
-
-  public CompletableFuture<StoredReply> loadReply(String key) {
-    return loadEntry(key, StoredReply.parser(), StoredReply::getFormatVersion);
+  /** Fails if the record is absent or corrupt. Any thread may call it. */
+  public CompletableFuture<Reply> loadReply(Chunk chunk) {
+    return log.readPayload(chunk, Reply.parser(), context.runtime().workers());
   }
 
   /** Returns the sum of the replies of {@code vector}. Any thread may call it. */
   public CompletableFuture<CountChanges> readVector(SiteVector vector, Executor executor) {
-    ReplySum sum = new ReplySum(Runnable::run);
-    return Futures.runForEach(
-            vector.keys(),
-            1,
-            key -> loadReply(key).thenAcceptAsync(stored -> sum.add(stored.getReply()), executor))
-        .thenCompose(_ -> sum.computeSum());
+    return log.readVector(vector, executor);
   }
 
-  /**
-   * Deletes the entries that were not in use at this call and at the previous one. The delay lets
-   * reads in progress finish.
-   */
-  public void deleteUnusedEntries(Set<String> usedKeys) {
-    Set<String> unusedKeys = new HashSet<>();
-    for (String key :
-        keys.stream()
-            .filter(key -> !usedKeys.contains(key) && !readCountsByKey.containsKey(key))
-            .toList()) {
-      if (previouslyUnusedKeys.contains(key)) {
-        deleteEntry(key);
-      } else {
-        unusedKeys.add(key);
-      }
-    }
-    previouslyUnusedKeys = unusedKeys;
-  }
-
-  public void deleteEntry(String key) {
-    keys.remove(key);
-    var _ = store.deleteCheckpoint(key);
+  /** Ends the term. Later records are dropped. */
+  public void close() {
+    closed = true;
   }
 }

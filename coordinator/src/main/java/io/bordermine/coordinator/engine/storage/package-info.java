@@ -1,2 +1,2 @@
-/** Keeps each site's replies on disk, where they survive a restart and reach the followers. */
+/** The append-only log of the sites' replies, which survives a restart and reaches the followers. */
 package io.bordermine.coordinator.engine.storage;

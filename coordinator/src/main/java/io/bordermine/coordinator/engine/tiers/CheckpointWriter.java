@@ -4,175 +4,174 @@ import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
+import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.VectorStore;
-import io.bordermine.protocol.wire.StoredContribution;
-import io.bordermine.protocol.wire.StoredSums;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import io.bordermine.coordinator.engine.storage.VectorStore.Backlog;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.StoredCheckpoint;
+import io.bordermine.protocol.wire.StoredManifest;
+import io.bordermine.protocol.wire.StoredTier;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves each tier's plan when it changes, and its sums now and then. The replies since the last
- * sums are already stored, as parts of the vectors, so a restore replays them.
+ * Logs all that one tier has besides the sites' replies: its plan's deltas, its manifest after each
+ * change that is not a reply, and now and then its sums, which only shorten a restart.
  */
 final class CheckpointWriter {
-  /** Saving sums takes at most this fraction of the time of one core. */
-  private static final int PAUSE_RATIO = 10;
+  /** Saving sums takes at most the inverse of this fraction of the time of one core. */
+  private static final int PAUSE_RATIO = 50;
 
   private final EngineContext context;
   private final VectorStore vectors;
-  private final Map<Tier, SavedTier> savedTiers = new HashMap<>();
-  private long lastDeletionNanos;
+  private final Tier tier;
+  private Tier.@Nullable Description description;
+  private PlanVersion version = PlanVersion.EMPTY;
+  private SiteVector chain = SiteVector.EMPTY;
+  private Map<SharedPlan, SiteVector> otherChains = Map.of();
+  private SiteVector manifest = SiteVector.EMPTY;
+  private long structureRevision = -1;
 
-  private static final class SavedTier {
-    Tier.@Nullable Description description;
-    PlanVersion version = PlanVersion.EMPTY;
-    long revision = -1;
-    long structureRevision = -1;
-    long nextSaveNanos;
-    boolean saving;
+  /** The size of the saved sums, and the least offset that they need besides their backlog. */
+  private Backlog checkpoint;
 
-    /** The replies after this sequence are not in the saved sums. */
-    long sequence;
+  private Backlog backlog = Backlog.NONE;
+  private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
+  private long nextSaveNanos;
 
-    /** The entries that the saved sums refer to, and those of a save in progress. */
-    Set<String> keys = new HashSet<>();
-  }
-
-  CheckpointWriter(EngineContext context, VectorStore vectors) {
+  CheckpointWriter(EngineContext context, VectorStore vectors, Tier tier, Backlog checkpoint) {
     this.context = context;
     this.vectors = vectors;
-    lastDeletionNanos = context.nanoTime();
+    this.tier = tier;
+    this.checkpoint = checkpoint;
+    nextSaveNanos = context.nanoTime();
   }
 
-  void saveChanges(Collection<Tier> tiers) {
-    for (Tier tier : tiers) {
-      TierCounts counts = tier.getCounts();
-      if (counts.getPlan().getVersion().isEmpty()) {
-        continue;
-      }
-      SavedTier saved = savedTiers.computeIfAbsent(tier, _ -> new SavedTier());
-      if (!tier.describe().equals(saved.description)
-          || !saved.version.equals(counts.getPlan().getVersion())) {
-        saved.description = tier.describe();
-        saved.version = counts.getPlan().getVersion();
-        var _ =
-            vectors.saveEntry(
-                StoredForms.getPlanKey(tier.getId()),
-                StoredForms.encodePlan(saved.description, counts.getSpace(), counts.getPlan())
-                    .toByteArray());
-      }
-      boolean isDue =
-          saved.structureRevision != counts.getStructureRevision()
-              || (tier.isServing()
-                  && saved.revision != counts.getRevision()
-                  && context.nanoTime() >= saved.nextSaveNanos);
-      if (isDue && !saved.saving) {
-        saveSums(tier, saved);
+  Tier getTier() {
+    return tier;
+  }
+
+  /** Returns the least offset that a restart would read, apart from vectors and forecasts. */
+  long getOldestOffset() {
+    backlog = backlog.add(vectors.takeBacklog(tier.getId()));
+    return Math.min(
+        streamRecords().mapToLong(SiteVector::oldestOffset).min().orElseThrow(),
+        checkpoint.add(backlog).oldestOffset());
+  }
+
+  long countLiveBytes() {
+    return checkpoint.byteCount() + streamRecords().mapToLong(SiteVector::countBytes).sum();
+  }
+
+  private Stream<SiteVector> streamRecords() {
+    return Stream.concat(Stream.of(chain, manifest), otherChains.values().stream());
+  }
+
+  void saveChanges() {
+    TierCounts counts = tier.getCounts();
+    if (counts.getPlan().getVersion().isEmpty()) {
+      return;
+    }
+    boolean hasNewStructure = structureRevision != counts.getStructureRevision();
+    if (hasNewStructure
+        || !version.equals(counts.getPlan().getVersion())
+        || !tier.describe().equals(description)) {
+      saveTier(hasNewStructure);
+    }
+    if (tier.isServing() && saving.isDone() && context.nanoTime() >= nextSaveNanos) {
+      backlog = backlog.add(vectors.takeBacklog(tier.getId()));
+      if (backlog.byteCount() >= checkpoint.byteCount()) {
+        saving = saveSums();
       }
     }
   }
 
-  private void saveSums(Tier tier, SavedTier saved) {
-    TierCounts counts = tier.getCounts();
-    long startNanos = context.nanoTime();
-    StoredSums.Builder stored =
-        encodeContributions(counts).setLastSequence(vectors.getLastSequence());
-    Set<String> keys = new HashSet<>(listVectorKeys(tier));
-    saved.saving = true;
-    saved.revision = counts.getRevision();
-    saved.structureRevision = counts.getStructureRevision();
-    saved.keys.addAll(keys);
-    var _ =
-        counts
-            .copySums()
-            .thenApplyAsync(CountSums::encodeParts, context.runtime().backgroundWorkers())
-            .thenComposeAsync(
-                parts -> {
-                  if (!savedTiers.containsKey(tier)) {
-                    throw new CancellationException();
-                  }
-                  parts.forEach(part -> stored.addAllPartKeys(vectors.saveCounts(part).keys()));
-                  keys.addAll(stored.getPartKeysList());
-                  saved.keys.addAll(keys);
-                  return vectors.saveEntry(
-                      StoredForms.getSumsKey(tier.getId()), stored.build().toByteArray());
-                },
-                context.loop())
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  saved.saving = false;
-                  saved.nextSaveNanos =
-                      context.nanoTime()
-                          + Math.max(
-                              context.tuning().checkpointInterval().toNanos(),
-                              PAUSE_RATIO * (context.nanoTime() - startNanos));
-                  if (failure == null) {
-                    saved.keys = keys;
-                    saved.sequence = stored.getLastSequence();
-                  } else {
-                    saved.revision = -1;
-                    saved.description = null;
-                  }
-                },
-                context.loop());
+  /** Saves everything again, so that no earlier record is needed. The result never fails. */
+  CompletableFuture<Void> saveAgain() {
+    if (!saving.isDone() || tier.getCounts().getPlan().getVersion().isEmpty()) {
+      return saving;
+    }
+    version = PlanVersion.EMPTY;
+    chain = SiteVector.EMPTY;
+    otherChains = Map.of();
+    saving = saveSums();
+    return saving;
   }
 
-  private static StoredSums.Builder encodeContributions(TierCounts counts) {
-    StoredSums.Builder stored =
-        StoredSums.newBuilder().setFormatVersion(VectorStore.FORMAT_VERSION);
-    Set<SharedPlan> otherChains = new LinkedHashSet<>();
-    counts
+  private void saveTier(boolean withManifest) {
+    TierCounts counts = tier.getCounts();
+    if (!version.equals(counts.getPlan().getVersion())) {
+      chain = chain.append(vectors.savePayload(counts.getPlan().getChainAfter(version)));
+      version = counts.getPlan().getVersion();
+    }
+    description = tier.describe();
+    StoredTier.Builder stored =
+        StoredForms.encodeTier(description, counts.getSpace()).setChain(chain.encode());
+    if (withManifest) {
+      structureRevision = counts.getStructureRevision();
+      stored.setManifest(encodeManifest());
+    }
+    SiteVector saved = vectors.saveHeader(VectorStore.createHeader(tier.getId()).setTier(stored));
+    manifest = withManifest ? saved : manifest;
+  }
+
+  private StoredManifest.Builder encodeManifest() {
+    StoredManifest.Builder stored = StoredManifest.newBuilder();
+    Map<SharedPlan, SiteVector> usedChains = new LinkedHashMap<>();
+    tier.getCounts()
         .getContributions()
         .forEach((site, contribution) -> {
-          StoredContribution.Builder encoded =
-              StoredForms.encodeState(site, contribution.state(), contribution.position())
-                  .addAllVectorKeys(contribution.vector().keys());
+          stored.addContributions(StoredForms.encodeContribution(site, contribution));
           if (contribution.otherChain() != null) {
-            otherChains.add(contribution.otherChain());
-            encoded.setOtherChain(contribution.otherChain().getVersion().id());
+            usedChains.computeIfAbsent(contribution.otherChain(), this::saveOtherChain);
           }
-          stored.addContributions(encoded);
         });
-    otherChains.forEach(plan -> stored.addOtherChains(plan.getChain()));
+    otherChains = usedChains;
+    usedChains.values().forEach(other -> stored.addOtherChains(other.encode()));
     return stored;
   }
 
-  private static List<String> listVectorKeys(Tier tier) {
-    return tier.getCounts().getContributions().values().stream()
-        .flatMap(contribution -> contribution.vector().keys().stream())
-        .toList();
+  private SiteVector saveOtherChain(SharedPlan plan) {
+    SiteVector saved = otherChains.get(plan);
+    return saved == null ? vectors.savePayload(plan.getChain()) : saved;
   }
 
-  void deleteTier(Tier tier) {
-    savedTiers.remove(tier);
-    vectors.deleteEntry(StoredForms.getPlanKey(tier.getId()));
+  private CompletableFuture<Void> saveSums() {
+    long startNanos = context.nanoTime();
+    saveTier(true);
+    long manifestOffset = manifest.oldestOffset();
+    // The old checkpoint stays usable until the new one is complete.
+    checkpoint = new Backlog(checkpoint.byteCount(), getOldestOffset());
+    backlog = Backlog.NONE;
+    return tier.getCounts()
+        .copySums()
+        .thenApplyAsync(CountSums::encodeParts, context.runtime().backgroundWorkers())
+        .thenAcceptAsync(parts -> saveParts(parts, manifestOffset), context.loop())
+        .handleAsync(
+            (_, _) -> {
+              nextSaveNanos =
+                  context.nanoTime()
+                      + Math.max(
+                          context.tuning().checkpointInterval().toNanos(),
+                          PAUSE_RATIO * (context.nanoTime() - startNanos));
+              return null;
+            },
+            context.loop());
   }
 
-  void deleteUnusedEntriesIfDue(Collection<Tier> tiers) {
-    if (!context.hasElapsed(lastDeletionNanos, context.tuning().checkpointInterval())) {
-      return;
-    }
-    lastDeletionNanos = context.nanoTime();
-    Set<String> usedKeys = new HashSet<>();
-    tiers.forEach(tier -> usedKeys.addAll(listVectorKeys(tier)));
-    savedTiers.forEach((tier, saved) -> {
-      usedKeys.addAll(
-          List.of(StoredForms.getPlanKey(tier.getId()), StoredForms.getSumsKey(tier.getId())));
-      usedKeys.addAll(saved.keys);
-      usedKeys.addAll(tier.forecasts.listKeys());
-      usedKeys.addAll(vectors.listReplyKeys(tier.getId(), saved.sequence));
-    });
-    vectors.deleteUnusedEntries(usedKeys);
-  }
-
-  void close() {
-    savedTiers.clear();
+  private void saveParts(List<Reply> parts, long manifestOffset) {
+    SiteVector saved =
+        parts.stream().map(vectors::savePayload).reduce(SiteVector.EMPTY, SiteVector::append);
+    vectors.saveHeader(
+        VectorStore.createHeader(tier.getId())
+            .setCheckpoint(
+                StoredCheckpoint.newBuilder()
+                    .setManifestOffset(manifestOffset)
+                    .setParts(saved.encode())));
+    checkpoint = new Backlog(saved.countBytes(), manifestOffset);
   }
 }

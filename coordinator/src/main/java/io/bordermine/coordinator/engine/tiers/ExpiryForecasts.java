@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine.tiers;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.sites.Call;
@@ -31,38 +32,29 @@ final class ExpiryForecasts implements Call.Handler {
   private final EngineContext context;
   private final RequestDispatcher dispatcher;
   private final VectorStore vectors;
-  private final Map<Site, Forecast> forecasts = new HashMap<>();
+  private final long tierId;
+
+  /** For each site that has declined, its number of expired baskets at which to ask again. */
+  private final Map<Site, Long> declines = new HashMap<>();
+
   private final Map<Site, Call> requests = new LinkedHashMap<>();
 
-  /**
-   * One site's forecast.
-   *
-   * @param id 0 if the site has declined
-   * @param changes the negated counts of the batches
-   * @param obsoleteAt the site's number of expired baskets at which to ask again
-   */
-  record Forecast(long id, SiteVector changes, long obsoleteAt) {}
-
-  ExpiryForecasts(EngineContext context, RequestDispatcher dispatcher, VectorStore vectors) {
+  ExpiryForecasts(EngineContext context, RequestDispatcher dispatcher, VectorStore vectors, long tierId) {
+    this.tierId = tierId;
     this.context = context;
     this.dispatcher = dispatcher;
     this.vectors = vectors;
   }
 
   /** Returns the forecast that a site may use when it moves between two positions. */
-  Optional<Forecast> findForecast(Site site, SitePosition from, SitePosition to) {
-    return Optional.ofNullable(forecasts.get(site))
-        .filter(forecast ->
-            forecast.id() != 0
-                && from.sequence() > 0
-                && to.expiredBaskets() > from.expiredBaskets()
-                && vectors.isReadable(forecast.changes()));
+  Optional<StoredForecast> findForecast(Site site, SitePosition from, SitePosition to) {
+    return from.sequence() > 0 && to.expiredBaskets() > from.expiredBaskets()
+        ? findCurrentForecast(site, from)
+        : Optional.empty();
   }
 
-  List<String> listKeys() {
-    return forecasts.values().stream()
-        .flatMap(forecast -> forecast.changes().keys().stream())
-        .toList();
+  private Optional<StoredForecast> findCurrentForecast(Site site, SitePosition position) {
+    return vectors.findForecast(tierId, site).filter(forecast -> !forecast.isObsoleteAt(position));
   }
 
   void requestMissingForecasts(TierCounts counts, Call.Routing routing, Predicate<Site> isBusy) {
@@ -71,16 +63,13 @@ final class ExpiryForecasts implements Call.Handler {
         site.isUnreachable()
             || !contributions.containsKey(site)
             || !counts.getContribution(site).state().version().equals(counts.getSettled()));
-    forecasts
-        .entrySet()
-        .removeIf(entry ->
-            !contributions.containsKey(entry.getKey())
-                || counts.getContribution(entry.getKey()).state().position().expiredBaskets()
-                    >= entry.getValue().obsoleteAt());
+    declines.keySet().retainAll(contributions.keySet());
     contributions.forEach((site, contribution) -> {
       SiteState state = contribution.getSummedState();
       if (requests.size() < MAX_CONCURRENT_REQUESTS
-          && !forecasts.containsKey(site)
+          && state.position().expiredBaskets() >= declines.getOrDefault(site, 0L)
+          && findCurrentForecast(site, state.position()).isEmpty()
+          && !vectors.hasFailedRecently()
           && !requests.containsKey(site)
           && state.version().equals(counts.getSettled())
           && !site.isUnreachable()
@@ -115,12 +104,9 @@ final class ExpiryForecasts implements Call.Handler {
       return;
     }
     cancelRequests(site::equals);
-    forecasts.put(
-        site,
-        new Forecast(
-            range.getForecastId(),
-            vectors.saveCounts(Reply.newBuilder().setCounts(reply.getCounts()).build()),
-            range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount())));
+    vectors.saveForecast(tierId, site, range.getForecastId(),
+        range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount()),
+        Reply.newBuilder().setCounts(reply.getCounts()).build());
   }
 
   @Override
@@ -130,12 +116,6 @@ final class ExpiryForecasts implements Call.Handler {
 
   private void recordDecline(Site site) {
     cancelRequests(site::equals);
-    forecasts.put(
-        site,
-        new Forecast(
-            0,
-            SiteVector.EMPTY,
-            site.getVerified().getPosition().expiredBaskets()
-                + context.tuning().bulkChangeCount()));
+    declines.put(site, site.getVerified().getPosition().expiredBaskets() + context.tuning().bulkChangeCount());
   }
 }

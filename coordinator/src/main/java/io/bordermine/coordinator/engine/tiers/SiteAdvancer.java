@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine.tiers;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SiteState;
@@ -19,7 +20,6 @@ import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
-import io.bordermine.protocol.wire.StoredReply;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -86,7 +86,7 @@ final class SiteAdvancer {
       boolean isBulk,
       PlanVersion version,
       VerifiedPosition position,
-      Optional<ExpiryForecasts.Forecast> forecast,
+      Optional<StoredForecast> forecast,
       long expectedBytes,
       long startNanos) {}
 
@@ -177,7 +177,8 @@ final class SiteAdvancer {
         sites.remove();
       }
     }
-    if (refreshes && !holdsCut) {
+    boolean isThrottled = vectors.isBacklogged() && counts.getSettled().size() > context.tuning().largePlanSize();
+    if (refreshes && !holdsCut && !isThrottled) {
       changedSites.removeIf(site -> addAdvance(site, true, calls));
     }
     calls.values().forEach(Call::start);
@@ -230,7 +231,7 @@ final class SiteAdvancer {
         from.position(),
         to.getPosition(),
         SiteRange.newBuilder()
-            .setForecastId(forecast.map(ExpiryForecasts.Forecast::id).orElse(0L)));
+            .setForecastId(forecast.map(StoredForecast::getId).orElse(0L)));
     long expectedBytes = (long) REPLY_BYTES_PER_ITEMSET * (newest.size() - from.version().size());
     pendingBytes += expectedBytes;
     advances.put(
@@ -304,18 +305,13 @@ final class SiteAdvancer {
       SiteVector forecast =
           advance
               .forecast()
-              .filter(offered -> offered.id() == reply.getRanges(0).getForecastId())
-              .map(ExpiryForecasts.Forecast::changes)
+              .filter(offered -> offered.getId() == reply.getRanges(0).getForecastId())
+              .map(StoredForecast::getChanges)
               .orElse(SiteVector.EMPTY);
       SiteVector chunk =
           vectors.saveReply(
               tierId,
-              StoredReply.newBuilder()
-                  .setBaseVersion(from.version().id())
-                  .setFrom(Positions.encode(from.position()))
-                  .setTarget(StoredForms.encodeState(site, target, advance.position()))
-                  .addAllForecastKeys(forecast.keys())
-                  .setReply(reply));
+StoredForms.encodeAdvance(site, from, target, advance.position()), reply, forecast);
       unappliedSites.add(site);
       context.continueWith(
           counts.applyAdvance(site, target, advance.position(), reply, chunk, forecast),

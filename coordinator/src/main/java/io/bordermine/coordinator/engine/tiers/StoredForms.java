@@ -1,32 +1,37 @@
 package io.bordermine.coordinator.engine.tiers;
 
 import io.bordermine.coordinator.engine.counts.SearchSpace;
-import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.policy.TierState;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.VerifiedPosition;
-import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.StoredAdvance;
 import io.bordermine.protocol.wire.StoredContribution;
-import io.bordermine.protocol.wire.StoredPlan;
+import io.bordermine.protocol.wire.StoredTier;
 import java.util.TreeSet;
 
-/** The keys and the shared parts of the tier checkpoint's entries. See docs/storage-formats.md. */
+/** Converts between the tiers and the records of the reply log. See docs/storage-formats.md. */
 final class StoredForms {
-  static final String PLAN_PREFIX = "plan-";
-
   private StoredForms() {}
 
-  static String getPlanKey(long tierId) {
-    return PLAN_PREFIX + "%016x".formatted(tierId);
+  static StoredAdvance.Builder encodeAdvance(
+      Site site, SiteState from, SiteState target, VerifiedPosition position) {
+    return StoredAdvance.newBuilder()
+        .setBaseVersion(from.version().id())
+        .setFrom(Positions.encode(from.position()))
+        .setTarget(encodeState(site, target, position));
   }
 
-  static String getSumsKey(long tierId) {
-    return "sums-%016x".formatted(tierId);
+  static StoredContribution encodeContribution(Site site, Contribution contribution) {
+    return encodeState(site, contribution.state(), contribution.position())
+        .setVector(contribution.vector().encode())
+        .setOtherChain(
+            contribution.otherChain() == null ? 0 : contribution.otherChain().getVersion().id())
+        .build();
   }
 
-  static StoredContribution.Builder encodeState(
+  private static StoredContribution.Builder encodeState(
       Site site, SiteState state, VerifiedPosition position) {
     return StoredContribution.newBuilder()
         .setSite(site.getName())
@@ -37,23 +42,19 @@ final class StoredForms {
         .setConfirmedMillis(position.getTimeMillis());
   }
 
-  static StoredPlan encodePlan(Tier.Description description, SearchSpace space, SharedPlan plan) {
-    return StoredPlan.newBuilder()
-        .setFormatVersion(VectorStore.FORMAT_VERSION)
-        .setTierId(description.id())
+  static StoredTier.Builder encodeTier(Tier.Description description, SearchSpace space) {
+    return StoredTier.newBuilder()
         .setServing(description.state() == TierState.SERVING)
         .setSupport(description.support())
         .setCountedAhead(description.countedAhead())
         .setFreshSizeRatio(description.freshSizeRatio())
         .addAllSites(new TreeSet<>(space.sites()))
-        .setMaxLength(space.maxLength())
-        .setChain(plan.getChain())
-        .build();
+        .setMaxLength(space.maxLength());
   }
 
-  static Tier.Description decodeDescription(StoredPlan stored) {
+  static Tier.Description decodeDescription(long tierId, StoredTier stored) {
     return new Tier.Description(
-        stored.getTierId(),
+        tierId,
         stored.getServing() ? TierState.SERVING : TierState.BUILDING,
         stored.getSupport(),
         stored.getCountedAhead(),

@@ -108,7 +108,7 @@ public final class Tier {
     support = description.support();
     countedAhead = description.countedAhead();
     freshSizeRatio = description.freshSizeRatio();
-    forecasts = new ExpiryForecasts(context, dispatcher, vectors);
+    forecasts = new ExpiryForecasts(context, dispatcher, vectors, id);
     advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts);
     growth = new Growth(context, dispatcher, counts, advancer, new GrowthListener());
     firstOrdinal = counts.getPlan().getVersion().ordinal();

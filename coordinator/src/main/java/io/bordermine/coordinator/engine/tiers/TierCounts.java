@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine.tiers;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.coordinator.engine.storage.Chunk;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.AbsentBounds;
 import io.bordermine.coordinator.engine.counts.CountSums;
@@ -272,17 +273,13 @@ public final class TierCounts {
             position,
             base.isEmpty() ? chunk : old.vector().append(chunk).append(forecast),
             null));
-    for (String key : forecast.keys()) {
+    for (Chunk part : forecast.chunks()) {
       vectors.retainUntil(
           forecast,
           queue.submit(
               SumsQueue.Mode.ADD,
               sums ->
-                  vectors
-                      .loadReply(key)
-                      .thenCompose(stored ->
-                          CompletableFuture.runAsync(
-                              () -> sums.addEncoded(stored.getReply()), executor))));
+                  vectors.loadReply(part).thenAcceptAsync(sums::addEncoded, executor)));
     }
     return queue.submit(
         SumsQueue.Mode.ADD,

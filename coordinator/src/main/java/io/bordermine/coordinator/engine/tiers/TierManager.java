@@ -64,8 +64,7 @@ public final class TierManager {
   private final CutPublisher publisher;
   private final VectorStore vectors;
   private final BiConsumer<Demand, BordermineException> onRefusal;
-  private final CheckpointWriter checkpoints;
-  private final VectorCompactor compactor;
+  private final TierStorage storage;
   private final ClusterObserver observer;
   private final Map<Long, Tier> tiers = new LinkedHashMap<>();
   private final Set<Tier> refreshRequests = new HashSet<>();
@@ -87,19 +86,17 @@ public final class TierManager {
     this.dispatcher = dispatcher;
     this.publisher = publisher;
     this.vectors = vectors;
-    checkpoints = new CheckpointWriter(context, vectors);
-    compactor = new VectorCompactor(context, dispatcher, vectors);
+    storage = new TierStorage(context, directory, dispatcher, vectors);
     observer = new ClusterObserver(context, directory);
     predictionBackoffEndNanos = context.nanoTime();
   }
 
   /** Puts the stored tiers into service, each as soon as it has been read. */
-  public void restoreTiers(ClusterStateStore store) {
+  public void restoreTiers(StandbyTiers standby, long term) {
     context
         .loop()
         .whenComplete(
-            new CheckpointReader(context, directory, vectors, store)
-                .readTiers((description, counts) -> {
+            storage.restoreTiers(standby, term, (description, counts) -> {
                   if (!closed) {
                     LOGGER.info(
                         "Restored a tier with support {} and {} itemsets",
@@ -214,7 +211,7 @@ public final class TierManager {
           TierPolicy.decideActions(views, demands, observer.getView(), context.settings());
       tiers.values().forEach(Tier::startDecision);
       actions.forEach(this::execute);
-      checkpoints.saveChanges(tiers.values());
+      storage.saveChanges(tiers.values());
     }
     for (Tier tier : tiers.values()) {
       boolean inUse =
@@ -241,10 +238,7 @@ public final class TierManager {
       tier.requestForecastsIfLarge(isBusy);
       borrowVectors(tier.getCounts(), site -> tier.isServing() || site.isUnreachable());
     }
-    if (restored) {
-      compactor.selectVectors(tiers.values());
-      checkpoints.deleteUnusedEntriesIfDue(tiers.values());
-    }
+    storage.runMaintenance(tiers.values());
   }
 
   /** Bounds each selected site that has counted nothing by its vector in another tier. */
@@ -339,7 +333,7 @@ public final class TierManager {
     tiers.remove(tier.getId());
     context.metrics().tierEvictions().increment();
     tier.close(reason);
-    checkpoints.deleteTier(tier);
+    storage.deleteTier(tier);
     context.onProgress().run();
   }
 
@@ -376,10 +370,10 @@ public final class TierManager {
                 .toByteArray());
   }
 
-  /** Ends the term. The checkpoints stay for the next leader. */
+  /** Ends the term. The reply log stays for the next leader. */
   public void close() {
     closed = true;
-    checkpoints.close();
+    storage.close();
     tiers.values().forEach(tier -> tier.close("this coordinator no longer leads"));
     tiers.clear();
   }

@@ -1,0 +1,333 @@
+package io.bordermine.coordinator.engine.storage;
+
+import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.protocol.wire.LogReply;
+import io.bordermine.protocol.wire.LogRequest;
+import io.bordermine.protocol.wire.LogSegment;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.NodeRuntime;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps this copy of the reply log equal to the leader's. Raft may elect a coordinator whose copy
+ * lags, so a new leader first fetches from the most current peer. Confined to the event loop.
+ */
+public final class LogReplicator {
+  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** Lets records accumulate, so that a busy leader answers about 100 requests a second. */
+  private static final Duration FETCH_INTERVAL = Duration.ofMillis(10);
+
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A copy that equalled the leader's this recently lacks only that leader's last moments. */
+  private static final Duration MAX_CURRENT_AGE = Duration.ofSeconds(5);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final ReplyLog log;
+  private final LogServer server;
+  private final String localId;
+  private final List<LogPeer> peers;
+  private final Supplier<Optional<String>> leaderId;
+  private @Nullable Listener listener;
+
+  /** Changes with the source, so that the replies of an earlier one are dropped. */
+  private long generation;
+
+  private String followedId = "";
+  private boolean leading;
+  private boolean current;
+  private long lastCurrentNanos;
+  private volatile boolean caughtUp;
+
+  /** The source's earlier segments. What precedes them is deleted once they have been copied. */
+  private Segments deletionBasis = new Segments(List.of());
+
+  /** Receives the changes of a follower's copy. */
+  public interface Listener {
+    /** The copy has reached the leader's end before, and has new records. */
+    void onRecords();
+
+    /** The copy has changed otherwise than at its end. */
+    void onRewind();
+  }
+
+  public LogReplicator(
+      NodeRuntime runtime,
+      ReplyLog log,
+      String localId,
+      List<NodeEndpoint> peers,
+      Supplier<Optional<String>> leaderId) {
+    this.runtime = runtime;
+    this.loop = runtime.loop();
+    this.log = log;
+    this.localId = localId;
+    this.peers = peers.stream().map(peer -> new LogPeer(runtime, peer)).toList();
+    this.leaderId = leaderId;
+    server = new LogServer(loop, log);
+    caughtUp = peers.isEmpty();
+  }
+
+  public ReplyLog getLog() {
+    return log;
+  }
+
+  public void start(Listener changeListener) {
+    listener = changeListener;
+    if (!peers.isEmpty()) {
+      log.setListeners(server::answerWaitingCalls, this::repairRecord);
+      runtime.network().listen(LogPeer.SERVICE, loop, server::acceptConnection);
+      checkLeader();
+    }
+  }
+
+  /** Returns why this copy has not been complete since the start. Any thread may call it. */
+  public Optional<String> findProblem() {
+    return caughtUp ? Optional.empty() : Optional.of("copying the sites' counts from the other coordinators");
+  }
+
+  CompletableFuture<Void> flushRecords() {
+    return server.flushRecords();
+  }
+
+  private void checkLeader() {
+    loop.schedule(LEADER_CHECK_INTERVAL, this::checkLeader);
+    String id = leaderId.get().orElse(followedId);
+    if (!leading && !id.equals(followedId)) {
+      followedId = id;
+      long started = ++generation;
+      peers.stream()
+          .filter(peer -> peer.getId().equals(id))
+          .forEach(peer -> loop.whenComplete(log.syncWrites(), _ -> followPeer(peer, started), _ -> {}));
+    }
+  }
+
+  private void followPeer(LogPeer peer, long started) {
+    if (started != generation) {
+      return;
+    }
+    loop.whenComplete(
+        fetchRecords(peer, LogRequest.Kind.FOLLOW, started),
+        isComplete -> {
+          if (started != generation) {
+            return;
+          }
+          if (isComplete) {
+            current = true;
+            lastCurrentNanos = loop.nanoTime();
+            if (!caughtUp) {
+              var _ = log.syncWrites().thenRun(() -> caughtUp = true);
+            }
+          }
+          if (current && listener != null) {
+            listener.onRecords();
+          }
+          loop.schedule(isComplete ? FETCH_INTERVAL : Duration.ZERO, () -> followPeer(peer, started));
+        },
+        _ -> loop.schedule(LEADER_CHECK_INTERVAL, () -> followPeer(peer, started)));
+  }
+
+  private LogRequest.Builder createRequest(LogRequest.Kind kind) {
+    return LogRequest.newBuilder().setKind(kind).setSender(localId);
+  }
+
+  /** Copies the next bytes, and returns whether this copy then has all that {@code peer} had. */
+  private CompletableFuture<Boolean> fetchRecords(LogPeer peer, LogRequest.Kind kind, long started) {
+    return peer.sendRequest(
+            createRequest(kind).addAllSegments(log.files.getSegments().list()), FETCH_TIMEOUT)
+        .thenCompose(reply ->
+            started == generation ? storeReply(reply) : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> storeReply(LogReply reply) {
+    Segments source = new Segments(reply.getSegmentsList());
+    Segments own = log.files.getSegments();
+    if (own.equals(source)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    List<LogSegment> divergent = listDivergentSegments(own, source);
+    boolean rewinds =
+        !divergent.isEmpty() || (!reply.getContent().isEmpty() && reply.getOffset() < own.getEnd());
+    if (rewinds) {
+      current = false;
+      deletionBasis = source;
+      Optional.ofNullable(listener).ifPresent(Listener::onRewind);
+    }
+    // The records that replace those of a deleted segment must be here before it is deleted.
+    long deletionOffset = own.getEnd() >= deletionBasis.getEnd() && !rewinds ? deletionBasis.getStart() : 0;
+    if (own.getEnd() >= deletionBasis.getEnd()) {
+      deletionBasis = source;
+    }
+    return log.submitWrite(() -> {
+          for (LogSegment segment : divergent.reversed()) {
+            log.files.truncateSegment(segment, source.getCopiedEnd(segment));
+          }
+          if (deletionOffset > own.getStart()) {
+            log.files.syncFiles();
+            log.files.deleteBefore(Math.min(deletionOffset, source.getStart()));
+          }
+          writeContent(source, reply);
+        })
+        .handleAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                log.recordWriteFailure(failure);
+                throw new IllegalStateException("cannot copy the reply log", failure);
+              }
+              return source.findMissingRange(log.files.getSegments()).isEmpty();
+            },
+            loop);
+  }
+
+  /** Returns the segments with bytes that {@code source} lacks, except those that it has deleted. */
+  private static List<LogSegment> listDivergentSegments(Segments own, Segments source) {
+    boolean continuesOwn =
+        !source.list().isEmpty()
+            && (own.getCopiedEnd(source.list().getFirst()) > source.getStart()
+                || (own.getEnd() == source.getStart()
+                    && own.getLastEpoch() == source.list().getFirst().getEpoch()));
+    return own.list().stream()
+        .filter(segment -> !continuesOwn || segment.getStart() >= source.getStart())
+        .filter(segment -> source.getCopiedEnd(segment) < segment.getEnd())
+        .toList();
+  }
+
+  private void writeContent(Segments source, LogReply reply) throws IOException {
+    if (!reply.getContent().isEmpty()) {
+      log.files.requireFreeSpace();
+      log.files.writeBytes(
+          source.findNext(reply.getOffset()).orElseThrow(),
+          reply.getOffset(),
+          reply.getContent().asReadOnlyByteBuffer());
+    }
+  }
+
+  /** Completes on the event loop when the log accepts appends, and never if the term ends first. */
+  public CompletableFuture<Void> startLeading(long term) {
+    leading = true;
+    long started = ++generation;
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    var _ =
+        log.syncWrites()
+            .thenComposeAsync(_ -> fetchFromBestPeer(started), loop)
+            .handle((_, _) -> true)
+            .thenCompose(_ -> log.syncWrites())
+            .thenRunAsync(
+                () -> {
+                  if (started == generation) {
+                    log.startEpoch(term);
+                    server.setLeading(true);
+                    caughtUp = true;
+                    result.complete(null);
+                  }
+                },
+                loop);
+    return result;
+  }
+
+  /** A current copy waits for one peer only, because the other one is often the frozen leader. */
+  private CompletableFuture<Void> fetchFromBestPeer(long started) {
+    boolean isCurrent = current && loop.nanoTime() - lastCurrentNanos < MAX_CURRENT_AGE.toNanos();
+    List<Map.Entry<LogPeer, Segments>> copies = new ArrayList<>();
+    CompletableFuture<Void> described = new CompletableFuture<>();
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    for (LogPeer peer : peers) {
+      calls.add(
+          peer.sendRequest(createRequest(LogRequest.Kind.DESCRIBE), SHORT_TIMEOUT)
+              .thenAccept(reply -> {
+                copies.add(Map.entry(peer, new Segments(reply.getSegmentsList())));
+                if (isCurrent) {
+                  described.complete(null);
+                }
+              }));
+    }
+    var _ = Futures.collectAll(calls).whenComplete((_, _) -> described.complete(null));
+    return described.thenCompose(_ ->
+        copies.stream()
+            .max(Map.Entry.comparingByValue(Segments.AGE_ORDER))
+            .filter(best -> Segments.AGE_ORDER.compare(best.getValue(), log.files.getSegments()) > 0)
+            .map(best -> fetchAllRecords(best.getKey(), started))
+            .orElseGet(() -> CompletableFuture.completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> fetchAllRecords(LogPeer peer, long started) {
+    long failureCount = log.getWriteFailureCount();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    new Runnable() {
+      @Override
+      public void run() {
+        loop.whenComplete(
+            fetchRecords(peer, LogRequest.Kind.FETCH, started),
+            isComplete -> {
+              if (isComplete || started != generation) {
+                result.complete(null);
+              } else {
+                run();
+              }
+            },
+            _ -> {
+              if (started != generation || log.getWriteFailureCount() > failureCount) {
+                result.complete(null);
+              } else {
+                // A partial copy would replace the complete ones of the peers.
+                loop.schedule(
+                    LEADER_CHECK_INTERVAL,
+                    () -> {
+                      var _ = fetchFromBestPeer(started).whenComplete((_, _) -> result.complete(null));
+                    });
+              }
+            });
+      }
+    }.run();
+    return result;
+  }
+
+  public void stopLeading() {
+    leading = false;
+    current = false;
+    followedId = "";
+    deletionBasis = new Segments(List.of());
+    generation++;
+    server.setLeading(false);
+  }
+
+  /** Overwrites a corrupt record with each peer's copy in turn, until it is intact. Never fails. */
+  private CompletableFuture<Void> repairRecord(Chunk chunk) {
+    return Futures.runForEach(
+        peers,
+        1,
+        peer ->
+            log.findPayload(chunk)
+                .thenComposeAsync(
+                    payload ->
+                        payload.isPresent()
+                            ? CompletableFuture.<Void>completedFuture(null)
+                            : copyRecord(peer, chunk),
+                    loop)
+                .exceptionally(_ -> null));
+  }
+
+  private CompletableFuture<Void> copyRecord(LogPeer peer, Chunk chunk) {
+    LogSegment segment = log.files.getSegments().findContaining(chunk).orElseThrow();
+    LogSegment range = segment.toBuilder().setStart(chunk.offset()).setEnd(chunk.getEnd()).build();
+    return peer.sendRequest(createRequest(LogRequest.Kind.REPAIR).addSegments(range), SHORT_TIMEOUT)
+        .thenCompose(reply ->
+            log.submitWrite(() -> {
+              if (log.files.getSegments().getCopiedEnd(segment) >= chunk.getEnd()) {
+                log.files.writeBytes(
+                    segment, chunk.offset(), reply.getContent().asReadOnlyByteBuffer());
+              }
+            }));
+  }
+}

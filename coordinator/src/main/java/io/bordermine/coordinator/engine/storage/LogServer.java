@@ -1,0 +1,134 @@
+package io.bordermine.coordinator.engine.storage;
+
+import io.bordermine.coordinator.state.Tasks;
+import io.bordermine.protocol.wire.LogReply;
+import io.bordermine.protocol.wire.LogRequest;
+import io.bordermine.protocol.wire.LogSegment;
+import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves this copy of the reply log to the other coordinators. Confined to the event loop. */
+final class LogServer {
+  /** How long a follower's request waits for a new record. */
+  private static final Duration MAX_WAIT = Duration.ofMillis(500);
+
+  private static final Duration MAX_SILENCE = Duration.ofMillis(1500);
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_FETCH_BYTES = 8 << 20;
+
+  private final EventLoop loop;
+  private final ReplyLog log;
+  private final Map<String, Follower> followers = new HashMap<>();
+  private final List<Call> waitingCalls = new ArrayList<>();
+  private boolean leading;
+
+  private record Follower(Segments segments, long lastRequestNanos) {}
+
+  private record Call(Connection connection, LogRequest request) {}
+
+  LogServer(EventLoop loop, ReplyLog log) {
+    this.loop = loop;
+    this.log = log;
+  }
+
+  void setLeading(boolean isLeading) {
+    leading = isLeading;
+    answerWaitingCalls();
+  }
+
+  Connection.Handler acceptConnection(Connection connection) {
+    return new Connection.Handler() {
+      @Override
+      public void onMessage(byte[] message) {
+        LogPeer.decodeMessage(connection, LogRequest.parser(), message)
+            .ifPresent(request -> receiveCall(new Call(connection, request)));
+      }
+
+      @Override
+      public void onClose(String reason) {}
+    };
+  }
+
+  private void receiveCall(Call call) {
+    if (call.request().getKind() == LogRequest.Kind.FOLLOW) {
+      Segments copy = new Segments(call.request().getSegmentsList());
+      followers.put(call.request().getSender(), new Follower(copy, loop.nanoTime()));
+      // The wait also covers a leader that is still fetching a peer's records.
+      if (!leading || copy.equals(log.files.getSegments())) {
+        waitingCalls.add(call);
+        loop.schedule(
+            MAX_WAIT,
+            () -> {
+              if (waitingCalls.remove(call)) {
+                answerCall(call);
+              }
+            });
+        return;
+      }
+    }
+    answerCall(call);
+  }
+
+  void answerWaitingCalls() {
+    waitingCalls.forEach(this::answerCall);
+    waitingCalls.clear();
+  }
+
+  private void answerCall(Call call) {
+    LogRequest request = call.request();
+    Segments own = log.files.getSegments();
+    boolean refused = request.getKind() == LogRequest.Kind.FOLLOW && !leading;
+    LogReply.Builder reply =
+        LogReply.newBuilder()
+            .setCallId(request.getCallId())
+            .setRefused(refused)
+            .addAllSegments(own.list());
+    Optional<LogSegment> range = refused ? Optional.empty() : selectRange(request, own);
+    if (range.isEmpty()) {
+      call.connection().send(reply.build().toByteArray());
+      return;
+    }
+    reply.setOffset(range.get().getStart());
+    var _ =
+        log.submitRead(() -> reply.setContent(log.files.readBytes(range.get())).build().toByteArray())
+            .exceptionally(_ -> reply.setRefused(true).build().toByteArray())
+            .thenAccept(call.connection()::sendBulk);
+  }
+
+  private static Optional<LogSegment> selectRange(LogRequest request, Segments own) {
+    return switch (request.getKind()) {
+      case DESCRIBE, UNRECOGNIZED -> Optional.empty();
+      case REPAIR -> request.getSegmentsList().stream().findFirst();
+      case FETCH, FOLLOW ->
+          own.findMissingRange(new Segments(request.getSegmentsList()))
+              .map(range ->
+                  range.toBuilder()
+                      .setEnd(Math.min(range.getEnd(), range.getStart() + MAX_FETCH_BYTES))
+                      .build());
+    };
+  }
+
+  /** Completes when each responsive follower has all records, or 1 s after the local disk. */
+  CompletableFuture<Void> flushRecords() {
+    return log.syncWrites()
+        .thenCompose(_ -> {
+          Segments own = log.files.getSegments();
+          return Tasks.waitUntil(loop, () -> haveFollowersCopied(own), FLUSH_TIMEOUT);
+        })
+        .thenAccept(_ -> {});
+  }
+
+  private boolean haveFollowersCopied(Segments own) {
+    return followers.values().stream()
+        .allMatch(follower ->
+            loop.nanoTime() - follower.lastRequestNanos() > MAX_SILENCE.toNanos()
+                || Segments.AGE_ORDER.compare(follower.segments(), own) >= 0);
+  }
+}

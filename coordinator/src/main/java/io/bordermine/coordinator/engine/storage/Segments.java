@@ -1,0 +1,72 @@
+package io.bordermine.coordinator.engine.storage;
+
+import io.bordermine.protocol.wire.LogSegment;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** The ascending, disjoint segments of one copy of the log. Failed writes leave gaps. */
+record Segments(List<LogSegment> list) {
+  /** As in Raft, the copy that a later leader has written is the more current one. */
+  static final Comparator<Segments> AGE_ORDER =
+      Comparator.comparingLong(Segments::getLastEpoch).thenComparingLong(Segments::getEnd);
+
+  long getStart() {
+    return list.isEmpty() ? 0 : list.getFirst().getStart();
+  }
+
+  long getEnd() {
+    return list.isEmpty() ? 0 : list.getLast().getEnd();
+  }
+
+  long getLastEpoch() {
+    return list.isEmpty() ? 0 : list.getLast().getEpoch();
+  }
+
+  long countBytes() {
+    return list.stream().mapToLong(segment -> segment.getEnd() - segment.getStart()).sum();
+  }
+
+  /** Returns the offset from which there is no gap. */
+  long getContiguousStart() {
+    int index = list.size() - 1;
+    while (index > 0 && list.get(index - 1).getEnd() == list.get(index).getStart()) {
+      index--;
+    }
+    return index < 0 ? 0 : list.get(index).getStart();
+  }
+
+  /** Returns the first segment that ends after {@code offset}. */
+  Optional<LogSegment> findNext(long offset) {
+    int found =
+        Collections.binarySearch(
+            list,
+            LogSegment.newBuilder().setEnd(offset).build(),
+            Comparator.comparingLong(LogSegment::getEnd));
+    int index = found < 0 ? -found - 1 : found + 1;
+    return index < list.size() ? Optional.of(list.get(index)) : Optional.empty();
+  }
+
+  Optional<LogSegment> findContaining(Chunk chunk) {
+    return findNext(chunk.offset())
+        .filter(
+            segment -> segment.getStart() <= chunk.offset() && chunk.getEnd() <= segment.getEnd());
+  }
+
+  /** Returns the offset up to which this copy has {@code other}; its start if it lacks it. */
+  long getCopiedEnd(LogSegment other) {
+    return findNext(other.getStart())
+        .filter(own -> own.getStart() == other.getStart() && own.getEpoch() == other.getEpoch())
+        .map(LogSegment::getEnd)
+        .orElse(other.getStart());
+  }
+
+  /** Returns the first range, within one segment, that {@code copy} lacks. */
+  Optional<LogSegment> findMissingRange(Segments copy) {
+    return list.stream()
+        .filter(segment -> copy.getCopiedEnd(segment) < segment.getEnd())
+        .findFirst()
+        .map(segment -> segment.toBuilder().setStart(copy.getCopiedEnd(segment)).build());
+  }
+}

@@ -1,0 +1,221 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.coordinator.engine.storage.StoredForecast;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.protocol.wire.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the reply log. In each round it writes the oldest live values again at the end, a vector
+ * as the sum of its replies, and then deletes the segments before the oldest remaining one. A round
+ * visits every vector, and starts only after as many replies or a share of the log's bytes.
+ */
+final class LogCleaner {
+  /**
+   * The bytes written again for each byte of a refresh. The log levels at 1 + 1 / this times its
+   * live bytes. A threshold instead of this pace would merge all vectors at once.
+   */
+  private static final int REWRITE_RATIO = 2;
+
+  /** Above this multiple of the live bytes, as after a tier's eviction, rounds follow each other. */
+  private static final double MAX_SIZE_RATIO = 1.6;
+
+  /** Above this multiple, refreshes have to wait. */
+  private static final double OVERDUE_SIZE_RATIO = 1.7;
+
+  private static final int MIN_SEGMENT_COUNT = 4;
+
+  /** A round writes about this fraction of the live bytes, which are stored twice until it ends. */
+  private static final int ROUNDS_PER_CYCLE = 32;
+
+  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
+
+  private final EngineContext context;
+  private final VectorStore vectors;
+  private final VectorRepair repair;
+  private final Collection<CheckpointWriter> writers;
+  private long liveBytes;
+  private long paidRefreshBytes;
+  private long dueReplyCount;
+  private long dueEndOffset;
+  private long knownLossRevision;
+  private long nextRoundNanos;
+  private boolean running;
+  private boolean closed;
+
+  /** A value in the log, and the task that writes it again. */
+  private record LiveValue(
+      long oldestOffset, long byteCount, int chunkCount, Supplier<CompletableFuture<?>> rewriter) {}
+
+  LogCleaner(
+      EngineContext context,
+      VectorStore vectors,
+      VectorRepair repair,
+      Collection<CheckpointWriter> writers) {
+    this.context = context;
+    this.vectors = vectors;
+    this.repair = repair;
+    this.writers = writers;
+    nextRoundNanos = context.nanoTime();
+  }
+
+  /** Makes a round due, because many values may have become obsolete. */
+  void requestRound() {
+    dueEndOffset = 0;
+  }
+
+  void startRoundIfDue() {
+    if (running) {
+      vectors.setCleaningOverdue(
+          !vectors.hasFailedRecently() && vectors.getLogBytes() > computeLimit(OVERDUE_SIZE_RATIO));
+    } else if (!closed && context.nanoTime() >= nextRoundNanos
+        && (vectors.getEndOffset() >= dueEndOffset
+            || vectors.getReplyCount() >= dueReplyCount
+            || vectors.getLossRevision() != knownLossRevision)) {
+      startRound();
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private long computeLimit(double sizeRatio) {
+    return (long) (sizeRatio * liveBytes) + MIN_SEGMENT_COUNT * context.tuning().logSegmentBytes();
+  }
+
+  private void startRound() {
+    running = true;
+    knownLossRevision = vectors.getLossRevision();
+    long failureCount = vectors.getWriteFailureCount();
+    List<LiveValue> values = listLiveValues();
+    liveBytes = values.stream().mapToLong(LiveValue::byteCount).sum();
+    long roundBytes = Math.max(context.tuning().logSegmentBytes(), liveBytes / ROUNDS_PER_CYCLE);
+    dueEndOffset = vectors.getEndOffset() + roundBytes;
+    dueReplyCount = vectors.getReplyCount() + values.size() + context.tuning().maxChunkCount();
+    long oldestOffset = findOldestOffset(values);
+    var _ =
+        Futures.runForEach(
+                selectValues(values, roundBytes),
+                Math.max(1, context.runtime().parallelism() / 2),
+                value -> value.rewriter().get().handleAsync((_, _) -> true, context.loop()))
+            .thenComposeAsync(_ -> deleteSegments(oldestOffset, failureCount), context.loop())
+            .whenCompleteAsync(
+                (_, _) -> {
+                  running = false;
+                  vectors.setCleaningOverdue(false);
+                  startRoundIfDue();
+                },
+                context.loop());
+  }
+
+  private List<LiveValue> selectValues(List<LiveValue> values, long roundBytes) {
+    long logBytes = vectors.getLogBytes();
+    if (logBytes <= liveBytes + MIN_SEGMENT_COUNT * context.tuning().logSegmentBytes() / 2) {
+      paidRefreshBytes = vectors.getRefreshBytes();
+    }
+    long owedBytes = REWRITE_RATIO * (vectors.getRefreshBytes() - paidRefreshBytes);
+    boolean isTooLarge =
+        vectors.getEndOffset() - findOldestOffset(values) > computeLimit(MAX_SIZE_RATIO);
+    long budget = isTooLarge ? 2 * roundBytes : Math.min(owedBytes, 2 * roundBytes);
+    values.sort(Comparator.comparingLong(LiveValue::oldestOffset));
+    List<LiveValue> selected = new ArrayList<>();
+    long selectedBytes = 0;
+    for (LiveValue value : values) {
+      if (selectedBytes < budget || value.chunkCount() > context.tuning().maxChunkCount()) {
+        selected.add(value);
+        selectedBytes += value.byteCount();
+      }
+    }
+    // More than all live bytes are never owed, and merging long vectors earns no credit.
+    owedBytes = Math.clamp(owedBytes - selectedBytes, -roundBytes, liveBytes - selectedBytes);
+    paidRefreshBytes = vectors.getRefreshBytes() - owedBytes / REWRITE_RATIO;
+    if (isTooLarge || owedBytes >= roundBytes) {
+      requestRound();
+    }
+    return selected;
+  }
+
+  private CompletableFuture<Void> deleteSegments(long previousOldestOffset, long failureCount) {
+    long oldestOffset = findOldestOffset(listLiveValues());
+    return vectors
+        .flushRecords()
+        .thenRunAsync(
+            () -> {
+              boolean hasFailed = vectors.getWriteFailureCount() > failureCount;
+              vectors.deleteBefore(hasFailed ? previousOldestOffset : oldestOffset);
+              if (hasFailed || (oldestOffset == previousOldestOffset && dueEndOffset == 0)) {
+                nextRoundNanos = context.nanoTime() + FAILURE_BACKOFF.toNanos();
+              }
+            },
+            context.loop());
+  }
+
+  private long findOldestOffset(List<LiveValue> values) {
+    return values.stream()
+        .mapToLong(LiveValue::oldestOffset)
+        .reduce(vectors.getEndOffset(), Math::min);
+  }
+
+  private List<LiveValue> listLiveValues() {
+    List<LiveValue> values = new ArrayList<>();
+    for (CheckpointWriter writer : writers) {
+      Tier tier = writer.getTier();
+      values.add(
+          new LiveValue(writer.getOldestOffset(), writer.countLiveBytes(), 1, writer::saveAgain));
+      tier.getCounts()
+          .getContributions()
+          .forEach((site, contribution) -> {
+            if (!vectors.isReadable(contribution.vector())) {
+              repair.addLostVector(tier, site);
+            } else if (!contribution.vector().isEmpty()) {
+              values.add(describeVector(contribution.vector(), () -> mergeVector(tier, site)));
+            }
+            vectors
+                .findForecast(tier.getId(), site)
+                .filter(forecast -> !forecast.isObsoleteAt(contribution.state().position()))
+                .ifPresent(forecast ->
+                    values.add(
+                        describeVector(
+                            forecast.getChanges(), () -> vectors.moveForecast(forecast))));
+          });
+    }
+    return values;
+  }
+
+  private static LiveValue describeVector(
+      SiteVector vector, Supplier<CompletableFuture<?>> rewriter) {
+    return new LiveValue(
+        vector.oldestOffset(), vector.maxChunkBytes(), vector.chunks().size(), rewriter);
+  }
+
+  private CompletableFuture<Void> mergeVector(Tier tier, Site site) {
+    Contribution contribution = tier.getCounts().getContributions().get(site);
+    if (contribution == null
+        || contribution.vector().isEmpty()
+        || writers.stream().noneMatch(writer -> writer.getTier().equals(tier))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    SiteVector vector = contribution.vector();
+    Executor workers = context.runtime().backgroundWorkers();
+    CompletableFuture<Reply> merged =
+        vector.chunks().size() == 1
+            ? vectors.loadReply(vector.chunks().getFirst())
+            : vectors
+                .readVector(vector, workers)
+                .thenApplyAsync(sum -> sum.encode().build(), workers);
+    return merged.thenComposeAsync(
+        report -> repair.replaceVector(tier, site, vector, report), context.loop());
+  }
+}

@@ -1,0 +1,259 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.counts.CountSums;
+import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.SharedPlan;
+import io.bordermine.coordinator.engine.counts.SiteReport;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.storage.Chunk;
+import io.bordermine.coordinator.engine.storage.ReplyLog;
+import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.coordinator.routing.CountChanges;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.PlanChain;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.StoredAdvance;
+import io.bordermine.protocol.wire.StoredChunks;
+import io.bordermine.protocol.wire.StoredContribution;
+import io.bordermine.runtime.NodeRuntime;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A tier's plan and sums, computed from the reply log on background workers. Operations must not
+ * overlap, and a failed one leaves the sums undefined.
+ */
+final class ReplayedSums {
+  /** A reply in transit is for one of this many last versions. */
+  private static final int RECENT_VERSION_COUNT = 64;
+
+  private final NodeRuntime runtime;
+  private final ReplyLog log;
+  private final Executor workers;
+  private final CountSums sums;
+  private final Map<Long, PlanVersion> versions = new ConcurrentHashMap<>();
+  private final Map<Chunk, SharedPlan> otherPlans = new ConcurrentHashMap<>();
+  private final Set<String> lostSites = ConcurrentHashMap.newKeySet();
+  private SharedPlan plan = SharedPlan.EMPTY;
+  private SiteVector loadedChain = SiteVector.EMPTY;
+
+  /** A change of the sums, which the record at {@code offset} has caused. Changes commute. */
+  sealed interface Change {
+    long offset();
+
+    StoredContribution state();
+  }
+
+  record Advance(long offset, StoredAdvance advance, Chunk reply) implements Change {
+    @Override
+    public StoredContribution state() {
+      return advance.getTarget();
+    }
+  }
+
+  /** Adds a whole report, or subtracts it if {@code sign} is -1. */
+  record Report(long offset, LoggedContribution contribution, int sign) implements Change {
+    @Override
+    public StoredContribution state() {
+      return contribution.stored();
+    }
+  }
+
+  ReplayedSums(NodeRuntime runtime, ReplyLog log) {
+    this(runtime, log, new CountSums(1));
+  }
+
+  private ReplayedSums(NodeRuntime runtime, ReplyLog log, CountSums sums) {
+    this.runtime = runtime;
+    this.log = log;
+    this.sums = sums;
+    workers = runtime.backgroundWorkers();
+    versions.put(PlanVersion.EMPTY.id(), PlanVersion.EMPTY);
+  }
+
+  ReplayedSums copy() {
+    ReplayedSums copy = new ReplayedSums(runtime, log, sums.copy());
+    copy.versions.putAll(versions);
+    copy.otherPlans.putAll(otherPlans);
+    copy.lostSites.addAll(lostSites);
+    copy.plan = plan;
+    return copy;
+  }
+
+  CountSums getSums() {
+    return sums;
+  }
+
+  SharedPlan getPlan() {
+    return plan;
+  }
+
+  PlanVersion getVersion(long id) {
+    return requireNonNull(versions.get(id), () -> "unknown plan version %x".formatted(id));
+  }
+
+  SiteState decodeState(StoredContribution stored) {
+    return new SiteState(
+        getVersion(stored.getPlanVersion()),
+        Positions.decode(stored.getPosition()),
+        stored.getBasketCount());
+  }
+
+  Optional<SharedPlan> findOtherPlan(StoredContribution stored) {
+    return otherPlans.values().stream()
+        .filter(other -> other.getVersion().id() == stored.getOtherChain())
+        .findFirst();
+  }
+
+  boolean hasLostSites() {
+    return !lostSites.isEmpty();
+  }
+
+  /** Returns false for a site that has to count the tier again, or to borrow another vector. */
+  boolean includes(StoredContribution stored) {
+    return stored.getOtherChain() == 0
+        ? !lostSites.contains(stored.getSite())
+        : findOtherPlan(stored).isPresent() && versions.containsKey(stored.getPlanVersion());
+  }
+
+  /** Reads the new deltas of {@code chain}, and keeps the versions with {@code usedIds}. */
+  CompletableFuture<Void> loadPlans(
+      SiteVector chain, List<StoredChunks> otherChains, Set<Long> usedIds) {
+    SiteVector unread =
+        loadedChain.isEmpty() ? chain : chain.replacePrefix(loadedChain, SiteVector.EMPTY);
+    PlanChain.Builder suffix = PlanChain.newBuilder();
+    return Futures.runForEach(
+            unread.chunks(),
+            1,
+            chunk -> log.readPayload(chunk, PlanChain.parser(), workers).thenAccept(suffix::mergeFrom))
+        .thenRunAsync(
+            () -> {
+              extendPlan(suffix.build(), usedIds);
+              loadedChain = chain;
+            },
+            workers)
+        .thenCompose(_ -> loadOtherPlans(otherChains, usedIds));
+  }
+
+  private void extendPlan(PlanChain suffix, Set<Long> usedIds) {
+    Set<Long> keptIds = new HashSet<>(usedIds);
+    for (PlanChain chain : List.of(plan.getChain(), suffix)) {
+      chain.getBaseVersionsList().reversed().stream()
+          .limit(RECENT_VERSION_COUNT)
+          .forEach(keptIds::add);
+    }
+    keptIds.addAll(List.of(PlanVersion.EMPTY.id(), plan.getVersion().id(), suffix.getVersion()));
+    versions.keySet().retainAll(keptIds);
+    if (suffix.getDeltasCount() > 0 && suffix.getVersion() != plan.getVersion().id()) {
+      boolean continuesPlan = suffix.getBaseVersionsList().contains(plan.getVersion().id());
+      plan = (continuesPlan ? plan : SharedPlan.EMPTY).extend(suffix, collectVersions(keptIds));
+      sums.ensureCapacity(plan.getPlan().size());
+    }
+  }
+
+  private Consumer<PlanVersion> collectVersions(Set<Long> ids) {
+    return version -> {
+      if (ids.contains(version.id())) {
+        versions.put(version.id(), version);
+      }
+    };
+  }
+
+  private CompletableFuture<Void> loadOtherPlans(List<StoredChunks> chains, Set<Long> usedIds) {
+    Map<Long, SharedPlan> known = new HashMap<>();
+    if (versions.keySet().containsAll(usedIds)) {
+      otherPlans.values().forEach(other -> known.put(other.getVersion().id(), other));
+    } else {
+      otherPlans.clear();
+    }
+    List<Chunk> chunks =
+        chains.stream().map(chain -> SiteVector.decode(chain).chunks().getFirst()).toList();
+    otherPlans.keySet().retainAll(chunks);
+    return Futures.runForEach(
+        chunks.stream().filter(chunk -> !otherPlans.containsKey(chunk)).toList(),
+        1,
+        chunk ->
+            log.readPayload(chunk, PlanChain.parser(), workers)
+                .thenAcceptAsync(
+                    chain ->
+                        otherPlans.put(
+                            chunk,
+                            known.computeIfAbsent(
+                                chain.getVersion(),
+                                _ -> SharedPlan.EMPTY.extend(chain, collectVersions(usedIds)))),
+                    workers)
+                .exceptionally(_ -> null));
+  }
+
+  /** Adds the replies of {@code vector} as they are, such as the parts of a checkpoint. */
+  CompletableFuture<Void> addReplies(SiteVector vector) {
+    return runInParallel(vector.chunks(), chunk -> useReply(chunk, sums::addEncoded));
+  }
+
+  /** Adds the reports that can be read. The other sites are left out from now on. */
+  CompletableFuture<Void> addReadableReports(List<LoggedContribution> contributions) {
+    return runInParallel(
+        contributions,
+        contribution ->
+            addReport(contribution, 1)
+                .exceptionally(_ -> {
+                  lostSites.add(contribution.stored().getSite());
+                  return null;
+                }));
+  }
+
+  CompletableFuture<Void> applyChanges(List<Change> changes) {
+    return runInParallel(
+        changes.stream().filter(change -> !lostSites.contains(change.state().getSite())).toList(),
+        change ->
+            switch (change) {
+              case Advance advance -> addAdvance(advance.advance(), advance.reply());
+              case Report report -> addReport(report.contribution(), report.sign());
+            });
+  }
+
+  private CompletableFuture<Void> addAdvance(StoredAdvance advance, Chunk chunk) {
+    return useReply(
+            chunk,
+            reply ->
+                sums.addAdvance(
+                    plan.getPlan(),
+                    getVersion(advance.getBaseVersion()),
+                    decodeState(advance.getTarget()),
+                    CountChanges.decode(reply)))
+        .thenCompose(_ -> addReplies(SiteVector.decode(advance.getForecast())));
+  }
+
+  private CompletableFuture<Void> addReport(LoggedContribution contribution, int sign) {
+    return log.readVector(contribution.vector(), workers)
+        .thenAcceptAsync(
+            replies ->
+                sums.add(
+                    new SiteReport(plan.getPlan(), decodeState(contribution.stored()), replies)
+                        .toChanges(),
+                    sign),
+            workers);
+  }
+
+  private CompletableFuture<Void> useReply(Chunk chunk, Consumer<Reply> action) {
+    return log.readPayload(chunk, Reply.parser(), workers)
+        .thenAcceptAsync(action, workers);
+  }
+
+  private <T> CompletableFuture<Void> runInParallel(
+      List<T> inputs, Function<T, CompletableFuture<?>> task) {
+    return Futures.runForEach(inputs, runtime.parallelism(), task);
+  }
+}

@@ -1,0 +1,309 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import io.bordermine.coordinator.engine.storage.LogEntry;
+import io.bordermine.coordinator.engine.storage.ReplyLog;
+import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.coordinator.engine.tiers.ReplayedSums.Change;
+import io.bordermine.protocol.wire.StoredAdvance;
+import io.bordermine.protocol.wire.StoredCheckpoint;
+import io.bordermine.protocol.wire.StoredChunks;
+import io.bordermine.protocol.wire.StoredContribution;
+import io.bordermine.protocol.wire.StoredManifest;
+import io.bordermine.protocol.wire.StoredTier;
+import io.bordermine.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One tier as the reply log describes it. Headers update the contributions at once, and the sums
+ * follow on workers. Any record may be missing: a reply that does not continue its site is skipped,
+ * and the next manifest corrects that site. Confined to the event loop.
+ */
+final class StandbyTier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StandbyTier.class);
+
+  private final NodeRuntime runtime;
+  private final ReplyLog log;
+  private final long id;
+  private final Map<String, LoggedContribution> contributions = new LinkedHashMap<>();
+  private final Map<String, LogEntry> forecasts = new LinkedHashMap<>();
+  private final Set<Long> manifestOffsets = new HashSet<>();
+
+  /** The changes after {@link #checkpoint}, or after the first manifest. */
+  private final List<Change> history = new ArrayList<>();
+
+  /** The changes that {@link #sums} will lack. */
+  private final List<Change> pending = new ArrayList<>();
+
+  private final CompletableFuture<ReplayedSums> result = new CompletableFuture<>();
+  private StoredTier stored = StoredTier.getDefaultInstance();
+  private List<StoredChunks> otherChains = List.of();
+  private @Nullable StoredCheckpoint checkpoint;
+
+  /** The last operation on the sums; null if they must be computed from the start. */
+  private @Nullable CompletableFuture<ReplayedSums> sums;
+
+  /** Why the plan cannot be read. Only a new record of it can change that. */
+  private @Nullable Throwable planFailure;
+
+  private boolean planChanged;
+  private boolean updating;
+  private boolean taken;
+  private boolean closed;
+
+  StandbyTier(NodeRuntime runtime, ReplyLog log, long id) {
+    this.runtime = runtime;
+    this.log = log;
+    this.id = id;
+  }
+
+  long getId() {
+    return id;
+  }
+
+  StoredTier getStored() {
+    return stored;
+  }
+
+  boolean hasManifest() {
+    return !manifestOffsets.isEmpty();
+  }
+
+  Collection<LoggedContribution> getContributions() {
+    return contributions.values();
+  }
+
+  Collection<LogEntry> getForecasts() {
+    return forecasts.values();
+  }
+
+  VectorStore.Backlog describeCheckpoint() {
+    return checkpoint == null
+        ? VectorStore.Backlog.NONE
+        : new VectorStore.Backlog(
+            SiteVector.decode(checkpoint.getParts()).countBytes(), checkpoint.getManifestOffset());
+  }
+
+  private LoggedContribution getContribution(String site) {
+    return contributions.getOrDefault(site, LoggedContribution.NONE);
+  }
+
+  /** Returns whether copying this tier's sums saves most of the work for {@code manifest}. */
+  boolean resembles(StoredManifest manifest) {
+    long equalCount =
+        manifest.getContributionsList().stream()
+            .map(other -> new LoggedContribution(other, SiteVector.EMPTY))
+            .filter(other ->
+                other.isSummed() && other.addsSameAs(getContribution(other.stored().getSite())))
+            .count();
+    return sums != null
+        && 2 * equalCount > getContributions().stream().filter(LoggedContribution::isSummed).count();
+  }
+
+  /** Starts as a copy of {@code parent}, which the first manifest then corrects. */
+  void copyFrom(StandbyTier parent) {
+    CompletableFuture<ReplayedSums> original = parent.sums;
+    if (original != null) {
+      sums = original.thenApplyAsync(ReplayedSums::copy, runtime.backgroundWorkers());
+      parent.sums = sums.thenCompose(_ -> original);
+      contributions.putAll(parent.contributions);
+      pending.addAll(parent.pending);
+    }
+  }
+
+  void applyEntry(LogEntry entry) {
+    long offset = entry.chunk().offset();
+    switch (entry.header().getBodyCase()) {
+      case ADVANCE -> applyAdvance(entry);
+      case CONTRIBUTION -> {
+        if (hasManifest()) {
+          replaceContribution(offset, entry.header().getContribution());
+        }
+      }
+      case TIER -> applyTier(offset, entry.header().getTier());
+      case CHECKPOINT -> applyCheckpoint(entry.header().getCheckpoint());
+      case FORECAST -> forecasts.put(entry.header().getForecast().getSite(), entry);
+      default -> {}
+    }
+  }
+
+  private void applyAdvance(LogEntry entry) {
+    StoredAdvance advance = entry.header().getAdvance();
+    StoredContribution target = advance.getTarget();
+    LoggedContribution old = getContribution(target.getSite());
+    StoredContribution from =
+        target.toBuilder()
+            .setPlanVersion(advance.getBaseVersion())
+            .setPosition(advance.getFrom())
+            .build();
+    if (hasManifest() && old.addsSameAs(new LoggedContribution(from, SiteVector.EMPTY))) {
+      SiteVector added =
+          SiteVector.of(List.of(entry.chunk())).append(SiteVector.decode(advance.getForecast()));
+      contributions.put(
+          target.getSite(),
+          new LoggedContribution(target, old.isSummed() ? old.vector().append(added) : added));
+      addChange(new ReplayedSums.Advance(entry.chunk().offset(), advance, entry.chunk()));
+    }
+  }
+
+  private void applyTier(long offset, StoredTier tier) {
+    stored = tier.toBuilder().clearManifest().build();
+    planChanged = true;
+    planFailure = null;
+    if (tier.hasManifest()) {
+      manifestOffsets.add(offset);
+      otherChains = tier.getManifest().getOtherChainsList();
+      Set<String> removedSites = new HashSet<>(contributions.keySet());
+      for (StoredContribution contribution : tier.getManifest().getContributionsList()) {
+        removedSites.remove(contribution.getSite());
+        replaceContribution(offset, contribution);
+      }
+      for (String site : removedSites.stream().sorted().toList()) {
+        addReport(offset, getContribution(site), -1);
+        contributions.remove(site);
+      }
+    }
+  }
+
+  private void replaceContribution(long offset, StoredContribution replacement) {
+    LoggedContribution old = getContribution(replacement.getSite());
+    LoggedContribution logged = LoggedContribution.decode(replacement);
+    contributions.put(replacement.getSite(), logged);
+    if (!old.addsSameAs(logged)) {
+      addReport(offset, old, -1);
+      addReport(offset, logged, 1);
+    }
+  }
+
+  private void addReport(long offset, LoggedContribution contribution, int sign) {
+    if (contribution.isSummed()) {
+      addChange(new ReplayedSums.Report(offset, contribution, sign));
+    }
+  }
+
+  private void addChange(Change change) {
+    history.add(change);
+    if (sums != null) {
+      pending.add(change);
+    }
+  }
+
+  private void applyCheckpoint(StoredCheckpoint added) {
+    if (manifestOffsets.contains(added.getManifestOffset())) {
+      checkpoint = added;
+      manifestOffsets.removeIf(offset -> offset < added.getManifestOffset());
+      history.removeIf(change -> change.offset() <= added.getManifestOffset());
+      if (!updating
+          && sums != null
+          && sums.state() == Future.State.SUCCESS
+          && sums.resultNow().hasLostSites()) {
+        sums = null;
+      }
+    }
+  }
+
+  /** Completes when the sums include all entries. None may follow. */
+  CompletableFuture<ReplayedSums> takeSums() {
+    taken = true;
+    updateSums();
+    return result;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /** Brings the sums up to date: by the new changes, from the checkpoint, or from the vectors. */
+  void updateSums() {
+    if (updating || closed || !hasManifest()) {
+      return;
+    }
+    if (planFailure != null) {
+      if (taken) {
+        result.completeExceptionally(planFailure);
+      }
+    } else if (sums == null) {
+      computeSums();
+    } else if (planChanged || !pending.isEmpty() || sums.state() != Future.State.SUCCESS) {
+      List<Change> changes = List.copyOf(pending);
+      CompletableFuture<ReplayedSums> base = planChanged ? loadPlans(sums, changes) : sums;
+      startUpdate(base, replayed -> replayed.applyChanges(changes), _ -> {});
+    } else if (taken) {
+      result.complete(sums.resultNow());
+    }
+  }
+
+  private void computeSums() {
+    StoredCheckpoint start = checkpoint;
+    List<Change> changes = start == null ? List.of() : List.copyOf(history);
+    CompletableFuture<ReplayedSums> empty =
+        loadPlans(CompletableFuture.completedFuture(new ReplayedSums(runtime, log)), changes);
+    if (start == null) {
+      List<LoggedContribution> summed =
+          getContributions().stream().filter(LoggedContribution::isSummed).toList();
+      startUpdate(
+          empty,
+          replayed -> replayed.addReadableReports(summed),
+          failure -> planFailure = planChanged ? null : failure);
+    } else {
+      startUpdate(
+          empty,
+          replayed ->
+              replayed
+                  .addReplies(SiteVector.decode(start.getParts()))
+                  .thenCompose(_ -> replayed.applyChanges(changes)),
+          _ -> checkpoint = start.equals(checkpoint) ? null : checkpoint);
+    }
+  }
+
+  private CompletableFuture<ReplayedSums> loadPlans(
+      CompletableFuture<ReplayedSums> base, List<Change> changes) {
+    planChanged = false;
+    Set<Long> usedIds = new HashSet<>();
+    getContributions().forEach(contribution -> usedIds.add(contribution.stored().getPlanVersion()));
+    for (Change change : changes) {
+      usedIds.add(change.state().getPlanVersion());
+      if (change instanceof ReplayedSums.Advance advance) {
+        usedIds.add(advance.advance().getBaseVersion());
+      }
+    }
+    SiteVector chain = SiteVector.decode(stored.getChain());
+    List<StoredChunks> others = otherChains;
+    return base.thenCompose(
+        replayed -> replayed.loadPlans(chain, others, usedIds).thenApply(_ -> replayed));
+  }
+
+  private void startUpdate(
+      CompletableFuture<ReplayedSums> base,
+      Function<ReplayedSums, CompletableFuture<Void>> update,
+      Consumer<Throwable> onFailure) {
+    updating = true;
+    pending.clear();
+    sums = base.thenCompose(replayed -> update.apply(replayed).thenApply(_ -> replayed));
+    var _ =
+        sums.whenCompleteAsync(
+            (_, failure) -> {
+              updating = false;
+              if (failure != null && !closed) {
+                LOGGER.info("Cannot replay a tier from the reply log: {}", failure.toString());
+                sums = null;
+                onFailure.accept(failure);
+              }
+              updateSums();
+            },
+            runtime.loop());
+  }
+}

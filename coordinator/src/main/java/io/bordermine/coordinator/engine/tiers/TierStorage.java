@@ -1,0 +1,194 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SharedPlan;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.sites.RequestDispatcher;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.sites.VerifiedPosition;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.protocol.wire.LogRecord;
+import io.bordermine.protocol.wire.StoredContribution;
+import io.bordermine.protocol.wire.TierIds;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes the tiers over at the start of a term, and then keeps them in the reply log. */
+final class TierStorage {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TierStorage.class);
+  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
+
+  private final EngineContext context;
+  private final SiteDirectory directory;
+  private final VectorStore vectors;
+  private final Map<Long, CheckpointWriter> writers = new LinkedHashMap<>();
+  private final Map<Long, VectorStore.Backlog> restoredCheckpoints = new HashMap<>();
+  private final VectorRepair repair;
+  private final LogCleaner cleaner;
+  private long knownFailureCount;
+  private long lastRecoveryNanos;
+  private boolean restored;
+  private boolean started;
+  private boolean closed;
+
+  TierStorage(
+      EngineContext context,
+      SiteDirectory directory,
+      RequestDispatcher dispatcher,
+      VectorStore vectors) {
+    this.context = context;
+    this.directory = directory;
+    this.vectors = vectors;
+    repair = new VectorRepair(context, dispatcher, vectors);
+    cleaner = new LogCleaner(context, vectors, repair, writers.values());
+    knownFailureCount = vectors.getWriteFailureCount();
+    lastRecoveryNanos = context.nanoTime();
+  }
+
+  /** Passes each tier to {@code receiver} on the event loop as soon as its sums are current. */
+  CompletableFuture<Void> restoreTiers(
+      StandbyTiers standby, long term, BiConsumer<Tier.Description, TierCounts> receiver) {
+    return standby
+        .startLeading(term)
+        .thenCompose(tiers ->
+            Futures.collectAll(tiers.stream().map(tier -> restoreTier(tier, receiver)).toList()))
+        .thenRunAsync(() -> restored = true, context.loop());
+  }
+
+  private CompletableFuture<Void> restoreTier(
+      StandbyTier tier, BiConsumer<Tier.Description, TierCounts> receiver) {
+    return tier.takeSums()
+        .thenAcceptAsync(
+            sums -> {
+              if (!closed) {
+                TierCounts counts = createCounts(tier, sums);
+                tier.getForecasts().forEach(vectors::restoreForecast);
+                restoredCheckpoints.put(tier.getId(), tier.describeCheckpoint());
+                receiver.accept(StoredForms.decodeDescription(tier.getId(), tier.getStored()), counts);
+              }
+            },
+            context.loop())
+        .exceptionally(failure -> {
+          LOGGER.warn("Cannot restore a tier, so it will be counted again: {}", failure.toString());
+          return null;
+        });
+  }
+
+  /** Steps are taken one at a time, so at most the last one is unfinished. */
+  private TierCounts createCounts(StandbyTier tier, ReplayedSums replayed) {
+    SharedPlan plan = replayed.getPlan();
+    SearchSpace space =
+        new SearchSpace(
+            Set.copyOf(tier.getStored().getSitesList()),
+            plan.getPlan().getScope(),
+            tier.getStored().getMaxLength());
+    PlanVersion settled = replayed.getVersion(plan.getChain().getBaseVersionsList().getLast());
+    TierCounts counts =
+        new TierCounts(
+            context,
+            vectors,
+            space,
+            plan,
+            settled,
+            CompletableFuture.completedFuture(replayed.getSums()));
+    for (LoggedContribution logged : tier.getContributions()) {
+      if (replayed.includes(logged.stored())) {
+        restoreContribution(counts, replayed, logged);
+      }
+    }
+    return counts;
+  }
+
+  private void restoreContribution(
+      TierCounts counts, ReplayedSums replayed, LoggedContribution logged) {
+    StoredContribution stored = logged.stored();
+    SiteState state = replayed.decodeState(stored);
+    Optional<Site> member = directory.findSite(stored.getSite(), stored.getJoinedVersion());
+    // An earlier leader has verified the position.
+    VerifiedPosition position =
+        member
+            .map(site -> site.acceptVerified(state.position(), stored.getConfirmedMillis()))
+            .orElseGet(() -> new VerifiedPosition(state.position(), 0));
+    Contribution contribution =
+        new Contribution(
+            state, position, logged.vector(), replayed.findOtherPlan(stored).orElse(null));
+    member.ifPresentOrElse(
+        site -> counts.putContribution(site, contribution),
+        () -> counts.addVector(contribution, -1));
+  }
+
+  /** Logs the changes of {@code tiers}, which must precede the replies that depend on them. */
+  void saveChanges(Collection<Tier> tiers) {
+    if (!restored || closed) {
+      return;
+    }
+    for (Tier tier : tiers) {
+      writers.computeIfAbsent(tier.getId(), _ -> createWriter(tier)).saveChanges();
+    }
+    if (!started) {
+      started = true;
+      saveTierIds();
+    }
+  }
+
+  private CheckpointWriter createWriter(Tier tier) {
+    return new CheckpointWriter(
+        context,
+        vectors,
+        tier,
+        Optional.ofNullable(restoredCheckpoints.remove(tier.getId()))
+            .orElse(VectorStore.Backlog.NONE));
+  }
+
+  private void saveTierIds() {
+    vectors.saveHeader(
+        LogRecord.newBuilder().setLiveTiers(TierIds.newBuilder().addAllIds(writers.keySet())));
+    vectors.retainTiers(writers.keySet());
+    cleaner.requestRound();
+  }
+
+  void deleteTier(Tier tier) {
+    repair.removeTier(tier);
+    if (writers.remove(tier.getId()) != null) {
+      saveTierIds();
+    }
+  }
+
+  /** Takes constant time, unless a round of cleaning is due or records have been lost. */
+  void runMaintenance(Collection<Tier> tiers) {
+    saveChanges(tiers);
+    if (!started || closed) {
+      return;
+    }
+    if (knownFailureCount != vectors.getWriteFailureCount()
+        && context.hasElapsed(lastRecoveryNanos, FAILURE_BACKOFF)) {
+      knownFailureCount = vectors.getWriteFailureCount();
+      lastRecoveryNanos = context.nanoTime();
+      writers.values().forEach(CheckpointWriter::saveAgain);
+      saveTierIds();
+    }
+    cleaner.startRoundIfDue();
+    repair.fetchLostVectors();
+  }
+
+  /** Ends the term. The records stay for the next leader. */
+  void close() {
+    closed = true;
+    vectors.close();
+    cleaner.close();
+    writers.clear();
+  }
+}

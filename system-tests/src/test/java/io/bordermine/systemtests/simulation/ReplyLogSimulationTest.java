@@ -1,0 +1,243 @@
+package io.bordermine.systemtests.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The size of the reply log, and what it preserves while coordinators fail. */
+class ReplyLogSimulationTest extends SimulatedClusterTest {
+  private static final int SITE_COUNT = 20;
+  private static final int SEGMENT_BYTES = 2048;
+  private static final String BASKETS = "40x tea jam / 30x tea rye / 20x a b c d e f g / 10x oat";
+  private static final String READ_BYTES = "bordermine.reply.log.read.bytes";
+
+  enum FollowerFault {
+    NONE,
+    KILLED,
+    PAUSED,
+    CUT_OFF,
+    OLD_DISK,
+    EMPTY_DISK,
+    FULL_DISK,
+    CORRUPT_DISK
+  }
+
+  private void startWithSmallSegments(Shape shape) {
+    startCluster(
+        shape.withEngine(
+            EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                .withTuning(SimulatedTuning.createEngineTuning(200_000, SEGMENT_BYTES))));
+    insertAtEverySite(BASKETS);
+    client.queryCounts("10%");
+  }
+
+  /** Site 0 commits nothing, so that it can be absent. */
+  private void commitBatches(int batchCount) {
+    for (int batch = 0; batch < batchCount; batch++) {
+      client.insertBatch(1 + batch % (SITE_COUNT - 1), "4x tea jam / 3x tea rye / 2x a b c d e f g");
+      if (batch % 10 == 9) {
+        client.runQuery("10%", AllowLag.UNREACHABLE);
+        runSeconds(1);
+      }
+    }
+  }
+
+  private static Map<String, byte[]> readSegments(Coordinator coordinator) {
+    Map<String, byte[]> files = new TreeMap<>(coordinator.machine.getDisk().takeSnapshot().files());
+    files.keySet().removeIf(name -> !name.startsWith("replies-"));
+    return files;
+  }
+
+  private static long countStoredBytes(Coordinator coordinator) {
+    return readSegments(coordinator).values().stream().mapToLong(bytes -> bytes.length).sum();
+  }
+
+  @Test
+  void filesAndBytesLevelOffOnEveryCoordinator() {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+    LongSummaryStatistics bytes = new LongSummaryStatistics();
+    long maxFileCount = 0;
+    for (int period = 0; period < 60; period++) {
+      commitBatches(30);
+      for (Coordinator coordinator : cluster.coordinators) {
+        bytes.accept(countStoredBytes(coordinator));
+        maxFileCount = Math.max(maxFileCount, readSegments(coordinator).size());
+      }
+    }
+    long writtenBytes = cluster.getLeader().machine.getDisk().getWrittenBytes();
+    System.out.printf("%s, %d files, %d bytes written%n", bytes, maxFileCount, writtenBytes);
+    assertTrue(writtenBytes > 200 * SEGMENT_BYTES, writtenBytes + " bytes were written");
+    assertTrue(bytes.getMax() <= 12 * SEGMENT_BYTES, bytes::toString);
+    assertTrue(maxFileCount <= 12, maxFileCount + " files");
+  }
+
+  @Test
+  void idleLeaderStopsWriting() {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT));
+    commitBatches(200);
+    runSeconds(60);
+    var names = readSegments(cluster.getLeader()).keySet();
+    long storedBytes = countStoredBytes(cluster.getLeader());
+    runSeconds(600);
+    assertEquals(names, readSegments(cluster.getLeader()).keySet());
+    assertEquals(storedBytes, countStoredBytes(cluster.getLeader()));
+  }
+
+  @Test
+  void absentVectorSurvivesTheReplacementOfEachDiskAfterReadiness() {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+    stopFirstSite();
+    commitBatches(200);
+    Map<String, Long> expected = client.runQuery("10%", AllowLag.UNREACHABLE).getCounts();
+    for (Coordinator coordinator : cluster.coordinators) {
+      coordinator.machine.losePower();
+      coordinator.machine.getDisk().wipe();
+      cluster.startIfStopped(coordinator.machine);
+      cluster.simulation.waitUntil(coordinator::isReady, Duration.ofSeconds(60));
+    }
+    waitUntilAllReady();
+    assertEquals(expected, client.runQuery("10%", AllowLag.UNREACHABLE).getCounts());
+    assertFirstSiteCanBeSubtracted();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void electedFollowerHasEveryTierAndAsksNoSiteAgain(FollowerFault fault) {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+    stopFirstSite();
+    Coordinator follower = findFollower();
+    SimulatedDisk disk = follower.machine.getDisk();
+    SimulatedDisk.Snapshot oldDisk = disk.takeSnapshot();
+    commitBatches(100);
+    switch (fault) {
+      case NONE -> {}
+      case PAUSED -> follower.machine.pause();
+      case CUT_OFF -> cluster.simulation.getNetwork().isolateHost(follower.machine.getHost());
+      case FULL_DISK -> disk.setFull(true);
+      default -> follower.machine.losePower();
+    }
+    switch (fault) {
+      case OLD_DISK -> disk.restoreSnapshot(oldDisk);
+      case EMPTY_DISK -> disk.wipe();
+      case CORRUPT_DISK ->
+          readSegments(follower).forEach((name, bytes) -> disk.corruptFile(name, bytes.length / 2));
+      default -> {}
+    }
+    commitBatches(fault == FollowerFault.CORRUPT_DISK ? 0 : 200);
+    cluster.simulation.getNetwork().clearFaults();
+    new FaultInjector(cluster).healMachine(follower.machine);
+    runSeconds(30);
+    commitBatches(20);
+    Map<String, Long> expected = client.runQuery("10%", AllowLag.UNREACHABLE).getCounts();
+    runSeconds(2);
+
+    long replyCount = countAdvances();
+    long readBytes = cluster.sumCounter(READ_BYTES, "host", follower.machine.getHost());
+    electLeader(follower);
+    assertEquals(expected, client.runQuery("10%", AllowLag.UNREACHABLE).getCounts());
+    assertEquals(replyCount, countAdvances());
+    assertEquals(readBytes, cluster.sumCounter(READ_BYTES, "host", follower.machine.getHost()));
+    assertFirstSiteCanBeSubtracted();
+  }
+
+  @Test
+  void leaderWithoutTheLogFetchesItBeforeItWrites() {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+    stopFirstSite();
+    Coordinator follower = findFollower();
+    String host = follower.machine.getHost();
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(
+            message -> message.service().equals("coordinator-replies") && message.target().equals(host));
+    commitBatches(200);
+    Map<String, Long> expected = client.runQuery("10%", AllowLag.UNREACHABLE).getCounts();
+    long replyCount = countAdvances();
+    cluster.simulation.getNetwork().clearFaults();
+    cluster.simulation.getNetwork().setDropFilter(_ -> false);
+    electLeader(follower);
+    assertEquals(expected, client.runQuery("10%", AllowLag.UNREACHABLE).getCounts());
+    assertEquals(replyCount, countAdvances());
+    assertFirstSiteCanBeSubtracted();
+  }
+
+  @Test
+  void singleCoordinatorRestoresItsTierAfterPowerLoss() {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT));
+    for (int restart = 0; restart < 5; restart++) {
+      commitBatches(70);
+      runSeconds(2);
+      long replyCount = countAdvances();
+      cluster.getLeader().machine.losePower();
+      cluster.startIfStopped(cluster.getLeader().machine);
+      client.queryCounts("10%");
+      assertEquals(replyCount, countAdvances());
+    }
+  }
+
+  @Test
+  void vectorsThatAFullDiskHasLostAreFetchedAgain() {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT));
+    Coordinator leader = cluster.getLeader();
+    leader.machine.getDisk().setAlmostFull(true);
+    client.insertBatch(0, BASKETS);
+    commitBatches(100);
+    leader.machine.getDisk().setAlmostFull(false);
+    cluster.simulation.runFor(Duration.ofMinutes(11));
+    stopFirstSite();
+    assertFirstSiteCanBeSubtracted();
+  }
+
+  private Coordinator findFollower() {
+    return cluster.coordinators.get((cluster.coordinators.indexOf(cluster.getLeader()) + 1) % 3);
+  }
+
+  private void electLeader(Coordinator follower) {
+    requireNonNull(cluster.raft).startElection(follower.machine.getHost());
+    cluster.simulation.waitUntil(() -> cluster.getLeader() == follower, Duration.ofSeconds(10));
+    cluster.simulation.runFor(Duration.ofMillis(10));
+  }
+
+  private void waitUntilAllReady() {
+    cluster.simulation.waitUntil(
+        () -> cluster.coordinators.stream().allMatch(Coordinator::isReady), Duration.ofSeconds(60));
+    runSeconds(3);
+  }
+
+  private void stopFirstSite() {
+    cluster.sites.getFirst().nodes().forEach(node -> node.machine.losePower());
+    runSeconds(12);
+  }
+
+  /** Only the stored vector lets the tier drop an absent site without counting again. */
+  private void assertFirstSiteCanBeSubtracted() {
+    client.history.startAbsence(cluster.sites.getFirst());
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().retireSite(cluster.sites.getFirst().id()),
+        SimulatedCluster.TIMEOUT);
+    runSeconds(1);
+    client.queryCounts("10%");
+    assertEquals(1, cluster.sumCounter("bordermine.tier.constructions"));
+  }
+
+  private long countAdvances() {
+    return cluster.sumCounter("bordermine.cross.site.replies", "task", "advance");
+  }
+}
