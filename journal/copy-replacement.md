@@ -145,3 +145,28 @@ The assignment, which a restarted copy waits for anyway, now carries that positi
 A restore discards the position, so a former leader's delayed probe stopped the restored site. Probes and published
 positions now count only for their epoch. Its other messages are harmless: a lower epoch's assignment is ignored,
 and an old clock reading can only delay an expiry.
+
+## A spare's log may be the only copy
+
+Two scenarios lost acknowledged writes. Both copies returned with old disks, and the spare archived its longer log because a
+serving copy lacked its last record. And a rollback made a just-wiped spare the primary on its last heartbeat, which demoted the
+node with the restored backup. The common cause: "a serving copy is right" and "the primary's log is the site's log" were assumed.
+
+| Option | Result |
+|---|---|
+| The leader makes the node with the longest log the primary | Rests on heartbeats, which can predate a wipe. That was the second fault. |
+| Restarted copies wait for every spare | Not built: a dead spare would stop a site after each power cut. |
+| A wiped primary pulls from a spare at once | Not built: a spare's uncommitted end could be marked committed against the replica's acknowledged record. |
+| **Equal copies that lack a committed record accept the extension of their log from any spare** | No role changes, so a stale report costs nothing. |
+
+A spare could not tell "the site gave this history up" from "the site lost it". The assignment now has the epoch of the last
+accepted loss, and a spare's generation holds the last epoch in which a serving copy linked its log. Only a log from before an
+accepted loss is archived; any other conflict stops the copies. `restore-site` refuses while a spare's last report is longer.
+
+The first version deleted the rollback. `replacedNodeTakesOverAfterASecondReplacementIsCancelled` then failed: with the link between
+the copies cut, they never become equal and ask nobody. The rollback remains for that case only.
+
+The second version let that rollback demote any primary, because the demoted node would return its log as a spare. `SiteDiskFaultsTest`
+refuted that in 10 of 60 seeds: a backup has no generation, so after an earlier `restore-site` it counted as abandoned, and no frame
+marks its last group as committed, so that group was lost. A rollback now displaces only an empty log, and a log without a generation
+counts as committed to its end.

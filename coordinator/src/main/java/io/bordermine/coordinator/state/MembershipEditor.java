@@ -129,10 +129,13 @@ record MembershipEditor(ClusterState state, long timeMillis) {
     requireUnchanged(current);
     String site = current.getAssignment().getSite();
     long epoch = current.getAssignment().getEpoch() + 1;
+    SiteRecord.Builder next =
+        SiteNodes.fromRecord(current).toRecord(getNextVersion(), epoch).toBuilder();
+    next.getAssignmentBuilder().setAcceptedLossEpoch(epoch);
     return updateSite(
         "restore",
         "restored as a new member, discarding published sequence " + getPublishedSequence(site),
-        SiteNodes.fromRecord(current).toRecord(getNextVersion(), epoch));
+        next.build());
   }
 
   StateChange.Builder reassignSite(SiteObservation.Reassignment change) {

@@ -69,6 +69,7 @@ public final class MembershipService {
     return observeSite(site)
         .thenCompose(observation -> {
           observation.requireConfirmedEpoch(observation.listCopies());
+          observation.requireNoLongerLog();
           return changeMembership(editor -> editor.restoreSite(observation.record()));
         });
   }

@@ -6,6 +6,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Validation;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -100,6 +101,7 @@ record SiteObservation(
     if (latest.sequence() > record.getAssignment().getMinSequence()) {
       setMinRecord(next, latest);
     }
+    next.getAssignmentBuilder().setAcceptedLossEpoch(getEpoch() + 1);
     return createReassignment(next, "replaced lost " + summary);
   }
 
@@ -151,6 +153,35 @@ record SiteObservation(
           "nodes %s must be running at epoch %d"
               .formatted(nodes.stream().map(NodeEndpoint::getId).toList(), getEpoch()),
           List.of(getNodes().site()));
+    }
+  }
+
+  /**
+   * Throws unless each spare's last report shows that it holds no more than the copies. A silent
+   * spare may be paused, so its last report counts.
+   */
+  void requireNoLongerLog() {
+    long sequence =
+        listCopies().stream()
+            .mapToLong(node -> reports.findReport(node).orElseThrow().getLoggedSequence())
+            .min()
+            .orElseThrow();
+    for (NodeEndpoint spare : record.getSparesList()) {
+      Optional<CopyStatus> report =
+          reports.findReport(spare).filter(status -> status.getHealth() != CopyHealth.STARTING);
+      if (report.isEmpty() || report.get().getStoredSequence() > sequence) {
+        throw new BordermineException(
+            ErrorCode.REPLICA_UNAVAILABLE,
+            ("the copies end at sequence %d, but spare %s %s. Start it, so that they fetch its"
+                    + " records; to give those up, start it with an empty data directory or replace it")
+                .formatted(
+                    sequence,
+                    spare.getId(),
+                    report
+                        .map(status -> "holds sequence " + status.getStoredSequence())
+                        .orElse("has not reported its log")),
+            List.of(getNodes().site()));
+      }
     }
   }
 
@@ -218,11 +249,19 @@ record SiteObservation(
         .setMinChainHash(position.chainHash());
   }
 
-  /** If the survivor loses its disk before the new replica has caught up, no write has followed. */
+  /**
+   * Copies that reach each other fetch what they lack from a spare. Otherwise that spare becomes
+   * the primary. Its report may predate a wipe, so it displaces only an empty log.
+   */
   private Optional<Reassignment> planRollback() {
     SiteAssignment assignment = record.getAssignment();
-    if (!listCopies().stream()
-        .allMatch(node -> reports.hasCurrentReport(node, CopyStatus::getIncomplete))) {
+    if (!reports.hasCurrentReport(
+            assignment.getPrimary(),
+            report ->
+                report.getHealth() == CopyHealth.PEER_UNREACHABLE
+                    && report.getLoggedSequence() == 0)
+        || !listCopies().stream()
+            .allMatch(node -> reports.hasCurrentReport(node, CopyStatus::getIncomplete))) {
       return Optional.empty();
     }
     // No copy serves, so a report that a spare follows one is outdated, and may predate its wipe.
@@ -243,7 +282,8 @@ record SiteObservation(
     SiteAssignment current = record.getAssignment();
     next.getAssignmentBuilder()
         .setMinSequence(current.getMinSequence())
-        .setMinChainHash(current.getMinChainHash());
+        .setMinChainHash(current.getMinChainHash())
+        .setAcceptedLossEpoch(current.getAcceptedLossEpoch());
     return next;
   }
 

@@ -15,9 +15,19 @@ record Copy(
     LogStore store,
     DiskQueue queue,
     CopyState state,
-    ClockReadings clocks) {
+    ClockReadings clocks,
+    SpareRecords spareRecords) {
   LogIndex getIndex() {
     return store.getIndex();
+  }
+
+  boolean isServing() {
+    return state.getPublished().committed() != null;
+  }
+
+  /** Returns the last epoch in which this node's log was part of the site's history. */
+  long getHistoryEpoch() {
+    return SpareRecords.getHistoryEpoch(store.getGeneration());
   }
 
   RecordTransfer createTransfer() {

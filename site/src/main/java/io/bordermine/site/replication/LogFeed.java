@@ -2,6 +2,7 @@ package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.site.CommittedLog.State;
@@ -16,16 +17,24 @@ import java.util.Set;
 
 /**
  * A copy's side of {@link LogFollower}. It also accepts repairs of corrupt batches: until a new
- * replica has caught up, a replaced node may hold the only other copy of them.
+ * replica has caught up, a replaced node may hold the only other copy of them. A primary likewise
+ * accepts the records that both copies have lost.
  */
 final class LogFeed implements Cancellable {
   private final Copy copy;
+  private final SiteAssignment assignment;
+  private final Runnable onMissingRecord;
   private final PeerConnections peers;
   private final RecordTransfer transfers;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Cancellable listener;
 
-  LogFeed(Copy copy) {
+  /**
+   * {@code onMissingRecord} runs on the event loop when a spare has a record that this copy lacks.
+   */
+  LogFeed(Copy copy, SiteAssignment assignment, Runnable onMissingRecord) {
+    this.assignment = assignment;
+    this.onMissingRecord = onMissingRecord;
     this.copy = copy;
     peers = new PeerConnections(copy, PeerConnections.FOLLOW);
     transfers = copy.createTransfer();
@@ -42,14 +51,28 @@ final class LogFeed implements Cancellable {
 
   /** Runs in the disk queue. */
   private FollowReply executeRequest(FollowRequest request) throws IOException {
-    Transfer received = request.getTransfer().toBuilder().clearRecords().build();
+    boolean sameEpoch = request.getEpoch() == assignment.getEpoch();
+    boolean acceptsRecords = sameEpoch && copy.spareRecords().isRequested();
+    Transfer received =
+        acceptsRecords
+            ? request.getTransfer()
+            : request.getTransfer().toBuilder().clearRecords().clearBase().build();
     transfers.applyTransfer(received);
     FollowReply.Builder reply = FollowReply.newBuilder().setNumber(request.getNumber());
+    if (acceptsRecords) {
+      reply.setMissingAfter(Positions.encode(copy.getIndex().getTail()));
+    }
+    var committed = new RecordId(request.getCommittedSequence(), request.getCommittedHash());
+    var spareLog =
+        new SpareRecords.SpareLog(request.getNode(), committed, request.getHistoryEpoch());
     State state = copy.state().getPublished();
     long firstSequence = 0;
-    if (state.committed() != null && state.epoch() == request.getEpoch()) {
+    if (sameEpoch && copy.spareRecords().addLog(spareLog, assignment)) {
+      if (state.committed() != null) {
+        copy.runtime().loop().execute(onMissingRecord);
+      }
+    } else if (sameEpoch && state.committed() != null) {
       RecordId start = RecordId.of(Positions.decode(request.getStart()));
-      var committed = new RecordId(request.getCommittedSequence(), request.getCommittedHash());
       boolean linked =
           copy.getIndex().containsRecord(start) && copy.getIndex().containsRecord(committed);
       reply.setCommittedSequence(state.committed().sequence()).setConflict(!linked);

@@ -13,11 +13,14 @@ import io.bordermine.site.replication.wire.FollowReply;
 import io.bordermine.site.replication.wire.FollowRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A spare's role: copies the committed records from whichever copy it can reach, so that little
- * remains to copy when it becomes the replica. No write waits for it.
+ * remains to copy when it becomes the replica. No write waits for it. It returns the records that
+ * both copies have lost.
  */
 final class LogFollower implements Cancellable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -26,12 +29,14 @@ final class LogFollower implements Cancellable {
 
   private final Copy copy;
   private final SiteAssignment assignment;
+  private final Supplier<RecordId> publishedRecord;
   private final PeerConnections peers;
   private final RecordTransfer transfers;
   private Cancellable timer = () -> {};
   private @Nullable Session session;
 
-  LogFollower(Copy copy, SiteAssignment assignment) {
+  LogFollower(Copy copy, SiteAssignment assignment, Supplier<RecordId> publishedRecord) {
+    this.publishedRecord = publishedRecord;
     this.copy = copy;
     this.assignment = assignment;
     peers = new PeerConnections(copy, PeerConnections.FOLLOW);
@@ -67,12 +72,21 @@ final class LogFollower implements Cancellable {
     if (reply.getConflict()) {
       copy.runWrite(copy.store()::archiveRecords);
     }
+    long epochGeneration = assignment.getEpoch() << Integer.SIZE;
+    if (reply.hasCommittedSequence() && copy.store().getGeneration() < epochGeneration) {
+      // A serving copy has linked this log to its own, so an earlier accepted loss does not cover
+      // it.
+      copy.runWrite(() -> copy.store().startGeneration(epochGeneration));
+    }
     transfers.applyTransfer(reply.getTransfer());
     if (reply.getTransfer().getRecordsCount() > 0) {
       // Stores the committed record, which after a restart can expose a copy's old disk.
       copy.runWrite(() -> copy.store().startGeneration(copy.store().getGeneration()));
     }
     LogIndex index = copy.getIndex();
+    // A former copy's disk may not mark its last records as committed.
+    index.advanceCommitted(Reconciler.getMinRecord(assignment));
+    index.advanceCommitted(publishedRecord.get());
     RecordId committed = index.getCommitted();
     // A former primary's records beyond the committed one may be no part of the site's history.
     SitePosition start =
@@ -83,8 +97,26 @@ final class LogFollower implements Cancellable {
         .setStart(Positions.encode(start))
         .setCommittedSequence(committed.sequence())
         .setCommittedHash(committed.chainHash())
-        .setTransfer(transfers.readTransfer(reply.getTransfer(), 0))
+        .setHistoryEpoch(copy.getHistoryEpoch())
+        .setNode(copy.settings().node().getId())
+        .setTransfer(
+            transfers.readTransfer(
+                reply.getTransfer(), findMissingSequence(reply), start.sequence()))
         .build();
+  }
+
+  /** Returns the first sequence that the copies lack and that this log can supply, or 0. */
+  private long findMissingSequence(FollowReply reply) {
+    LogIndex index = copy.getIndex();
+    RecordId copyTail = RecordId.of(Positions.decode(reply.getMissingAfter()));
+    boolean isCurrentHistory =
+        !SpareRecords.isAbandoned(copy.getHistoryEpoch(), assignment)
+            || Stream.of(Reconciler.getMinRecord(assignment), publishedRecord.get())
+                .anyMatch(required ->
+                    required.sequence() > copyTail.sequence() && index.containsRecord(required));
+    return reply.hasMissingAfter() && isCurrentHistory && index.containsRecord(copyTail)
+        ? copyTail.sequence() + 1
+        : 0;
   }
 
   private final class Session implements Connection.Handler {
@@ -139,6 +171,8 @@ final class LogFollower implements Cancellable {
       copy.state().setFollowedNode(caughtUp ? source.getId() : "");
       if (request.getNumber() == 1) {
         sendRequest(request, REPLY_TIMEOUT);
+      } else if (request.getTransfer().getRecordsCount() > 0) {
+        sendRequest(request, CATCH_UP_TIMEOUT);
       } else if (behind || request.getTransfer().getRepairsCount() > 0) {
         sendRequest(request, caughtUp ? REPLY_TIMEOUT : CATCH_UP_TIMEOUT);
       } else if (caughtUp) {

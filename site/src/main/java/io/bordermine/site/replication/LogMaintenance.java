@@ -58,7 +58,7 @@ final class LogMaintenance implements Cancellable {
   }
 
   private boolean isLogCurrent() {
-    return copy.state().getPublished().committed() != null
+    return copy.isServing()
         || (!copy.state().getFollowedNode().isEmpty()
             && copy.getIndex().getCommitted().equals(RecordId.of(copy.getIndex().getTail())));
   }

@@ -49,6 +49,13 @@ final class NodeSurvey {
    * no report is older than this call.
    */
   CompletableFuture<List<NodeReport>> collectReports(Collection<NodeEndpoint> nodes) {
+    return collectReplies(nodes)
+        .thenApply(reports ->
+            reports.stream().filter(report -> report.getRecoveringNode().isEmpty()).toList());
+  }
+
+  /** Like {@link #collectReports}, but includes the nodes that are still reading their logs. */
+  CompletableFuture<List<NodeReport>> collectReplies(Collection<NodeEndpoint> nodes) {
     var reports = nodes.stream().map(this::requestReport).toList();
     return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> reports.stream().flatMap(report -> report.join().stream()).toList());
@@ -76,7 +83,8 @@ final class NodeSurvey {
       Optional<NodeReport> report =
           parseReport(message)
               .filter(parsed ->
-                  parsed.getNode().equals(node.getId()) && peers.isAuthorized(connection));
+                  List.of(parsed.getNode(), parsed.getRecoveringNode()).contains(node.getId())
+                      && peers.isAuthorized(connection));
       timer.cancel();
       connection.close();
       return report;

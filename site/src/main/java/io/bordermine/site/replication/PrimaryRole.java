@@ -14,6 +14,7 @@ import io.bordermine.site.replication.wire.ReplicationRequest;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +33,19 @@ final class PrimaryRole implements Cancellable {
   private final SiteAssignment assignment;
   private final NodeEndpoint replica;
   private final Supplier<RecordId> publishedRecord;
+  private final BooleanSupplier sparesSurveyed;
   private final PeerMonitor peerMonitor;
   private @Nullable Session session;
   private Cancellable timer = () -> {};
   private long retryMillis = MIN_RETRY_MILLIS;
 
   PrimaryRole(
-      Copy copy, WriteQueue writes, SiteAssignment assignment, Supplier<RecordId> publishedRecord) {
+      Copy copy,
+      WriteQueue writes,
+      SiteAssignment assignment,
+      Supplier<RecordId> publishedRecord,
+      BooleanSupplier sparesSurveyed) {
+    this.sparesSurveyed = sparesSurveyed;
     this.copy = copy;
     peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     this.writes = writes;
@@ -79,7 +86,8 @@ final class PrimaryRole implements Cancellable {
   }
 
   private final class Session implements Connection.Handler {
-    private final Reconciler reconciler = new Reconciler(copy, assignment, publishedRecord);
+    private final Reconciler reconciler =
+        new Reconciler(copy, assignment, publishedRecord, sparesSurveyed);
     private final Exchange.Builder exchange =
         Exchange.newBuilder().setPrimaryIncarnation(copy.runtime().random().nextLong());
     private final Connection connection;

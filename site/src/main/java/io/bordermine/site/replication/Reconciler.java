@@ -8,6 +8,7 @@ import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +24,8 @@ final class Reconciler {
   private final LogStore store;
   private final LogIndex index;
   private final RecordTransfer transfers;
-  private final RecordId minRecord;
+  private final SiteAssignment assignment;
+  private final BooleanSupplier sparesSurveyed;
   private final Supplier<RecordId> publishedRecord;
   private final long epochGeneration;
   private long fetchSequence;
@@ -31,10 +33,15 @@ final class Reconciler {
   private long newGeneration;
   private boolean reconciled;
 
-  Reconciler(Copy copy, SiteAssignment assignment, Supplier<RecordId> publishedRecord) {
+  Reconciler(
+      Copy copy,
+      SiteAssignment assignment,
+      Supplier<RecordId> publishedRecord,
+      BooleanSupplier sparesSurveyed) {
     this.copy = copy;
     this.publishedRecord = publishedRecord;
-    minRecord = getMinRecord(assignment);
+    this.assignment = assignment;
+    this.sparesSurveyed = sparesSurveyed;
     epochGeneration = assignment.getEpoch() << Integer.SIZE;
     store = copy.store();
     index = copy.getIndex();
@@ -103,13 +110,9 @@ final class Reconciler {
 
   /** Chooses the generation of two equal logs, or persists it once the replica has. */
   private void advanceGeneration(ReplicationReply reply) throws IOException {
-    requireRecord(index.getCommitted());
-    requireRecord(getCommitted(reply));
-    requireRecord(minRecord);
-    RecordId published = publishedRecord.get();
-    if (!index.containsRecord(published)) {
-      throw new IOException(describeLostPublication(copy, published));
-    }
+    copy.spareRecords().setRequested(true);
+    requireCommittedRecords(reply);
+    copy.spareRecords().setRequested(false);
     if (newGeneration == 0) {
       newGeneration =
           Math.max(epochGeneration, Math.max(store.getGeneration(), reply.getGeneration())) + 1;
@@ -119,10 +122,26 @@ final class Reconciler {
     }
   }
 
+  /** Throws if the two equal logs lack a committed record, or may lack one that a spare holds. */
+  private void requireCommittedRecords(ReplicationReply reply) throws IOException {
+    requireRecord(index.getCommitted());
+    requireRecord(getCommitted(reply));
+    requireRecord(getMinRecord(assignment));
+    RecordId published = publishedRecord.get();
+    boolean surveyed = sparesSurveyed.getAsBoolean();
+    copy.spareRecords().requireRecords(assignment);
+    if (!index.containsRecord(published)) {
+      throw new IOException(describeLostPublication(copy, published));
+    }
+    if (!copy.isServing() && !reply.getServing() && !surveyed) {
+      throw new IOException("both copies have restarted, and wait for the spares' reports");
+    }
+  }
+
   /** A serving primary holds every committed record of the history that a new replica joins. */
   private boolean holdsAbandonedHistory(ReplicationReply reply) {
-    return reply.getGeneration() < epochGeneration
-        && copy.state().getPublished().committed() != null
+    return SpareRecords.isAbandoned(SpareRecords.getHistoryEpoch(reply.getGeneration()), assignment)
+        && copy.isServing()
         && !index.containsRecord(getCommitted(reply));
   }
 

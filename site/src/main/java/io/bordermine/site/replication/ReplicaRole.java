@@ -66,6 +66,7 @@ final class ReplicaRole implements Cancellable {
     }
     RecordId tail = RecordId.of(index.getTail());
     if (request.getNewGeneration() != 0) {
+      copy.spareRecords().requireRecords(assignment);
       index.advanceCommitted(tail);
       copy.runWrite(() -> copy.store().startGeneration(request.getNewGeneration()));
     }
@@ -73,6 +74,7 @@ final class ReplicaRole implements Cancellable {
         .setTransfer(transfers.readTransfer(request.getTransfer(), request.getFetchSequence()))
         .setGeneration(copy.store().getGeneration())
         .setIncomplete(!index.isComplete())
+        .setServing(copy.isServing())
         .setTailSequence(tail.sequence())
         .setTailHash(tail.chainHash())
         .setCommittedSequence(index.getCommitted().sequence())

@@ -6,6 +6,8 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
+import io.bordermine.site.CommittedLog.ScheduledExpiry;
+import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.DiskQueue;
@@ -42,7 +44,8 @@ public final class ReplicatedLog implements CommittedLog {
             store,
             new DiskQueue(runtime),
             state,
-            new ClockReadings(runtime.loop()));
+            new ClockReadings(runtime.loop()),
+            new SpareRecords(index));
     writes = new WriteQueue(copy);
     roles = new RoleController(copy, writes);
     maintenance = new LogMaintenance(copy);

@@ -64,6 +64,10 @@ final class RoleController {
         "recover the log",
         () -> {
           copy.store().recoverIndex();
+          if (copy.store().getGeneration() == 0) {
+            // This disk has never accepted a write, so its records were copied or restored.
+            copy.getIndex().advanceCommitted(RecordId.of(copy.getIndex().getTail()));
+          }
           startedEmpty = !hasHistory();
           return file.readAssignment(settings.initialAssignment());
         });
@@ -122,20 +126,22 @@ final class RoleController {
     return announced.getEpoch() >= stored.getEpoch() ? announced : stored;
   }
 
-  /** Returns nothing while the stored epoch is unknown, because the node cannot deny any. */
+  /** Returns no state while the stored epoch is unknown, because the node cannot deny any. */
   private Optional<NodeReport> createReport() {
     if (stored.getEpoch() < 0) {
-      return Optional.empty();
+      return Optional.of(NodeReport.newBuilder().setRecoveringNode(settings.node().getId()).build())
+          .filter(_ -> copy.state().getHealth() != CopyHealth.DISK_FAILED);
     }
     RecordId committed = copy.getIndex().getCommitted();
     return Optional.of(
         NodeReport.newBuilder()
             .setNode(settings.node().getId())
             .setAssignment(getConfirmedAssignment())
-            .setServing(phase == Phase.RUNNING && copy.state().getPublished().committed() != null)
+            .setServing(phase == Phase.RUNNING && copy.isServing())
             .setHealth(copy.state().getHealth())
             .setCommittedSequence(committed.sequence())
             .setCommittedHash(committed.chainHash())
+            .setHistoryEpoch(copy.getHistoryEpoch())
             .build());
   }
 
@@ -203,10 +209,19 @@ final class RoleController {
               .formatted(moved.get().getId(), moved.get().getHost(), moved.get().getNodePort());
       copy.state().setStage(CopyHealth.STOPPED, problem);
     } else if (settings.isSpareIn(stored)) {
-      role = new LogFollower(copy, stored);
+      role = new LogFollower(copy, stored, this::getPublishedRecord);
     } else {
-      List<Cancellable> parts = List.of(new LogFeed(copy), startReplication());
+      copy.spareRecords().setRequested(false);
+      List<Cancellable> parts =
+          List.of(new LogFeed(copy, stored, this::restartReconciliation), startReplication());
       role = () -> parts.forEach(Cancellable::cancel);
+    }
+  }
+
+  private void restartReconciliation() {
+    if (phase == Phase.RUNNING && copy.isServing()) {
+      copy.state().setReconciled(false);
+      selectRole();
     }
   }
 
@@ -215,9 +230,13 @@ final class RoleController {
       copy.state().setStage(CopyHealth.FROZEN, "a copy is being replaced");
       return () -> {};
     }
-    return settings.isLocal(stored.getReplica())
-        ? new ReplicaRole(copy, stored)
-        : new PrimaryRole(copy, writes, stored, this::getPublishedRecord);
+    if (settings.isLocal(stored.getReplica())) {
+      return new ReplicaRole(copy, stored);
+    }
+    var spares = new SpareSurvey(copy, survey, stored);
+    var primary =
+        new PrimaryRole(copy, writes, stored, this::getPublishedRecord, spares::isComplete);
+    return () -> List.of(spares, primary).forEach(Cancellable::cancel);
   }
 
   /** Returns the copy that has this node's id and another address. */

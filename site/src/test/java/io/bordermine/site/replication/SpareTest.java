@@ -117,6 +117,8 @@ class SpareTest {
             .setPublished(Positions.encode(published))
             .build());
     long logBytes = third.getLog().getDiskBytes();
+    // The copies would fetch the log of a spare that they reach.
+    network.isolateHost("spare");
     first.restartWith(SimulatedDisk::wipe);
     second.restartWith(SimulatedDisk::wipe);
     assertFalse(site.simulation.runUntil(first.getLog()::isReplicating, SimulatedSite.TIMEOUT));
@@ -124,9 +126,13 @@ class SpareTest {
     assertEquals(published, getTail(third));
 
     third.machine.crash();
-    sendAssignment(createAssignment(1, first, second));
+    network.clearFaults();
+    sendAssignment(createAssignment(1, first, second).toBuilder().setAcceptedLossEpoch(1).build());
     insertBatches(first, "new", 2);
-    sendAssignment(createAssignment(2, first, joinsAsReplica ? third : second));
+    sendAssignment(
+        createAssignment(2, first, joinsAsReplica ? third : second).toBuilder()
+            .setAcceptedLossEpoch(1)
+            .build());
     third.start();
     site.runSeconds(10);
     assertEquals(first.getCommitted(), getTail(third));

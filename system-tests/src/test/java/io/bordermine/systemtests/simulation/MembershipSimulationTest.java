@@ -376,6 +376,8 @@ class MembershipSimulationTest {
     SimulatedDisk.Snapshot backup = firstPrimary.machine.getDisk().takeSnapshot();
     client.insertBatch(0, "jam");
     assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
+    // The copies would fetch the spare's longer log.
+    restartWithEmptyDisk(spare.machine);
     for (Copy copy : site.getCopies()) {
       copy.machine.crash();
       copy.machine.getDisk().restoreSnapshot(backup);

@@ -1,0 +1,86 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.RecordId;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * The committed records that spares hold and this copy lacks. Each is an acknowledged write, so the
+ * copy must not serve until it has them or an operator has accepted their loss. Thread-safe.
+ */
+final class SpareRecords {
+  private final LogIndex index;
+  private final Map<String, SpareLog> logsByNode = new TreeMap<>();
+  private volatile boolean requested;
+
+  /**
+   * The log of one spare.
+   *
+   * @param historyEpoch the last epoch in which it was part of the site's history
+   */
+  record SpareLog(String node, RecordId committed, long historyEpoch) {}
+
+  SpareRecords(LogIndex index) {
+    this.index = index;
+  }
+
+  /** Returns the epoch in the upper 32 bits of {@code generation}. */
+  static long getHistoryEpoch(long generation) {
+    return generation >>> Integer.SIZE;
+  }
+
+  static boolean isAbandoned(long historyEpoch, SiteAssignment assignment) {
+    return historyEpoch < assignment.getAcceptedLossEpoch();
+  }
+
+  /**
+   * Records {@code log}, and returns whether this copy must have its last record but lacks it. A
+   * shorter log does not replace a longer one, because a spare that is wiped undoes no loss.
+   */
+  synchronized boolean addLog(SpareLog log, SiteAssignment assignment) {
+    removeResolvedLogs(assignment);
+    if (isResolved(log, assignment)) {
+      return false;
+    }
+    logsByNode.merge(
+        log.node,
+        log,
+        BinaryOperator.maxBy(Comparator.comparingLong(known -> known.committed.sequence())));
+    return true;
+  }
+
+  /** Throws unless this copy has every committed record that a spare has reported. */
+  synchronized void requireRecords(SiteAssignment assignment) throws IOException {
+    removeResolvedLogs(assignment);
+    if (!logsByNode.isEmpty()) {
+      SpareLog log = logsByNode.values().iterator().next();
+      throw new IOException(
+          ("node %s has reported committed sequence %d, which the copies lack; they fetch it if"
+                  + " their log is a prefix of that node's. Otherwise restore that node's log, or"
+                  + " move it away and accept the loss with `cluster restore-site %s`")
+              .formatted(log.node, log.committed.sequence(), assignment.getSite()));
+    }
+  }
+
+  /** Returns whether this primary accepts records from spares, because both copies lack some. */
+  boolean isRequested() {
+    return requested;
+  }
+
+  void setRequested(boolean requested) {
+    this.requested = requested;
+  }
+
+  private void removeResolvedLogs(SiteAssignment assignment) {
+    logsByNode.values().removeIf(log -> isResolved(log, assignment));
+  }
+
+  private boolean isResolved(SpareLog log, SiteAssignment assignment) {
+    return index.containsRecord(log.committed) || isAbandoned(log.historyEpoch, assignment);
+  }
+}

@@ -1,0 +1,160 @@
+package io.bordermine.systemtests.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Both copies of a site lose acknowledged writes that another node still holds. */
+class SpareRecoveryTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, Shape.createFlat(1), true);
+  private final Simulation simulation = cluster.simulation;
+  private final RecordingClient client = new RecordingClient(cluster);
+  private final Site site = cluster.sites.getFirst();
+  private final Copy first = site.nodes().get(0);
+  private final Copy second = site.nodes().get(1);
+  private final Copy spare = site.nodes().get(2);
+  private final Map<Copy, SimulatedDisk.Snapshot> oldDisks = new HashMap<>();
+
+  @BeforeEach
+  void insertBatchesAroundSnapshots() {
+    client.insertBatch(0, "tea");
+    site.getCopies().forEach(copy -> oldDisks.put(copy, copy.machine.getDisk().takeSnapshot()));
+    client.insertBatch(0, "jam");
+    client.insertBatch(0, "jam");
+    runSeconds(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesWithOldDisksFetchTheSparesRecordsBeforeTheyServe(boolean spareRestarts) {
+    SimulatedNode coordinator = cluster.getLeader().machine;
+    coordinator.crash();
+    if (spareRestarts) {
+      spare.machine.losePower();
+    }
+    restartCopiesWithOldDisks();
+    List.of(coordinator, spare.machine).forEach(cluster::startIfStopped);
+    runSeconds(1);
+    assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
+    client.checkHistory();
+  }
+
+  @Test
+  void spareThatReturnsLateCompletesTheCopies() {
+    spare.machine.crash();
+    restartCopiesWithOldDisks();
+    runSeconds(30);
+    cluster.startIfStopped(spare.machine);
+    runSeconds(10);
+    assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void divergentSpareStopsTheSiteUntilTheLossIsAccepted() {
+    spare.machine.crash();
+    restartCopiesWithOldDisks();
+    runSeconds(30);
+    client.insertBatch(0, "rye");
+    cluster.startIfStopped(spare.machine);
+    runSeconds(10);
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    assertTrue(first.toString().contains("committed sequence 3"), first::toString);
+    assertEquals(3, spare.getIngestion().getLog().getIndex().getTail().sequence());
+    assertRestoreRefused();
+
+    restartWithEmptyDisk(spare);
+    runSeconds(10);
+    assertFalse(site.isHealthy());
+    restoreSite();
+    assertEquals(Map.of("tea", 1L, "rye", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void restoreIsRefusedWhileAStoppedSpareHoldsALongerLog() {
+    client.queryCounts("0.1");
+    spare.machine.crash();
+    restartCopiesWithOldDisks();
+    runSeconds(30);
+    assertRestoreRefused();
+    cluster.startIfStopped(spare.machine);
+    assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
+  }
+
+  /** The spare's last heartbeat promises a log that it no longer has. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000, 2000, 4000, 6000})
+  void wipedSpareDoesNotDisplaceARestoredBackup(int wipeDelayMillis) {
+    SimulatedDisk.Snapshot backup = second.machine.getDisk().takeSnapshot();
+    backup.files().keySet().removeIf(name -> !name.endsWith(".log"));
+    client.insertBatch(0, "rye");
+    client.queryCounts("0.1");
+    simulation.waitFor(
+        cluster.getLeader().getMembership().replaceNode(site.id(), first.machine.getHost(), null),
+        SimulatedCluster.TIMEOUT);
+    cluster.waitUntilHealthy();
+    List.of(second, spare)
+        .forEach(copy -> {
+          copy.machine.crash();
+          simulation.getNetwork().cutLink(first.machine.getHost(), copy.machine.getHost());
+        });
+    second.machine.getDisk().restoreSnapshot(backup);
+    cluster.startIfStopped(second.machine);
+    simulation.getNetwork().cutLink(second.machine.getHost(), spare.machine.getHost());
+    runSeconds(6);
+    first.machine.losePower();
+    restartWithEmptyDisk(spare);
+    simulation.runFor(Duration.ofMillis(wipeDelayMillis));
+    restartWithEmptyDisk(first);
+    simulation.getNetwork().clearFaults();
+    runSeconds(10);
+    restoreSite();
+    assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
+  }
+
+  private void restartCopiesWithOldDisks() {
+    List.of(first, second).forEach(copy -> copy.machine.crash());
+    for (Copy copy : List.of(first, second)) {
+      copy.machine.getDisk().restoreSnapshot(requireNonNull(oldDisks.get(copy)));
+      cluster.startIfStopped(copy.machine);
+    }
+  }
+
+  private void restartWithEmptyDisk(Copy node) {
+    node.machine.crash();
+    node.machine.getDisk().wipe();
+    cluster.startIfStopped(node.machine);
+  }
+
+  private void restoreSite() {
+    simulation.waitFor(
+        cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
+  }
+
+  private void assertRestoreRefused() {
+    String message = assertThrows(CompletionException.class, this::restoreSite).toString();
+    assertTrue(message.contains("holds sequence 3"), message);
+  }
+
+  private void runSeconds(int seconds) {
+    simulation.runFor(Duration.ofSeconds(seconds));
+  }
+}
