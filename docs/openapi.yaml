@@ -91,6 +91,7 @@ paths:
         - {name: minConfidence, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: minLift, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: maxLift, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: maxPValue, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: minLeverage, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: minConviction, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
         - {name: antecedent, in: query, schema: {type: array, items: {type: string}}}
@@ -118,6 +119,63 @@ paths:
         content: {application/json: {schema: {type: object, description: The URL parameters of GET}}}
       responses:
         "200": {$ref: "#/paths/~1v1~1results~1%7BresultId%7D~1rules/get/responses/200"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/results/{resultId}/substitutes:
+    get:
+      tags: [coordinator]
+      summary: Read the result of POST /v1/substitutes
+      parameters:
+        - {$ref: "#/components/parameters/resultId"}
+        - {$ref: "#/components/parameters/format"}
+        - {$ref: "#/components/parameters/offset"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/names"}
+        - {$ref: "#/components/parameters/metadata"}
+        - {name: order, in: query, schema: {enum: [asc, desc], default: asc}}
+        - {$ref: "#/components/parameters/kind"}
+        - {$ref: "#/components/parameters/minLength"}
+        - {$ref: "#/components/parameters/maxLength"}
+        - {$ref: "#/components/parameters/include"}
+        - {$ref: "#/components/parameters/exclude"}
+        - {$ref: "#/components/parameters/includeCategory"}
+        - {$ref: "#/components/parameters/excludeCategory"}
+        - {$ref: "#/components/parameters/search"}
+        - {name: maxPValue, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: sort, in: query, schema: {$ref: "#/components/schemas/SubstituteSort"}}
+      responses:
+        "200":
+          description: One page; X-Total-Count has the number of all matches
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/Substitute"}
+            text/csv: {}
+            text/plain: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [coordinator]
+      summary: The same as GET, for parameters that are too long for a URL
+      parameters: [{$ref: "#/components/parameters/resultId"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, description: The URL parameters of GET}}}
+      responses:
+        "200": {$ref: "#/paths/~1v1~1results~1%7BresultId%7D~1substitutes/get/responses/200"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/substitutes:
+    post:
+      tags: [coordinator]
+      summary: Count each frequent item together with one item
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SubstitutesRequest"}}}
+      responses:
+        "200":
+          description: One object a line
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/Substitutes"}, {$ref: "#/components/schemas/Heartbeat"}, {$ref: "#/components/schemas/Error"}]
         default: {$ref: "#/components/responses/Error"}
   /v1/counts:
     post:
@@ -573,7 +631,7 @@ components:
         estimate: {type: integer, format: int64}
     Rule:
       type: object
-      required: [antecedent, consequent, count, antecedentCount, consequentCount, support, confidence, lift, leverage, conviction]
+      required: [antecedent, consequent, count, antecedentCount, consequentCount, support, confidence, lift, leverage, conviction, pValue]
       properties:
         antecedent: {type: array, items: {type: string}}
         antecedentNames: {type: array, items: {type: string}}
@@ -587,13 +645,14 @@ components:
         lift: {type: number}
         leverage: {type: number}
         conviction: {oneOf: [{type: number}, {const: Infinity}, {type: "null"}]}
+        pValue: {type: number, description: "Fisher's exact test, one-sided"}
     ApproximateRule:
       type: object
       required: [antecedent, consequent, countLowerBound, countUpperBound]
       patternProperties:
         "^(antecedent|consequent)(Names)?$": {type: array, items: {type: string}}
         "^(count|antecedentCount|consequentCount)(Lower|Upper)Bound$": {type: integer, format: int64}
-        "^(support|confidence|lift|leverage|conviction)(Lower|Upper)Bound$":
+        "^(support|confidence|lift|leverage|conviction|pValue)(Lower|Upper)Bound$":
           oneOf: [{type: number}, {const: Infinity}, {type: "null"}]
     WatchEvent:
       allOf: [{$ref: "#/components/schemas/AnswerFields"}]
@@ -680,9 +739,48 @@ components:
         sites: {type: array, minItems: 1, items: {type: string}}
     SiteGroups: {type: object, properties: {siteGroups: {type: array, items: {$ref: "#/components/schemas/SiteGroup"}}}}
     DeleteReply: {type: object, properties: {deleted: {type: boolean, description: Whether it existed}}}
+    SubstituteSort: {enum: [pValue, lift, count, expectedCount, itemCount], default: pValue}
+    SubstitutesRequest:
+      description: The default threshold is minSupport 0.1%. kind, minLength and include must keep their defaults.
+      allOf: [{$ref: "#/components/schemas/Selection"}]
+      required: [item]
+      properties:
+        item: {type: string}
+        maxPValue: {$ref: "#/components/schemas/Decimal"}
+        sort: {$ref: "#/components/schemas/SubstituteSort"}
+        order: {enum: [asc, desc], default: asc}
+        limit: {type: integer, minimum: 0, default: 1000}
+        timeoutMs: {type: integer, minimum: 1, default: 300000}
+        allowLag: {enum: [none, slow, unreachable], default: none}
+        heartbeats: {type: boolean, default: false}
+    Substitutes:
+      allOf: [{$ref: "#/components/schemas/AnswerFields"}]
+      required: [status, resultId, item, itemBasketCount, hasIntervals, itemsetCount, substitutes]
+      properties:
+        status: {enum: [approximate, exact]}
+        resultId: {type: string}
+        item: {type: string}
+        itemBasketCount: {oneOf: [{type: integer, format: int64}, {$ref: "#/components/schemas/Interval"}]}
+        hasIntervals: {type: boolean}
+        itemsetCount: {type: integer}
+        substitutes: {type: array, items: {$ref: "#/components/schemas/Substitute"}}
+    Substitute:
+      description: With hasIntervals, each count and measure is replaced by its two bounds.
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {type: string}, maxItems: 1}
+        names: {type: array, items: {type: string}, maxItems: 1}
+        itemCount: {type: integer, format: int64}
+        count: {type: integer, format: int64}
+        expectedCount: {type: number}
+        lift: {type: number}
+        pValue: {type: number}
+      patternProperties:
+        "^(itemCount|count|expectedCount|lift|pValue)(Lower|Upper)Bound$": {type: number}
     ItemsetSort:
-      description: The last four apply only to a comparison, whose default is absoluteChange.
-      enum: [count, rank, length, items, baseCount, change, absoluteChange, ratio]
+      description: The last five apply only to a comparison, whose default is absoluteChange.
+      enum: [count, rank, length, items, baseCount, change, absoluteChange, ratio, pValue]
     ComparisonRequest:
       description: Needs minSupport or minCount, but not both.
       allOf: [{$ref: "#/components/schemas/Selection"}]
@@ -717,6 +815,7 @@ components:
         support: {type: number}
         change: {type: number}
         ratio: {oneOf: [{type: number}, {const: Infinity}]}
+        pValue: {type: number, description: "Fisher's exact test, two-sided; of intervals, at the smallest change"}
       patternProperties:
         "^(baseCount|count|baseSupport|support|change|ratio)(Lower|Upper)Bound$": {oneOf: [{type: number}, {const: Infinity}]}
     SaveRequest:

@@ -14,3 +14,4 @@ dependencies:
   - pytest
   - python-build
   - ruff=0.16
+  - scipy

@@ -75,7 +75,7 @@ test("shows intervals while a site is absent, and becomes exact when it returns"
   await waitForText("#itemset-sites", /Baskets 30 – 80.*reached: south.*south 0 – 50 50 0% – 100%/);
   const { name, lines } = await downloadFile("CSV");
   assert.equal(name, "itemsets-category-approximate.csv");
-  assert.match(lines.join("\n"), /lowerBound,upperBound[^]*Spreads""]",30,80/);
+  assert.match(lines.join("\n"), /lowerBound,upperBound[^]*Spreads",30,80/);
   await getField("First day").fill("2024-03-01");
   await waitForText("#answer-facts", /Baskets (0|50) – 100/);
   await waitForText("#result-table", "Spreads 1 30 – 80 30% – 100%");

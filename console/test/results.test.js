@@ -109,7 +109,7 @@ test("exports the names of a catalog that was loaded later, with a byte order ma
   const { lines } = await downloadFile("CSV");
 
   assert.equal(lines[0], "\uFEFFitems,names,count,support");
-  assert.ok(lines.includes('"[""tea""]","[""Thé vert, loose""]",40,0.4'));
+  assert.ok(lines.includes('"tea","Thé vert, loose",40,0.4'));
   await waitForText("#result-table", "Bananas");
 });
 

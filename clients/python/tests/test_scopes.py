@@ -32,7 +32,9 @@ def test_compares_and_saves_a_group_by_level(client: Client) -> None:
     assert client.get_saved_result("week 11") == saved
     assert client.list_saved_results()["is_comparison"].tolist() == [True]
     frame = saved.fetch_itemsets(sort="absolute_change", limit=1)
-    assert frame.to_numpy().tolist() == [[frozenset(["bakery", "café"]), 2, 0, 0.5, 0, -0.5, 0]]
+    assert frame.to_numpy().tolist() == [
+        [frozenset(["bakery", "café"]), 2, 0, 0.5, 0, -0.5, 0, pytest.approx(7 / 15)]
+    ]
     assert frame.attrs["scope"] == scope | {"from_date": "2026-03-09"}
     assert client.delete_saved_result("week 11")
     with pytest.raises(ResultExpiredError):

@@ -13,6 +13,7 @@ from bordermine.records import (
     ResultOptions,
     RuleOptions,
     Scope,
+    SubstituteOptions,
     decode_names,
     encode_options,
     to_snake_case,
@@ -63,8 +64,8 @@ class Answer:
         An exact answer has the columns ``support``, ``itemsets`` and ``count``, as
         ``mlxtend.frequent_patterns.association_rules`` expects. An approximate answer has
         ``itemsets``, ``lower_bound``, ``upper_bound`` and ``estimate``. A comparison has
-        ``itemsets``, ``base_count``, ``count``, ``base_support``, ``support``, ``change`` and
-        ``ratio``.
+        ``itemsets``, ``base_count``, ``count``, ``base_support``, ``support``, ``change``,
+        ``ratio`` and ``p_value``.
         """
         frame = self._fetch_frame(f"/v1/results/{self.result_id}", encode_options(options))
         if self.is_exact and self.base is None:
@@ -78,6 +79,15 @@ class Answer:
         ``lift_upper_bound``.
         """
         return self._fetch_frame(f"/v1/results/{self.result_id}/rules", encode_options(options))
+
+    def fetch_substitutes(self, **options: Unpack[SubstituteOptions]) -> pd.DataFrame:
+        """Download the result of ``find_substitutes``, the likeliest substitutes first.
+
+        The columns are ``itemsets``, ``item_count``, ``count``, ``expected_count``, ``lift`` and
+        ``p_value``. If a count is masked or lacks a site, each number has two bounds instead.
+        """
+        path = f"/v1/results/{self.result_id}/substitutes"
+        return self._fetch_frame(path, encode_options(options))
 
     def _fetch_frame(self, path: str, parameters: dict[str, Any]) -> pd.DataFrame:
         body = self._coordinators.fetch_bytes(

@@ -35,9 +35,11 @@ from bordermine.records import (
     Change,
     ComparisonOptions,
     CountOptions,
+    Item,
     ItemsetCounts,
     LogEntry,
     QueryOptions,
+    SubstituteSearchOptions,
     WatchOptions,
     WriteReply,
     encode_options,
@@ -214,6 +216,12 @@ class Client(DocumentClient):
         (answer,) = self._stream_answers("/v1/comparisons", encode_options(options))
         return answer
 
+    def find_substitutes(self, item: Item, **options: Unpack[SubstituteSearchOptions]) -> Answer:
+        """Count each frequent item together with ``item``, for ``fetch_substitutes``."""
+        fields = encode_options(options) | {"item": format_items([item])[0]}
+        (answer,) = self._stream_answers("/v1/substitutes", fields)
+        return answer
+
     def count_itemsets(self, itemsets: Baskets, **options: Unpack[CountOptions]) -> ItemsetCounts:
         """Count itemsets, frequent or not, in total and per site."""
         request = {"timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | encode_options(options)
@@ -295,7 +303,7 @@ class Client(DocumentClient):
                 if line["status"] == "heartbeat":
                     continue
                 yield (answer := parse_answer(line, self._coordinators))
-                stop_when_converged = answer.base or request.get("stopWhenConverged")
+                stop_when_converged = path != "/v1/queries" or request.get("stopWhenConverged")
                 if answer.is_exact or (answer.is_converged and stop_when_converged):
                     return
 

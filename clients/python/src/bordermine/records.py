@@ -51,6 +51,10 @@ class ComparisonOptions(WatchOptions, total=False):
     timeout_ms: int
 
 
+class SubstituteSearchOptions(WatchOptions, total=False):
+    timeout_ms: int
+
+
 class QueryOptions(WatchOptions, total=False):
     top_k: int
     timeout_ms: int
@@ -71,13 +75,21 @@ class PageOptions(Filters, total=False):
 
 
 class ResultOptions(PageOptions, total=False):
-    sort: Literal["count", "length", "items", "base_count", "change", "absolute_change", "ratio"]
+    sort: Literal[
+        "count", "length", "items", "base_count", "change", "absolute_change", "ratio", "p_value"
+    ]
+
+
+class SubstituteOptions(PageOptions, total=False):
+    max_p_value: Number
+    sort: Literal["p_value", "lift", "count", "expected_count", "item_count"]
 
 
 class RuleOptions(PageOptions, total=False):
     min_confidence: Number
     min_lift: Number
     max_lift: Number
+    max_p_value: Number
     min_leverage: Number
     min_conviction: Number
     antecedent: Iterable[Item]

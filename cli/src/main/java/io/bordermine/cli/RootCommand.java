@@ -10,6 +10,7 @@ import io.bordermine.cli.client.RulesCommand;
 import io.bordermine.cli.client.SavedCommand;
 import io.bordermine.cli.client.SiteGroupCommand;
 import io.bordermine.cli.client.StatusCommand;
+import io.bordermine.cli.client.SubstitutesCommand;
 import io.bordermine.cli.client.WatchCommand;
 import io.bordermine.cli.cluster.ClusterCommand;
 import io.bordermine.cli.cluster.NodeCommand;
@@ -42,6 +43,7 @@ final class RootCommand {
           QueryCommand.class,
           RulesCommand.class,
           CompareCommand.class,
+          SubstitutesCommand.class,
           CountCommand.class,
           WatchCommand.class,
           StatusCommand.class,

@@ -158,6 +158,11 @@ public final class BordermineClient implements AutoCloseable {
     return streamAnswers("/v1/comparisons", request, Optional::of);
   }
 
+  /** Returns the answer of {@code POST /v1/substitutes}, with the failover of {@link #runQuery}. */
+  public JsonNode findSubstitutes(Map<String, ?> request) {
+    return streamAnswers("/v1/substitutes", request, Optional::of);
+  }
+
   /** Returns the first value that {@code findLastAnswer} finds in a line. */
   private <T> T streamAnswers(
       String path, Map<String, ?> query, Function<JsonNode, Optional<T>> findLastAnswer) {

@@ -13,8 +13,10 @@ public final class Validation {
   /** Ids appear in file names, URLs, certificates and tokens. */
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,99}");
 
+  /** Persian and Indic scripts need the two joiners. A slash would not survive a URL's path. */
   private static final Pattern NAME =
-      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} ._-]{0,99}");
+      Pattern.compile(
+          "[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}\\p{P}\\p{S} \\u200c\\u200d&&[^/\\\\]]{0,99}");
 
   private Validation() {}
 
@@ -53,7 +55,7 @@ public final class Validation {
   public static String checkName(String name) {
     checkArgument(
         NAME.matcher(name).matches(),
-        "name is '%.100s', expected a letter or digit, then up to 99 letters, digits, spaces, '-', '_' and '.'"
+        "name is '%.100s', expected a letter or digit, then up to 99 printable characters other than slashes"
             .formatted(name));
     return name;
   }

@@ -11,7 +11,9 @@ public enum OutputFormat {
   TABLE("text/plain; charset=utf-8"),
   NDJSON("application/x-ndjson"),
   CSV("text/csv; charset=utf-8"),
-  /** CSV with a byte order mark, without which Excel assumes a legacy code page. */
+  /**
+   * CSV with plain names, and a byte order mark, without which Excel assumes a legacy code page.
+   */
   EXCEL("text/csv; charset=utf-8"),
   PARQUET("application/vnd.apache.parquet");
 
@@ -42,7 +44,7 @@ public enum OutputFormat {
     switch (this) {
       case TABLE -> TextTable.writeRows(columns, output);
       case NDJSON -> RowEncoder.forNdjson(columns).writeRows(output);
-      case CSV, EXCEL -> RowEncoder.forCsv(columns).writeRows(output);
+      case CSV, EXCEL -> RowEncoder.forCsv(columns, this).writeRows(output);
       case PARQUET ->
           ParquetRows.writeRows(
               columns, metadata == null ? Map.of() : Map.of("bordermine", metadata), output);
@@ -67,7 +69,7 @@ public enum OutputFormat {
   public void appendRows(ResultColumns columns, OutputStream output) throws IOException {
     switch (this) {
       case NDJSON -> write(columns, output);
-      case CSV, EXCEL -> RowEncoder.forCsv(columns).writeRows(false, output);
+      case CSV, EXCEL -> RowEncoder.forCsv(columns, this).writeRows(false, output);
       case TABLE, PARQUET -> throw new IllegalStateException(this + " is not appendable");
     }
   }

@@ -5,9 +5,12 @@ import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetComparison;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleTable;
+import io.bordermine.core.analysis.SubstituteQuery;
+import io.bordermine.core.analysis.Substitutes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,8 @@ public final class ResultColumns {
           row -> rules.computeUpperBound(measure, row),
           rules.isExact());
     }
+    result.addRatios(
+        "pValue", rules::computeLowestPValue, rules::computeHighestPValue, rules.isExact());
     return result;
   }
 
@@ -73,6 +78,25 @@ public final class ResultColumns {
     result.addRatios("support", lower::computeSupport, upper::computeSupport, exact);
     result.addRatios("change", lower::computeChange, upper::computeChange, exact);
     result.addRatios("ratio", lower::computeRatio, upper::computeRatio, exact);
+    result.addColumn(new Column.Ratios("pValue", comparison::computePValue));
+    return result;
+  }
+
+  public static ResultColumns ofSubstitutes(Substitutes rows, @Nullable ItemCatalog catalog) {
+    ResultColumns result = ofItems(rows.items(), catalog);
+    boolean exact = !rows.hasIntervals();
+    BiConsumer<String, SubstituteQuery.Key> addMeasure =
+        (name, measure) ->
+            result.addRatios(
+                name,
+                row -> rows.computeBound(measure, row, false),
+                row -> rows.computeBound(measure, row, true),
+                exact);
+    result.addCounts("itemCount", rows.items().getIntervals(), exact);
+    result.addCounts("count", rows.counts(), exact);
+    addMeasure.accept("expectedCount", SubstituteQuery.Key.EXPECTED_COUNT);
+    addMeasure.accept("lift", SubstituteQuery.Key.LIFT);
+    addMeasure.accept("pValue", SubstituteQuery.Key.P_VALUE);
     return result;
   }
 

@@ -13,7 +13,8 @@ import tools.jackson.core.io.JsonStringEncoder;
  * JSON. Several threads may encode ranges of rows at once.
  *
  * <p>An item list is a JSON array in CSV too. The cell then starts with a bracket, so a spreadsheet
- * reads it neither as a formula nor as a number, and no item text needs to be altered.
+ * reads it neither as a formula nor as a number, and no item text needs to be altered. The CSV for
+ * Excel has {@link SpreadsheetText plain names} instead.
  */
 public final class RowEncoder {
   static final int BLOCK_BYTES = 1 << 16;
@@ -27,7 +28,11 @@ public final class RowEncoder {
       new WeakCache<>(
           labels -> new ItemFragments(labels.length, label -> escapeForCsv(encodeItem(label))));
 
+  private static final WeakCache<String[], ItemFragments> EXCEL_ITEMS =
+      new WeakCache<>(labels -> new ItemFragments(labels.length, SpreadsheetText::encodeItem));
+
   private final int rowCount;
+  private final int separatorLength;
   private final Column[] columns;
   private final boolean csv;
   private final Fragment header;
@@ -43,23 +48,25 @@ public final class RowEncoder {
   private final CellCache[] ratioCaches;
 
   public static RowEncoder forNdjson(ResultColumns result) {
-    return new RowEncoder(result, false, "}\n", "}\n");
+    return new RowEncoder(result, OutputFormat.NDJSON, "}\n", "}\n");
   }
 
   /** Returns an encoder of the elements of a JSON array, without its brackets. */
   public static RowEncoder forJsonElements(ResultColumns result) {
-    return new RowEncoder(result, false, "},", "}");
+    return new RowEncoder(result, OutputFormat.NDJSON, "},", "}");
   }
 
-  static RowEncoder forCsv(ResultColumns result) {
-    return new RowEncoder(result, true, "\n", "\n");
+  static RowEncoder forCsv(ResultColumns result, OutputFormat format) {
+    return new RowEncoder(result, format, "\n", "\n");
   }
 
-  private RowEncoder(ResultColumns result, boolean csv, String rowEnd, String lastRowEnd) {
+  private RowEncoder(ResultColumns result, OutputFormat format, String rowEnd, String lastRowEnd) {
+    csv = format != OutputFormat.NDJSON;
+    boolean excel = format == OutputFormat.EXCEL;
+    separatorLength = (excel ? SpreadsheetText.ITEM_SEPARATOR : ",").length();
     List<Column> columnList = csv ? result.getColumns() : result.getJsonColumns();
     this.rowCount = result.getRowCount();
     this.columns = columnList.toArray(Column[]::new);
-    this.csv = csv;
     String names = columnList.stream().map(Column::name).collect(Collectors.joining(","));
     header = Fragment.encodeText(csv ? names + rowEnd : "");
     prefixes = new Fragment[columns.length];
@@ -72,12 +79,12 @@ public final class RowEncoder {
       prefix += csv ? "" : "\"" + columns[index].name() + "\":";
       cellEnd = "";
       if (columns[index] instanceof Column.ItemLists lists) {
-        prefix += quote + "[";
-        cellEnd = "]" + quote;
-        encodedItems[index] = (csv ? CSV_ITEMS : JSON_ITEMS).getValue(lists.labels());
+        prefix += excel ? quote : quote + "[";
+        cellEnd = excel ? quote : "]" + quote;
+        encodedItems[index] =
+            (excel ? EXCEL_ITEMS : csv ? CSV_ITEMS : JSON_ITEMS).getValue(lists.labels());
       } else if (columns[index] instanceof Column.Ratios ratios) {
-        ratioCaches[index] =
-            new CellCache(ratios, row -> formatRatio(ratios.values().applyAsDouble(row)));
+        ratioCaches[index] = new CellCache(ratios, _ -> "", this::formatRatio);
       }
       prefixes[index] = Fragment.encodeText(prefix);
     }
@@ -114,7 +121,7 @@ public final class RowEncoder {
       Column column = columns[index];
       if (column instanceof Column.ItemLists lists) {
         encodedItems[index].appendItems(lists, row, buffer);
-        buffer.removeLastBytes(",".length());
+        buffer.removeLastBytes(separatorLength);
       } else if (column instanceof Column.Counts counts) {
         buffer.appendCount(counts.values()[row]);
       } else {

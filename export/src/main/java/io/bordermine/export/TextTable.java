@@ -18,6 +18,7 @@ final class TextTable {
   private static final int MEASURED_ROW_COUNT = 1000;
 
   private static final int MAX_PADDED_WIDTH = 60;
+  private static final double MIN_PLAIN_RATIO = 1e-10;
   private static final String ITEM_SEPARATOR = ", ";
   private static final Fragment LINE_END = Fragment.encodeText("\n");
   private static final MathContext PRECISION = new MathContext(4);
@@ -52,7 +53,10 @@ final class TextTable {
       IntFunction<String> formatter = formatters.get(index);
       int width = widths[index];
       paddedCells[index] =
-          new CellCache(column, row -> padCell(column, formatter.apply(row), width));
+          new CellCache(
+              column,
+              row -> padCell(column, formatter.apply(row), width),
+              value -> padCell(column, formatRatio(value), width));
       buffer.appendFragment(Fragment.encodeText(padCell(column, column.name(), width)));
     }
     buffer.appendFragment(Fragment.encodeText(lastColumn.name() + "\n"));
@@ -123,6 +127,8 @@ final class TextTable {
     if (!Double.isFinite(value)) {
       return Double.isNaN(value) ? "undefined" : Double.toString(value);
     }
-    return BigDecimal.valueOf(value).round(PRECISION).stripTrailingZeros().toPlainString();
+    BigDecimal rounded = BigDecimal.valueOf(value).round(PRECISION).stripTrailingZeros();
+    // A p-value can have 300 leading zeros.
+    return Math.abs(value) < MIN_PLAIN_RATIO ? rounded.toString() : rounded.toPlainString();
   }
 }

@@ -26,6 +26,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -68,6 +70,34 @@ class OutputFormatTest {
     assertEquals("0.5", records.get(0).getField("support"));
     assertEquals(expectedItems, JSON.readTree(records.get(1).getField("items")));
     assertFalse(csv.contains(";") || csv.contains("\t"), "another separator would start a cell");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          Thé "vert", loose | Thé "vert", loose
+          4011              | 4011
+          2% milk           | 2% milk
+          04011             | '04011
+          4011000000000     | '4011000000000
+          1/2               | '1/2
+          MAR1              | 'MAR1
+          =1+1              | '=1+1
+          ` @SUM(A1)`       | ' @SUM(A1)
+          a;-1              | a;'-1
+          """)
+  void excelHasPlainNamesThatStayText(String item, String expected) throws IOException {
+    var columns = ResultColumns.ofItemsets(createTable(item, "🍌"), 10_000_000_000L, null);
+    String csv = writeRows(OutputFormat.EXCEL, columns).toString(UTF_8).substring(1);
+
+    assertEquals(
+        List.of(expected, expected + " + 🍌"),
+        CsvReader.builder().ofNamedCsvRecord(csv).stream()
+            .map(row -> row.getField("items"))
+            .toList());
   }
 
   @Test

@@ -64,7 +64,8 @@ final class OpenApiTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/v1/queries", "/v1/watch", "/v1/counts", "/v1/comparisons"})
+  @ValueSource(
+      strings = {"/v1/queries", "/v1/watch", "/v1/counts", "/v1/comparisons", "/v1/substitutes"})
   void listsExactlyTheAcceptedBodyFields(String path) throws Exception {
     JsonNode content = specification.get("paths").get(path).at("/post/requestBody/content");
     assertEquals(
@@ -81,7 +82,12 @@ final class OpenApiTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"/v1/results/{resultId}", "/v1/results/{resultId}/rules", "/v1/catalog/search"})
+      strings = {
+        "/v1/results/{resultId}",
+        "/v1/results/{resultId}/rules",
+        "/v1/results/{resultId}/substitutes",
+        "/v1/catalog/search"
+      })
   void listsExactlyTheAcceptedUrlParameters(String path) throws Exception {
     Set<String> documented = new TreeSet<>();
     for (JsonNode parameter : specification.get("paths").get(path).at("/get/parameters")) {
@@ -116,6 +122,7 @@ final class OpenApiTest {
     String result = "/v1/results/" + answer.get("resultId").asString();
     assertReply("Itemset", "GET", result + "?names=true", "");
     assertReply("Rule", "GET", result + "/rules?names=true", "");
+    assertReply("Substitutes", "POST", "/v1/substitutes", "{\"item\": \"tea\", \"names\": true}");
     assertReply("WatchEvent", "POST", "/v1/watch", "{\"minCount\": 1}");
     assertReply("Counts", "POST", "/v1/counts", "{\"itemsets\": [[\"tea\"]]}");
     assertReply("CatalogLevels", "GET", "/v1/catalog/levels", "");

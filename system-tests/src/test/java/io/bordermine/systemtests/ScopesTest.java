@@ -195,11 +195,11 @@ final class ScopesTest {
   void comparisonCountsInfrequentItemsetsInTheOtherScope() throws Exception {
     assertEquals(
         """
-        baseCount  count  baseSupport  support   change  ratio  items
-                2      1       0.6667     0.25  -0.4167  0.375  tea
-                1      3       0.3333     0.75   0.4167   2.25  ale
-                1      3       0.3333     0.75   0.4167   2.25  jam
-                0      2            0      0.5      0.5 Infinity  ale, jam
+        baseCount  count  baseSupport  support   change  ratio  pValue  items
+                2      1       0.6667     0.25  -0.4167  0.375  0.4857  tea
+                1      3       0.3333     0.75   0.4167   2.25  0.4857  ale
+                1      3       0.3333     0.75   0.4167   2.25  0.4857  jam
+                0      2            0      0.5      0.5 Infinity  0.4286  ale, jam
         """
             .replaceAll(" +", " ")
             .lines()
@@ -218,6 +218,36 @@ final class ScopesTest {
             .map(String::strip)
             .sorted()
             .toList());
+  }
+
+  @Test
+  void substitutesIncludeAnItemThatIsNeverBoughtWithTheItem() throws Exception {
+    String expected =
+        """
+        items,itemCount,count,expectedCount,lift,pValue
+        "[""rye""]",2,0,1.0,0.0,0.22222222222222
+        """;
+    String output =
+        runCommand(
+                "substitutes",
+                "tea",
+                "--min-count=2",
+                "--exclude=ale",
+                "--max-p-value=0.5",
+                "--from-date=2026-03-01",
+                "--format=csv",
+                "--save=Valentine's week, 50% off?")
+            .assertSuccess();
+    assertEquals(expected, output.replaceAll("(\\.\\d{14})\\d+", "$1"));
+    assertEquals(
+        output,
+        runCommand(
+                "substitutes",
+                "--saved=Valentine's week, 50% off?",
+                "--max-p-value=0.5",
+                "--format=csv")
+            .assertSuccess());
+    assertTrue(client.getSavedResults().deleteEntry("Valentine's week, 50% off?"));
   }
 
   @Test
@@ -240,7 +270,7 @@ final class ScopesTest {
             .readTree(lines.getFirst().replaceAll("^.\"# |\"$", "").replace("\"\"", "\""));
     assertEquals("category", metadata.at("/scope/level").asString());
     assertEquals(1, metadata.at("/cut/site-001").asInt());
-    assertEquals("[drinks],[drinks],2,1.0", lines.getLast().replace("\"", ""));
+    assertEquals("drinks,drinks,2,1.0", lines.getLast().replace("\"", ""));
   }
 
   @Test

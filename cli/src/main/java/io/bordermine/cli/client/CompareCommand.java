@@ -4,10 +4,8 @@ import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.SortOrder;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,7 +57,8 @@ public final class CompareCommand implements Runnable {
   @Option(
       names = "--sort",
       paramLabel = "KEY",
-      description = "absolute-change (default), change, ratio, count, base-count, length or items.")
+      description =
+          "absolute-change (default), change, ratio, p-value, count, base-count, length or items.")
   private String sort = "absolute-change";
 
   @Option(names = "--order", paramLabel = "ORDER", description = "desc (default) or asc.")
@@ -69,10 +68,6 @@ public final class CompareCommand implements Runnable {
 
   @Override
   public void run() {
-    String key =
-        Pattern.compile("-([a-z])")
-            .matcher(sort)
-            .replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
     Map<String, Object> request = selection.toSearchFields(!export.readsSavedResult());
     Map<String, Object> baseScope = createBaseScope();
     if (baseScope.equals(selection.getScope().toFields())) {
@@ -83,7 +78,10 @@ public final class CompareCommand implements Runnable {
       request.put("baseScope", baseScope);
     }
     export.exportResult(
-        ResultExport.RowType.COMPARISON, request, selection, Map.of("sort", key, "order", order));
+        ResultExport.RowType.COMPARISON,
+        request,
+        selection,
+        Map.of("sort", SortKeys.toApiName(sort), "order", order));
   }
 
   private Map<String, Object> createBaseScope() {

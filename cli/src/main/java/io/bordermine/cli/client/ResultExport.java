@@ -79,7 +79,12 @@ final class ResultExport {
   enum RowType {
     ITEMSETS,
     RULES,
-    COMPARISON
+    COMPARISON,
+    SUBSTITUTES;
+
+    String getPathSuffix() {
+      return this == RULES || this == SUBSTITUTES ? "/" + name().toLowerCase(Locale.ROOT) : "";
+    }
   }
 
   boolean readsSavedResult() {
@@ -136,25 +141,37 @@ final class ResultExport {
 
   /** Returns the id of the result. */
   private String obtainResult(BordermineClient client, RowType type, Map<String, Object> fields) {
-    if (savedName == null && type != RowType.COMPARISON) {
+    if (savedName == null && (type == RowType.ITEMSETS || type == RowType.RULES)) {
       fields.put("heartbeats", true);
       fields.put("stopWhenConverged", stopWhenConverged);
       return client.runQuery(fields, this::reportAnswer).resultId();
     }
     Validation.checkArgument(
         !stopWhenConverged && !approximateAllowed,
-        "--stop-when-converged and --allow-approximate need a new query; compare takes --allow-lag unreachable");
+        "--stop-when-converged and --allow-approximate need a new query; compare and substitutes take --allow-lag unreachable");
     JsonNode answer =
-        savedName == null
-            ? client.runComparison(fields)
-            : client.getSavedResults().getEntry(savedName);
+        savedName != null
+            ? client.getSavedResults().getEntry(savedName)
+            : type == RowType.COMPARISON
+                ? client.runComparison(fields)
+                : client.findSubstitutes(fields);
     Validation.checkArgument(
-        answer.has("base") == (type == RowType.COMPARISON),
+        answer.has("base") == (type == RowType.COMPARISON)
+            && answer.has("item") == (type == RowType.SUBSTITUTES),
         "read saved result '%s' with the command %s"
-            .formatted(savedName, answer.has("base") ? "compare" : "query"));
+            .formatted(
+                savedName,
+                answer.has("base") ? "compare" : answer.has("item") ? "substitutes" : "query"));
     System.err.println(AnswerSummary.formatAnswer(QueryAnswer.parseJson(answer)));
     if (answer.has("base")) {
       System.err.println("base: " + AnswerSummary.formatBaskets(answer.path("base")));
+    }
+    if (answer.has("itemBasketCount")) {
+      System.err.println(
+          "'%s' is in %s baskets"
+              .formatted(
+                  answer.path("item").asString(),
+                  AnswerSummary.formatCount(answer.path("itemBasketCount"))));
     }
     return answer.path("resultId").asString();
   }
@@ -181,7 +198,7 @@ final class ResultExport {
       System.err.println(
           "Showing at most " + TERMINAL_ROW_COUNT + " rows; pass --limit or --output for more.");
     }
-    String path = "/v1/results/" + resultId + (type == RowType.RULES ? "/rules" : "");
+    String path = "/v1/results/" + resultId + type.getPathSuffix();
     if (type == RowType.ITEMSETS) {
       Map<String, Object> ranked = new HashMap<>(allParameters);
       ranked.put("sort", "rank");

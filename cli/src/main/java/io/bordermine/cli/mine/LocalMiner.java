@@ -9,10 +9,12 @@ import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ClosedItemsetMiner;
 import io.bordermine.counting.ItemDictionary;
+import io.bordermine.counting.ItemsetLookup;
 import io.bordermine.counting.ItemsetMiner;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.ScopeFilter;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Holds baskets in memory and selects their frequent itemsets. */
 final class LocalMiner {
@@ -79,10 +82,30 @@ final class LocalMiner {
    */
   ItemsetSelection selectItemsets(
       Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
+    return readScope(segments -> mineSegments(segments, threshold, filter, subsetsRequired));
+  }
+
+  /** Counts the single {@code items} with {@code target}, and returns them beside those pairs. */
+  ItemsetSelection countPairs(ItemsetSelection items, String target) {
+    ItemsetTable table =
+        Substitutes.countPairs(
+            items.toTable(),
+            target,
+            pairs -> {
+              long[] counts =
+                  readScope(segments -> ItemsetLookup.count(segments, dictionary, pairs, context));
+              return new ItemsetTable.Bounds(counts, counts);
+            });
+    return new FrequentItemsets(
+            table, items.getSource().getBasketCount(), items.getSource().getMinCount())
+        .selectAll()
+        .getPage(0, items.getRowCount());
+  }
+
+  private <T> T readScope(Function<List<Segment>, T> reader) {
     inputComplete = true;
-    List<Segment> segments = encodings.stream().map(CompletableFuture::join).toList();
     return scopeFilter.readFiltered(
-        segments, context, mapped -> mineSegments(mapped, threshold, filter, subsetsRequired));
+        encodings.stream().map(CompletableFuture::join).toList(), context, reader);
   }
 
   private ItemsetSelection mineSegments(

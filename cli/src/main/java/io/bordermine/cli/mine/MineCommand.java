@@ -17,6 +17,9 @@ import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.RuleGenerator;
 import io.bordermine.core.analysis.RuleQuery;
+import io.bordermine.core.analysis.SortOrder;
+import io.bordermine.core.analysis.SubstituteQuery;
+import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.export.ResultColumns;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -68,6 +72,13 @@ public final class MineCommand implements Runnable {
   @Option(names = "--rules", description = "Print association rules; each rule option implies it.")
   private boolean rules;
 
+  @Option(
+      names = "--substitutes",
+      paramLabel = "ITEM",
+      description =
+          "Print the likely substitutes of ITEM. Of the rule options, it takes --max-p-value.")
+  private @Nullable String target;
+
   @Mixin private RuleOptions ruleOptions = new RuleOptions();
   @Mixin private InputOptions inputOptions = new InputOptions();
   @Mixin private OutputOptions outputOptions = new OutputOptions();
@@ -92,7 +103,13 @@ public final class MineCommand implements Runnable {
     if (topK != null) {
       checkRange("--top-k", topK, 1, maxItemsets);
     }
-    rules |= ruleOptions.isPresent();
+    Validation.checkArgument(
+        target == null
+            || (!rules
+                && topK == null
+                && Set.of("maxPValue").containsAll(ruleOptions.listChangedFields())),
+        "--substitutes takes neither --top-k nor a rule option other than --max-p-value");
+    rules |= target == null && !ruleOptions.listChangedFields().isEmpty();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       mineFiles(
           threadCount == 1
@@ -107,10 +124,18 @@ public final class MineCommand implements Runnable {
     ItemCatalog catalog = items.selectLevel(scopeOptions.getLevel());
     ItemCatalog nameCatalog = filterOptions.hasNames() ? catalog : null;
     ItemsetFilter filter = filterOptions.toFilter().checkNames(catalog);
+    if (target != null) {
+      catalog.checkItems("--substitutes", List.of(target));
+      filter = filter.selectSubstitutes(target);
+    }
     // Which itemsets are maximal depends on the threshold, so --top-k cannot choose it.
     boolean thresholdRequired = topK == null || filter.kind() == ItemsetKind.MAXIMAL;
     Threshold threshold =
-        thresholdRequired || thresholdOptions.isPresent() ? thresholdOptions.getThreshold() : null;
+        target != null && !thresholdOptions.isPresent()
+            ? Substitutes.DEFAULT_THRESHOLD
+            : thresholdRequired || thresholdOptions.isPresent()
+                ? thresholdOptions.getThreshold()
+                : null;
     RuleQuery ruleQuery = rules ? ruleOptions.toQuery(limit).checkNames(catalog) : null;
     long startTime = System.nanoTime();
     LocalMiner miner = new LocalMiner(maxItemsets, scope.getBaskets(), catalog, context);
@@ -119,23 +144,36 @@ public final class MineCommand implements Runnable {
     ItemsetSelection selection = selectItemsets(miner, threshold, filter);
     FrequentItemsets source = selection.getSource();
     ResultColumns result =
-        ruleQuery != null
-            ? ResultColumns.ofRules(
-                RuleGenerator.generateRules(selection, ruleQuery, _ -> {}), nameCatalog)
-            : ResultColumns.ofItemsets(
-                selection.keepTop(Math.max(1, limit)).getPage(0, limit).toTable(),
-                source.getBasketCount(),
-                nameCatalog);
+        target != null
+            ? ResultColumns.ofSubstitutes(findSubstitutes(miner, selection, target), nameCatalog)
+            : ruleQuery != null
+                ? ResultColumns.ofRules(
+                    RuleGenerator.generateRules(selection, ruleQuery, _ -> {}), nameCatalog)
+                : ResultColumns.ofItemsets(
+                    selection.keepTop(Math.max(1, limit)).getPage(0, limit).toTable(),
+                    source.getBasketCount(),
+                    nameCatalog);
     long minedTime = System.nanoTime();
     String metadata = outputOptions.hasMetadata() ? describeResult(source) : null;
     outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, metadata, output));
     System.err.println(
         result.getRowCount()
-            + (rules ? " rules in " : " itemsets in ")
+            + (target != null ? " items in " : rules ? " rules in " : " itemsets in ")
             + (source.getBasketCount() + " baskets at minimum count " + source.getMinCount())
             + (" (read " + formatSeconds(readTime - startTime))
             + (", mine " + formatSeconds(minedTime - readTime))
             + (", write " + formatSeconds(System.nanoTime() - minedTime) + ")"));
+  }
+
+  private Substitutes findSubstitutes(LocalMiner miner, ItemsetSelection items, String item) {
+    Substitutes page =
+        Substitutes.selectPage(
+            miner.countPairs(items, item),
+            item,
+            new SubstituteQuery(
+                ruleOptions.getMaxPValue(), SubstituteQuery.Key.P_VALUE, SortOrder.ASC, 0, limit));
+    System.err.println("'" + item + "' is in " + page.targetCount().lowerBound() + " baskets");
+    return page;
   }
 
   private ItemCatalog readCatalog() {

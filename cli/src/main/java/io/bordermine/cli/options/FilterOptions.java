@@ -33,7 +33,7 @@ public final class FilterOptions {
   private String search = "";
 
   @Option(
-      names = "--include-category",
+      names = {"--include-category", "--category"},
       paramLabel = "NAME",
       description = "Required catalog category; repeatable.")
   private List<String> includeCategories = new ArrayList<>();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,11 +24,14 @@ public final class RuleOptions {
   @Option(names = "--min-lift", paramLabel = "X", description = "Minimum lift.")
   private @Nullable String minLift;
 
-  @Option(
-      names = "--max-lift",
-      paramLabel = "X",
-      description = "Maximum lift; below 1 for substitutes.")
+  @Option(names = "--max-lift", paramLabel = "X", description = "Maximum lift.")
   private @Nullable String maxLift;
+
+  @Option(
+      names = "--max-p-value",
+      paramLabel = "X",
+      description = "Maximum p-value of Fisher's exact test.")
+  private @Nullable String maxPValue;
 
   @Option(names = "--min-leverage", paramLabel = "X", description = "Minimum leverage.")
   private @Nullable String minLeverage;
@@ -74,6 +78,7 @@ public final class RuleOptions {
     parameters.put("minConfidence", minConfidence);
     parameters.put("minLift", minLift);
     parameters.put("maxLift", maxLift);
+    parameters.put("maxPValue", maxPValue);
     parameters.put("minLeverage", minLeverage);
     parameters.put("minConviction", minConviction);
     parameters.put("antecedent", antecedent);
@@ -86,9 +91,15 @@ public final class RuleOptions {
     return parameters;
   }
 
-  /** Returns whether any option differs from its default. */
-  public boolean isPresent() {
-    return !toFields().equals(new RuleOptions().toFields());
+  /** Returns the API fields that differ from their defaults. */
+  public Set<String> listChangedFields() {
+    Map<String, Object> fields = toFields();
+    fields.entrySet().removeAll(new RuleOptions().toFields().entrySet());
+    return fields.keySet();
+  }
+
+  public @Nullable BigDecimal getMaxPValue() {
+    return maxPValue == null ? null : parseLimit("--max-p-value", maxPValue);
   }
 
   public RuleQuery toQuery(int limit) {
@@ -100,6 +111,7 @@ public final class RuleOptions {
     return new RuleQuery(
         minimums,
         maxLift == null ? null : parseLimit("--max-lift", maxLift),
+        getMaxPValue(),
         antecedent,
         consequent,
         Objects.requireNonNullElse(maxAntecedentLength, Integer.MAX_VALUE),

@@ -6,6 +6,7 @@ import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemsetComparison;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetSelection;
@@ -79,6 +80,8 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     }
 
     private Map<String, Object> joinAnswers(Answer answer, Answer base) {
+      checkHasBaskets("scope", answer, request.scope());
+      checkHasBaskets("baseline", base, request.baseScope());
       boolean exact = answer.isExact() && base.isExact();
       Map<String, Object> fields = ReplyFields.createLine(exact ? "exact" : "approximate");
       fields.putAll(describeAnswer(answer, request.scope(), exact));
@@ -122,6 +125,13 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
             .close();
       }
       return fields;
+    }
+
+    /** Every itemset would otherwise seem to have appeared or vanished. */
+    private static void checkHasBaskets(String description, Answer answer, ResolvedScope scope) {
+      Validation.checkArgument(
+          answer.getBasketCountBounds(scope.engineScope()).upperBound() > 0,
+          "the %s has no baskets; choose other sites or dates for it".formatted(description));
     }
 
     private static Map<String, Object> describeAnswer(

@@ -96,6 +96,7 @@ public final class QueryApi implements AutoCloseable {
     var watch = new WatchEndpoint(services);
     var counts = new CountEndpoint(services);
     var comparisons = new ComparisonEndpoint(services, router.localId());
+    var substitutes = new SubstitutesEndpoint(services, router.localId());
     var status = new StatusEndpoint(engine, router);
     var console = new ConsoleEndpoints(router);
 
@@ -115,6 +116,11 @@ public final class QueryApi implements AutoCloseable {
         "/v1/comparisons",
         Access.ANALYST,
         router.requireLeader(limitConcurrency("comparisons", comparisons::handleComparison)));
+    routes.post(
+        "/v1/substitutes",
+        Access.ANALYST,
+        router.requireLeader(
+            limitConcurrency("substitute searches", substitutes::handleSubstitutes)));
     routes.get("/", Access.PUBLIC, console::handlePage);
     routes.get("/console/{file}", Access.PUBLIC, console::handleFile);
     routes.get("/v1/status", Access.ANALYST, router.requireLeader(status::handleStatus));
@@ -132,6 +138,10 @@ public final class QueryApi implements AutoCloseable {
     routes.post("/v1/results/{resultId}", Access.ANALYST, itemsets);
     routes.get("/v1/results/{resultId}/rules", Access.ANALYST, rules);
     routes.post("/v1/results/{resultId}/rules", Access.ANALYST, rules);
+    Handler substitutes =
+        stored.requireOwner(limitConcurrency("substitute downloads", stored::handleSubstitutes));
+    routes.get("/v1/results/{resultId}/substitutes", Access.ANALYST, substitutes);
+    routes.post("/v1/results/{resultId}/substitutes", Access.ANALYST, substitutes);
     var saved = new SavedResultEndpoints(services, savedResults);
     String path = "/v1/saved-results/{name}";
     routes.get(

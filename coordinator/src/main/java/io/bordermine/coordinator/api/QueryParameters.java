@@ -82,6 +82,7 @@ final class QueryParameters {
     return new RuleQuery(
             minimums,
             parameters.findDecimal("maxLift").orElse(null),
+            parameters.findDecimal("maxPValue").orElse(null),
             parameters.getStrings("antecedent"),
             parameters.getStrings("consequent"),
             parameters.getInt("maxAntecedentLength", 1, Integer.MAX_VALUE),

@@ -8,6 +8,8 @@ import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetSort;
 import io.bordermine.core.analysis.RuleQuery;
+import io.bordermine.core.analysis.SubstituteQuery;
+import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.server.Requests;
@@ -22,6 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Serves the itemsets and the rules of a stored result. */
 record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter router) {
@@ -113,6 +117,31 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
     }
   }
 
+  void handleSubstitutes(Context context)
+      throws IOException, InterruptedException, ExecutionException {
+    RequestParameters parameters = readParameters(context);
+    try (var download = new Download(context, parameters)) {
+      PageRequest request =
+          PageRequest.readParameters(parameters, ItemsetSort.RESULT_DEFAULT, download.getCatalog());
+      SubstituteQuery query = SubstitutesRequest.readQuery(parameters, request);
+      parameters.rejectUnknownNames();
+      JsonNode target = download.readDescription().path("item");
+      Validation.checkArgument(
+          target.isString(), "only a result of POST /v1/substitutes has substitutes");
+      String metadata = download.findMetadata();
+      Substitutes page =
+          SubstitutesEndpoint.readPage(
+              download.session, download.getResult(), target.asString(), request, query);
+      context.header("X-Total-Count", Integer.toString(page.matchCount()));
+      request
+          .format()
+          .write(
+              ResultColumns.ofSubstitutes(page, request.getNameCatalog()),
+              metadata,
+              openResponse(context, request.format()));
+    }
+  }
+
   private static RequestParameters readParameters(Context context) throws IOException {
     return context.method().equals(HandlerType.POST)
         ? RequestParameters.readBody(context)
@@ -148,6 +177,10 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
 
     Result getResult() {
       return getLease().getResult().applyDisclosure(disclosure);
+    }
+
+    JsonNode readDescription() {
+      return JsonMapper.shared().readTree(getLease().getDescription());
     }
 
     @Nullable String findMetadata() {

@@ -135,6 +135,9 @@ class ConvergedAnswerTest {
                     .next()
                     .get("resultId")
                     .asString());
+    ObjectNode rule = JsonMapper.shared().readValue(api.sendGet(rules).body(), ObjectNode.class);
+    assertEquals(5.212394321635692e-10, rule.remove("pValueLowerBound").asDouble(), 1e-20);
+    assertEquals(0.9174230462304422, rule.remove("pValueUpperBound").asDouble(), 1e-12);
     assertJson(
         """
         {'antecedent': ['b'], 'consequent': ['a'], 'countLowerBound': 10, 'countUpperBound': 25,
@@ -146,7 +149,7 @@ class ConvergedAnswerTest {
          'leverageLowerBound': -0.025, 'leverageUpperBound': 0.125,
          'convictionLowerBound': 0.8333333333333334, 'convictionUpperBound': 'Infinity'}
         """,
-        JsonMapper.shared().readTree(api.sendGet(rules).body()));
+        rule);
     for (String format : List.of("csv", "table", "parquet")) {
       assertTrue(api.sendGet(rules + "&format=" + format).body().contains("liftUpperBound"));
     }

@@ -66,10 +66,12 @@ public final class CatalogSearch {
     return itemsByRank.values().stream().flatMap(List::stream).toList();
   }
 
-  private static String normalizeText(String text) {
+  /** Removes differences of case and accents. A comma separates words, as a space does. */
+  static String normalizeText(String text) {
     return COMBINING_MARKS
         .matcher(Normalizer.normalize(text, Normalizer.Form.NFKD))
         .replaceAll("")
+        .replace(',', ' ')
         .strip()
         .toLowerCase(Locale.ROOT);
   }

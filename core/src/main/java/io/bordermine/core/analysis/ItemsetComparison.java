@@ -100,6 +100,23 @@ public record ItemsetComparison(
         hasIntervals);
   }
 
+  /**
+   * Returns the two-sided p-value of a row's change. Of intervals, it takes the counts with the
+   * smallest change.
+   */
+  public double computePValue(int row) {
+    Bound bound = getUpperBound().computeChange(row) < 0 ? getUpperBound() : getLowerBound();
+    if (!bound.upper && bound.computeChange(row) <= 0) {
+      return 1;
+    }
+    long baskets = bound.selectBasketCount(basketCount);
+    long baseBaskets = bound.getOpposite().selectBasketCount(baseBasketCount);
+    long count = Math.min(baskets, bound.getCounts()[row]);
+    long baseCount = Math.min(baseBaskets, bound.getOpposite().getBaseCounts()[row]);
+    return new FisherTest(count + baseCount, baskets, baskets + baseBaskets)
+        .computeBothTails(count);
+  }
+
   public Bound getLowerBound() {
     return new Bound(this, false);
   }
@@ -149,9 +166,13 @@ public record ItemsetComparison(
       return upper ? counts.getIntervals().upper() : counts.getIntervals().lower();
     }
 
+    private long selectBasketCount(CountInterval basketCount) {
+      return upper ? basketCount.lowerBound() : basketCount.upperBound();
+    }
+
     /** A masked upper bound can exceed the basket count. */
     private double divideCount(long count, CountInterval basketCount) {
-      long total = Math.max(1, upper ? basketCount.lowerBound() : basketCount.upperBound());
+      long total = Math.max(1, selectBasketCount(basketCount));
       return Math.min(1, (double) Math.min(count, basketCount.upperBound()) / total);
     }
   }

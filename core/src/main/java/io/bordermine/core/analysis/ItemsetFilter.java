@@ -9,12 +9,16 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Conditions that an itemset must all meet.
  *
  * @param includeCategories the itemset needs an item of each of these categories
  * @param search for each word, the itemset needs an item whose code, name or category contains it
+ * @param normalizesSearch whether the search ignores accents and commas. It is null in the filters
+ *     that older releases saved, whose rows must not change.
  */
 public record ItemsetFilter(
     ItemsetKind kind,
@@ -24,7 +28,8 @@ public record ItemsetFilter(
     List<String> exclude,
     List<String> includeCategories,
     List<String> excludeCategories,
-    String search) {
+    String search,
+    @Nullable Boolean normalizesSearch) {
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   /** Each requirement takes one bit of an item's mask, and the sign bit marks an exclusion. */
@@ -37,9 +42,48 @@ public record ItemsetFilter(
     Validation.checkRange("maxLength", maxLength, minLength, Integer.MAX_VALUE);
     Validation.checkRange(
         "the total number of include items, includeCategory values and search words",
-        (long) include.size() + includeCategories.size() + splitWords(search).size(),
+        (long) include.size()
+            + includeCategories.size()
+            + splitWords(search, normalizesSearch).size(),
         0,
         MAX_REQUIREMENT_COUNT);
+  }
+
+  public ItemsetFilter(
+      ItemsetKind kind,
+      int minLength,
+      int maxLength,
+      List<String> include,
+      List<String> exclude,
+      List<String> includeCategories,
+      List<String> excludeCategories,
+      String search) {
+    this(
+        kind,
+        minLength,
+        maxLength,
+        include,
+        exclude,
+        includeCategories,
+        excludeCategories,
+        search,
+        search.isEmpty() ? null : true);
+  }
+
+  /** Returns a filter of the single items, other than {@code target}, that meet this one. */
+  public ItemsetFilter selectSubstitutes(String target) {
+    Validation.checkArgument(
+        kind == ItemsetKind.ALL && minLength == 1 && include.isEmpty(),
+        "kind and minLength do not apply to substitutes, and neither do included items");
+    return new ItemsetFilter(
+        kind,
+        1,
+        1,
+        include,
+        Stream.concat(exclude.stream(), Stream.of(target)).toList(),
+        includeCategories,
+        excludeCategories,
+        search);
   }
 
   /** Compares with {@link #NONE}, without the slow first call of a record's {@code equals}. */
@@ -104,10 +148,11 @@ public record ItemsetFilter(
     for (String category : includeCategories) {
       requirements.add(code -> catalog.getCategory(code).equals(category));
     }
-    for (String word : splitWords(search)) {
+    for (String word : splitWords(search, normalizesSearch)) {
       requirements.add(code ->
-          (code + " " + catalog.getName(code) + " " + catalog.getCategory(code))
-              .toLowerCase(Locale.ROOT)
+          foldText(
+                  code + " " + catalog.getName(code) + " " + catalog.getCategory(code),
+                  normalizesSearch)
               .contains(word));
     }
     return requirements;
@@ -130,9 +175,13 @@ public record ItemsetFilter(
     return masks;
   }
 
-  private static List<String> splitWords(String text) {
+  private static String foldText(String text, @Nullable Boolean normalizes) {
+    return normalizes == null ? text.toLowerCase(Locale.ROOT) : CatalogSearch.normalizeText(text);
+  }
+
+  private static List<String> splitWords(String text, @Nullable Boolean normalizes) {
     return WHITESPACE
-        .splitAsStream(text.toLowerCase(Locale.ROOT))
+        .splitAsStream(foldText(text, normalizes))
         .filter(word -> !word.isEmpty())
         .toList();
   }

@@ -185,7 +185,7 @@ public final class ItemsetSelection {
                 gatherValues(bounds.lower(), rows), gatherValues(bounds.upper(), rows)));
   }
 
-  private static long[] gatherValues(long[] values, int[] rows) {
+  static long[] gatherValues(long[] values, int[] rows) {
     long[] gathered = new long[rows.length];
     Arrays.setAll(gathered, index -> values[rows[index]]);
     return gathered;

@@ -22,7 +22,8 @@ public record ItemsetSort(Key key, SortOrder order) {
     BASE_COUNT,
     CHANGE,
     ABSOLUTE_CHANGE,
-    RATIO
+    RATIO,
+    P_VALUE
   }
 
   /**
@@ -49,7 +50,7 @@ public record ItemsetSort(Key key, SortOrder order) {
       case LENGTH ->
           sortByValue(itemsets, rowLimit, row -> table.offsets()[row + 1] - table.offsets()[row]);
       case ITEMS -> sortRows(itemsets, createNameComparator(table, catalog));
-      case BASE_COUNT, CHANGE, ABSOLUTE_CHANGE, RATIO ->
+      case BASE_COUNT, CHANGE, ABSOLUTE_CHANGE, RATIO, P_VALUE ->
           throw Validation.createError(
               "sort must be count, rank, length or items, because the result is not a comparison");
     };
@@ -68,6 +69,7 @@ public record ItemsetSort(Key key, SortOrder order) {
       case CHANGE -> sortByValue(itemsets, rowLimit, bound::computeChange);
       case ABSOLUTE_CHANGE -> sortByValue(itemsets, rowLimit, bound::computeAbsoluteChange);
       case RATIO -> sortByValue(itemsets, rowLimit, bound::computeRatio);
+      case P_VALUE -> sortByValue(itemsets, rowLimit, comparison::computePValue);
     };
   }
 

@@ -34,6 +34,7 @@ public final class RuleGenerator {
   private final int[] subsetRows;
   private final Minimum[] minimums;
   private final double roundedMaxLift;
+  private final double maxPValue;
   private final BitSet antecedentItems;
   private final BitSet consequentItems;
   private final RuleCollector collector;
@@ -58,6 +59,7 @@ public final class RuleGenerator {
             .toArray(Minimum[]::new);
     roundedMaxLift =
         query.maxLift() == null ? Double.POSITIVE_INFINITY : query.maxLift().doubleValue();
+    maxPValue = FisherTest.checkMaxPValue(query.maxPValue());
     antecedentItems = findItemIds(query.antecedent());
     consequentItems = findItemIds(query.consequent());
     collector = new RuleCollector(query.offset(), query.limit());
@@ -143,7 +145,8 @@ public final class RuleGenerator {
       return;
     }
     if (sharedLength == 0) {
-      if (meetsMaxLift(lower[row], upper[antecedentRow], upper[consequentRow])) {
+      if (meetsMaxLift(lower[row], upper[antecedentRow], upper[consequentRow])
+          && meetsMaxPValue(upper[row], lower[antecedentRow], lower[consequentRow])) {
         collector.addRule(key, row, antecedentRow, consequentRow);
       }
       return;
@@ -196,6 +199,12 @@ public final class RuleGenerator {
                 maxLift, count, antecedent, consequent, Math.max(1, basketCount.lowerBound()))
             <= 0
         : lift <= roundedMaxLift;
+  }
+
+  private boolean meetsMaxPValue(long count, long antecedent, long consequent) {
+    return maxPValue == 1
+        || new FisherTest(antecedent, consequent, basketCount.upperBound()).computeUpperTail(count)
+            <= maxPValue;
   }
 
   /** Assigning first the items whose removal raises a count most tightens the bound soonest. */

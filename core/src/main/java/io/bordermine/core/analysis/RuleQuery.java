@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minimums inclusive lower limits, which an interval meets with its upper bound
  * @param maxLift an inclusive upper limit, which an interval meets with its lower bound
+ * @param maxPValue likewise
  * @param antecedent items that the antecedent must contain
  * @param consequent items that the consequent must contain
  * @param sort rules are ordered by this measure, then by descending count
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record RuleQuery(
     Map<RuleMeasure, BigDecimal> minimums,
     @Nullable BigDecimal maxLift,
+    @Nullable BigDecimal maxPValue,
     List<String> antecedent,
     List<String> consequent,
     int maxAntecedentLength,
@@ -29,6 +31,7 @@ public record RuleQuery(
   public RuleQuery {
     Validation.checkRange("maxAntecedentLength", maxAntecedentLength, 1, Integer.MAX_VALUE);
     Validation.checkRange("maxConsequentLength", maxConsequentLength, 1, Integer.MAX_VALUE);
+    var _ = FisherTest.checkMaxPValue(maxPValue);
     BigDecimal minConfidence = minimums.getOrDefault(RuleMeasure.CONFIDENCE, BigDecimal.ZERO);
     if (minConfidence.signum() < 0 || minConfidence.compareTo(BigDecimal.ONE) > 0) {
       throw Validation.createError(

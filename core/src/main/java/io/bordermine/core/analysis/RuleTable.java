@@ -32,6 +32,23 @@ public record RuleTable(
         basketCount);
   }
 
+  /** Returns the lowest probability of so many baskets with both sides, were they independent. */
+  public double computeLowestPValue(int row) {
+    return new FisherTest(
+            antecedents.getIntervals().lower()[row],
+            consequents.getIntervals().lower()[row],
+            basketCount.upperBound())
+        .computeUpperTail(counts.upper()[row]);
+  }
+
+  public double computeHighestPValue(int row) {
+    return new FisherTest(
+            antecedents.getIntervals().upper()[row],
+            consequents.getIntervals().upper()[row],
+            basketCount.lowerBound())
+        .computeUpperTail(counts.lower()[row]);
+  }
+
   public double computeUpperBound(RuleMeasure measure, int row) {
     return measure.computeUpperBound(
         counts.upper()[row],

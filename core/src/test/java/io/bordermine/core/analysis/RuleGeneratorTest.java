@@ -28,6 +28,14 @@ class RuleGeneratorTest {
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
   private record Rule(int antecedent, int consequent) {
+    double computePValue(RandomBaskets baskets) {
+      return new FisherTest(
+              baskets.countItemset(antecedent),
+              baskets.countItemset(consequent),
+              baskets.baskets().length)
+          .computeUpperTail(baskets.countItemset(antecedent | consequent));
+    }
+
     /** Returns the numerator and the denominator of a measure. */
     long[] computeFraction(RuleMeasure measure, RandomBaskets baskets) {
       long total = baskets.baskets().length;
@@ -65,6 +73,7 @@ class RuleGeneratorTest {
         baskets.mineItemsets(1).selectAll().filter(ItemsetFilter.ofKind(kind), ItemCatalog.EMPTY);
     int minimumTenths = random.nextBoolean() ? 0 : random.nextInt(11);
     int maxLiftTenths = random.nextBoolean() ? 0 : 8 + random.nextInt(8);
+    BigDecimal maxPValue = random.nextBoolean() ? BigDecimal.ONE : new BigDecimal("0.3");
     int inAntecedent = random.nextInt(4) == 0 ? 1 << random.nextInt(7) : 0;
     int inConsequent = random.nextInt(4) == 0 ? 1 << random.nextInt(7) : 0;
     int maxAntecedentLength = 1 + random.nextInt(8);
@@ -78,6 +87,7 @@ class RuleGeneratorTest {
         if ((fraction[0] | fraction[1]) != 0
             && (maxLiftTenths == 0 || 10 * lift[0] <= maxLiftTenths * lift[1])
             && 10 * fraction[0] >= minimumTenths * fraction[1]
+            && rule.computePValue(baskets) <= maxPValue.doubleValue()
             && (left & inAntecedent) == inAntecedent
             && (rule.consequent() & inConsequent) == inConsequent
             && Integer.bitCount(left) <= maxAntecedentLength
@@ -93,6 +103,7 @@ class RuleGeneratorTest {
                 new RuleQuery(
                     Map.of(filtered, BigDecimal.valueOf(minimumTenths, 1)),
                     maxLiftTenths == 0 ? null : BigDecimal.valueOf(maxLiftTenths, 1),
+                    maxPValue,
                     toItems(inAntecedent),
                     toItems(inConsequent),
                     maxAntecedentLength,
@@ -133,7 +144,17 @@ class RuleGeneratorTest {
     return RuleGenerator.generateRules(
         new FrequentItemsets(table, 4_500_000_000L, 1).selectAll(),
         new RuleQuery(
-            minimums, null, List.of(), List.of(), 1, 1, measure, SortOrder.DESC, 0, UNLIMITED),
+            minimums,
+            null,
+            null,
+            List.of(),
+            List.of(),
+            1,
+            1,
+            measure,
+            SortOrder.DESC,
+            0,
+            UNLIMITED),
         _ -> {});
   }
 
@@ -202,6 +223,7 @@ class RuleGeneratorTest {
                 new RuleQuery(
                     minimums,
                     null,
+                    null,
                     List.of(),
                     List.of(),
                     UNLIMITED,
@@ -228,6 +250,10 @@ class RuleGeneratorTest {
           table.antecedents().getIntervals(), row, baskets.countItemset(rule.antecedent()));
       assertContains(
           table.consequents().getIntervals(), row, baskets.countItemset(rule.consequent()));
+      double pValue = rule.computePValue(baskets);
+      assertTrue(
+          table.computeLowestPValue(row) <= pValue + 1e-12
+              && pValue <= table.computeHighestPValue(row) + 1e-12);
       for (RuleMeasure measure : RuleMeasure.values()) {
         long[] fraction = rule.computeFraction(measure, baskets);
         double value = (double) fraction[0] / fraction[1];
@@ -258,7 +284,17 @@ class RuleGeneratorTest {
             new ItemsetTable.Bounds(new long[] {0}, new long[] {2}));
     var query =
         new RuleQuery(
-            Map.of(), null, List.of(), List.of(), 1, 1, RuleMeasure.LIFT, SortOrder.DESC, 0, 1);
+            Map.of(),
+            null,
+            null,
+            List.of(),
+            List.of(),
+            1,
+            1,
+            RuleMeasure.LIFT,
+            SortOrder.DESC,
+            0,
+            1);
     assertEquals(
         ErrorCode.RESULT_TOO_LARGE,
         assertThrows(

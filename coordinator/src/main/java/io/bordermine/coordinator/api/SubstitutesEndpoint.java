@@ -1,0 +1,170 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.coordinator.results.Result;
+import io.bordermine.core.CountInterval;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.SubstituteQuery;
+import io.bordermine.core.analysis.Substitutes;
+import io.bordermine.export.ResultColumns;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.server.ErrorResponses;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Serves {@code POST /v1/substitutes}. It queries the frequent items, and counts each with the
+ * request's item at that answer's cut. The result stores the pairs as rows outside its view, so it
+ * is masked, retained and saved like any other.
+ */
+record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
+  void handleSubstitutes(Context context)
+      throws IOException, InterruptedException, ExecutionException {
+    RequestParameters parameters = RequestParameters.readBody(context);
+    var execution =
+        new Execution(
+            context,
+            SubstitutesRequest.readParameters(
+                parameters, services.scopes().readScope(context, parameters, "scope")));
+    try {
+      execution.writeSubstitutes(execution.storePairs(execution.queryItems()));
+    } catch (RuntimeException e) {
+      execution.stream.writeError(ErrorResponses.toPublicError(e));
+    }
+  }
+
+  static Substitutes readPage(
+      ResultWorkspace.Session session,
+      Result result,
+      String item,
+      PageRequest request,
+      SubstituteQuery query) {
+    return session.analyzeResult(
+        result,
+        0,
+        candidates ->
+            Substitutes.selectPage(
+                candidates.filter(request.filter().selectSubstitutes(item), request.catalog()),
+                item,
+                query));
+  }
+
+  private final class Execution {
+    private final long startNanos = System.nanoTime();
+    private final String resultId = ResultEndpoints.createResultId(coordinatorId);
+    private final Context context;
+    private final ClientConnection connection;
+    private final SubstitutesRequest request;
+    private final JsonLineStream stream;
+    private final Disclosure disclosure;
+
+    Execution(Context context, SubstitutesRequest request) {
+      this.context = context;
+      this.request = request;
+      connection = ClientConnection.of(context);
+      stream =
+          new JsonLineStream(
+              context, request.heartbeats() ? QueryEndpoint.HEARTBEAT_INTERVAL : null);
+      disclosure = services.disclosure().getDisclosure(context);
+    }
+
+    Answer queryItems() throws InterruptedException, ExecutionException {
+      services.results().checkCapacity(request.view());
+      services
+          .disclosure()
+          .checkRequest(
+              context,
+              request.threshold(),
+              request.scope().engineScope(),
+              request.timeout(),
+              stream);
+      AnswerQueue answers = new AnswerQueue();
+      Cancellable query = services.engine().submitQuery(request.toEngineQuery(), answers);
+      try {
+        return answers.awaitAnswer(stream);
+      } finally {
+        query.cancel();
+      }
+    }
+
+    /** Returns the fields of the reply that are the same for every token. */
+    Map<String, Object> storePairs(Answer answer) {
+      var scope = request.scope().engineScope();
+      Map<String, Object> fields =
+          ReplyFields.createLine(answer.isExact() ? "exact" : "approximate");
+      fields.put("item", request.item());
+      fields.putAll(ReplyFields.describeAnswer(answer, request.scope()));
+      var counter =
+          new CutCounter(
+              services.engine(),
+              connection,
+              stream::keepAlive,
+              request.allowLag(),
+              this::getRemainingTime);
+      try (var session = services.workspace().openSession(connection);
+          var items =
+              services
+                  .results()
+                  .addAnswer(null, "{}", answer, scope, request.view(), session.getExecutor())) {
+        ItemsetTable table =
+            Substitutes.countPairs(
+                session.analyzeResult(
+                    items.getResult().applyDisclosure(disclosure), 0, ItemsetSelection::toTable),
+                request.item(),
+                pairs -> counter.countItemsets(pairs, scope, answer.toAnsweredCut()));
+        services
+            .results()
+            .addResult(
+                resultId,
+                ResultDescription.encodeFields(answer.isExact(), request.selection(), fields),
+                session.getExecutor(),
+                writer ->
+                    new Result(
+                        writer.storeTables(table.itemNames(), List.of(table), false),
+                        answer.basketCount(),
+                        answer.getBasketCountBounds(scope),
+                        answer.minCount(),
+                        Math.max(answer.minCount() - 1, answer.unlistedUpperBound()),
+                        1,
+                        null,
+                        request.view(),
+                        null))
+            .close();
+      }
+      return fields;
+    }
+
+    private Duration getRemainingTime() {
+      return Duration.ofMillis(
+          Math.max(1, request.timeout().minusNanos(System.nanoTime() - startNanos).toMillis()));
+    }
+
+    void writeSubstitutes(Map<String, Object> fields) {
+      try (var lease = services.leaseNewResult(resultId);
+          var session = services.workspace().openSession(connection)) {
+        Result result = lease.getResult().applyDisclosure(disclosure);
+        Substitutes page =
+            readPage(session, result, request.item(), request.inlinePage(), request.inlineQuery());
+        CountInterval count = page.targetCount();
+        fields.put("resultId", resultId);
+        fields.put("itemBasketCount", count.computeWidth() == 0 ? count.lowerBound() : count);
+        fields.put("itemsetCount", page.matchCount());
+        fields.put("hasIntervals", page.hasIntervals());
+        if (fields.containsKey("converged")) {
+          fields.put("unlistedUpperBound", result.unlistedUpperBound());
+        }
+        stream.writeLine(
+            fields,
+            Map.of(
+                "substitutes",
+                List.of(ResultColumns.ofSubstitutes(page, request.inlinePage().getNameCatalog()))));
+      }
+    }
+  }
+}
