@@ -187,6 +187,7 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
       long replyCount = countAdvances();
       cluster.getLeader().machine.losePower();
       cluster.startIfStopped(cluster.getLeader().machine);
+      runSeconds(1);
       client.queryCounts("10%");
       assertEquals(replyCount, countAdvances());
     }
@@ -216,8 +217,8 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
   }
 
   private void waitUntilAllReady() {
-    cluster.simulation.waitUntil(
-        () -> cluster.coordinators.stream().allMatch(Coordinator::isReady), Duration.ofSeconds(60));
+    assertTrue(cluster.simulation.runUntil(
+        () -> cluster.coordinators.stream().allMatch(Coordinator::isReady), Duration.ofSeconds(60)), cluster::toString);
     runSeconds(3);
   }
 
@@ -235,6 +236,9 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     runSeconds(1);
     client.queryCounts("10%");
     assertEquals(1, cluster.sumCounter("bordermine.tier.constructions"));
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().addSite(cluster.sites.getFirst().toSiteNodes()),
+        SimulatedCluster.TIMEOUT);
   }
 
   private long countAdvances() {
