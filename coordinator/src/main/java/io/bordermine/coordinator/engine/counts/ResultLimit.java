@@ -23,6 +23,16 @@ public final class ResultLimit {
   /** Creates the error, with the lowest threshold that one of the {@code curves} expects to fit. */
   public static BordermineException createError(
       long minCount, String reason, List<SizeCurve> curves, EngineSettings settings) {
+    return createError(minCount, reason, curves, Long.MAX_VALUE, settings);
+  }
+
+  /** Suggests {@code fittingCount} instead if that is lower. */
+  public static BordermineException createError(
+      long minCount,
+      String reason,
+      List<SizeCurve> curves,
+      long fittingCount,
+      EngineSettings settings) {
     String message = "minCount " + minCount + " " + reason;
     if (!curves.isEmpty()) {
       int maxSize = settings.maxResultItemsets();
@@ -33,11 +43,15 @@ public final class ResultLimit {
       double affordableSize =
           Math.min(0.8 * maxSize, StepPlanner.computeMaxPlanSize(settings) / 3.0);
       long estimated =
-          curve.supportsExtrapolation()
-              ? Math.max(minCount + (minCount + 1) / 2, curve.estimateCount(affordableSize))
-              : proven;
-      message +=
-          "; "
+          Math.min(
+              fittingCount,
+              curve.supportsExtrapolation()
+                  ? Math.max(minCount + (minCount + 1) / 2, curve.estimateCount(affordableSize))
+                  : proven);
+      for (SizeCurve other : curves) {
+        estimated = other.getProvenSize(estimated) > maxSize ? proven : estimated;
+      }
+      message += "; "
               + describeThreshold(Math.min(proven, estimated), curve.getBasketCount())
               + (estimated < proven ? " would probably fit" : " would fit");
     }

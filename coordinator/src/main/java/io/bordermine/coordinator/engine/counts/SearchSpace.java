@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.Objects;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanScope;
 import java.util.List;
@@ -32,7 +33,15 @@ public record SearchSpace(Set<String> sites, PlanScope scope, int maxLength) {
     return maxLength >= other.maxLength
         && (scope.requiredItems().isEmpty()
             || scope.requiredItems().equals(other.scope.requiredItems()))
-        && removeRestriction().equals(other.removeRestriction());
+        && scope.fromDate().equals(other.scope.fromDate())
+        && scope.toDate().equals(other.scope.toDate())
+        && Objects.equals(scope.mapping(), other.scope.mapping())
+        && sites.equals(other.sites);
+  }
+
+  /** Returns whether every site of this space is one of {@code other}. */
+  public boolean hasSitesWithin(SearchSpace other) {
+    return other.sites.isEmpty() || (!sites.isEmpty() && other.sites.containsAll(sites));
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.Arrays;
+import io.bordermine.core.plan.Plan;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The number of frequent itemsets as a function of {@code minCount}, in steps of about 4%. */
@@ -16,25 +19,87 @@ public final class SizeCurve {
   private final int[] cumulativeSizes =
       new int[(Long.SIZE + STEADY_OCTAVES + 1) * BUCKETS_PER_OCTAVE];
 
+  /** The same for the itemsets that add one item to the required ones. */
+  private final int[] cumulativeItems = new int[cumulativeSizes.length];
+
   private final long basketCount;
   private final long lowestCompleteCount;
 
+  /** The most items that an itemset has besides the required ones. */
+  private final int maxDepth;
+
   public SizeCurve(TierSnapshot snapshot) {
-    this(snapshot.lowerBounds, snapshot.getPollableBound() + 1, snapshot.getLayout().basketCount());
+    this(snapshot, snapshot.getLayout().space());
   }
 
-  /** Takes counts by plan index, which include all that reach {@code lowestCompleteCount}. */
+  /** Counts the itemsets of {@code space}, which the space of {@code snapshot} must include. */
+  public SizeCurve(TierSnapshot snapshot, SearchSpace space) {
+    basketCount = snapshot.getLayout().basketCount();
+    lowestCompleteCount = snapshot.getPollableBound() + 1;
+    maxDepth = space.maxLength() - space.scope().requiredItems().size();
+    Plan plan = snapshot.getLayout().plan();
+    if (space.equals(snapshot.getLayout().space())) {
+      addCounts(snapshot.lowerBounds);
+      for (int offset = plan.getChildStart(Plan.ROOT);
+          offset < plan.getChildEnd(Plan.ROOT);
+          offset++) {
+        addCount(cumulativeItems, snapshot.lowerBounds[plan.getChild(offset)]);
+      }
+    } else {
+      new SubspaceSearch(snapshot.getLayout(), space)
+          .visitItemsets((index, depth) -> {
+            addCount(cumulativeSizes, snapshot.lowerBounds[index]);
+            addCount(cumulativeItems, depth == 1 ? snapshot.lowerBounds[index] : 0);
+          });
+    }
+    accumulateBuckets();
+  }
+
+  /**
+   * Takes counts by plan index, which include all that reach {@code lowestCompleteCount}. Each
+   * itemset counts as an item too.
+   */
   public SizeCurve(long[] counts, long lowestCompleteCount, long basketCount) {
     this.basketCount = basketCount;
     this.lowestCompleteCount = lowestCompleteCount;
+    maxDepth = Integer.MAX_VALUE;
+    addCounts(counts);
+    System.arraycopy(cumulativeSizes, 0, cumulativeItems, 0, cumulativeSizes.length);
+    accumulateBuckets();
+  }
+
+  private void addCounts(long[] counts) {
     for (int index = 1; index < counts.length; index++) {
-      if (counts[index] > 0) {
-        cumulativeSizes[findBucket(counts[index])]++;
+      addCount(cumulativeSizes, counts[index]);
+    }
+  }
+
+  private static void addCount(int[] buckets, long count) {
+    if (count > 0) {
+      buckets[findBucket(count)]++;
+    }
+  }
+
+  private void accumulateBuckets() {
+    for (int[] buckets : List.of(cumulativeSizes, cumulativeItems)) {
+      for (int bucket = buckets.length - 2; bucket >= 0; bucket--) {
+        buckets[bucket] += buckets[bucket + 1];
       }
     }
-    for (int bucket = cumulativeSizes.length - 2; bucket >= 0; bucket--) {
-      cumulativeSizes[bucket] += cumulativeSizes[bucket + 1];
+  }
+
+  /** Returns the number of sets, the empty one included, of at most {@code maxLength} items. */
+  static double countSubsets(double itemCount, int maxLength) {
+    if (maxLength >= itemCount) {
+      return Math.pow(2, itemCount);
     }
+    double sum = 1;
+    double combinations = 1;
+    for (int length = 1; length <= maxLength && Double.isFinite(sum); length++) {
+      combinations *= (itemCount - length + 1) / length;
+      sum += combinations;
+    }
+    return sum;
   }
 
   private static int findBucket(long count) {
@@ -73,15 +138,38 @@ public final class SizeCurve {
     return Math.max(lowestCompleteCount, getLowestCount(bucket));
   }
 
-  /** Extrapolates the slowest growth of the last octaves, which tends to underestimate the size. */
+  /** Returns the lowest {@code minCount} of which every frequent itemset has been counted. */
+  public long getLowestCompleteCount() {
+    return lowestCompleteCount;
+  }
+
+  /**
+   * Returns a size that tends to be too low. It extrapolates the slowest growth of the last octaves,
+   * continues any slowdown, and stays within the combinations of the frequent items.
+   */
   public double estimateMinSize(long minCount) {
-    int size = getProvenSize(lowestCompleteCount);
-    if (size < MIN_EXTRAPOLATED_SIZE || minCount >= lowestCompleteCount) {
+    if (!supportsExtrapolation() || minCount >= lowestCompleteCount) {
       return getProvenSize(minCount);
     }
-    double exponent =
-        IntStream.range(0, STEADY_OCTAVES).mapToDouble(this::computeExponent).min().orElseThrow();
-    return size * Math.pow((double) lowestCompleteCount / minCount, exponent);
+    return Math.min(
+        extrapolate(cumulativeSizes, minCount),
+        countSubsets(Math.floor(extrapolate(cumulativeItems, minCount)), maxDepth));
+  }
+
+  private double extrapolate(int[] buckets, long minCount) {
+    double[] exponents =
+        IntStream.range(0, STEADY_OCTAVES)
+            .mapToDouble(octave -> computeExponent(buckets, octave))
+            .toArray();
+    double exponent = Arrays.stream(exponents).min().orElseThrow();
+    double slowdown =
+        Math.max(0, exponents[STEADY_OCTAVES - 1] - exponents[0]) / (STEADY_OCTAVES - 1);
+    double octaves = Math.log((double) lowestCompleteCount / minCount) / Math.log(2);
+    if (slowdown > 0) {
+      octaves = Math.min(octaves, exponent / slowdown);
+    }
+    return buckets[findBucketFrom(lowestCompleteCount)]
+        * Math.pow(2, octaves * (exponent - slowdown * octaves / 2));
   }
 
   public boolean supportsExtrapolation() {
@@ -91,12 +179,14 @@ public final class SizeCurve {
   /** Extrapolates the last octave to the {@code minCount} that has {@code size} itemsets. */
   public long estimateCount(double size) {
     double ratio = (getProvenSize(lowestCompleteCount) + 1) / size;
-    return (long)
-        Math.ceil(lowestCompleteCount * Math.pow(ratio, 1 / Math.max(1, computeExponent(0))));
+    double exponent = Math.max(1, computeExponent(cumulativeSizes, 0));
+    return (long) Math.ceil(lowestCompleteCount * Math.pow(ratio, 1 / exponent));
   }
 
-  private double computeExponent(int octave) {
+  private double computeExponent(int[] buckets, int octave) {
     long count = lowestCompleteCount << octave;
-    return Math.log((getProvenSize(count) + 1.0) / (getProvenSize(2 * count) + 1)) / Math.log(2);
+    double ratio =
+        (buckets[findBucketFrom(count)] + 1.0) / (buckets[findBucketFrom(2 * count)] + 1);
+    return Math.log(ratio) / Math.log(2);
   }
 }

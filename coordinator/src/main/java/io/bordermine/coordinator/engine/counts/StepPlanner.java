@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
+import io.bordermine.core.SitePosition;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.Plan;
@@ -37,6 +38,9 @@ public final class StepPlanner {
 
   /** Without any margin, each new batch would lift a few more candidates to the threshold. */
   private static final double MAX_TARGET_FRACTION = 0.985;
+
+  /** A step that grows the plan by this factor is first checked against a bound on the result. */
+  private static final double BOUNDED_GROWTH_RATIO = 1.02;
 
   private final CountSums sums;
   private final TierSnapshot snapshot;
@@ -99,8 +103,15 @@ public final class StepPlanner {
   /** The goal is reached. */
   public record Complete(long minCount, long basketCount) implements Decision {}
 
-  /** The goal does not fit. {@code reason} continues a sentence that begins with the threshold. */
-  public record TooLarge(long minCount, String reason) implements Decision {}
+  /**
+   * The goal does not fit.
+   *
+   * @param reason continues a sentence that begins with the threshold
+   * @param fittingCount a higher threshold that probably fits
+   * @param expiredCount the baskets that the sites had expired, in all their history, at the cut
+   */
+  public record TooLarge(long minCount, String reason, long fittingCount, long expiredCount)
+      implements Decision {}
 
   /** Plans for {@code sums}, of which {@code snapshot} was taken while no step was in progress. */
   public StepPlanner(CountSums sums, TierSnapshot snapshot, Goal goal, EngineSettings settings) {
@@ -166,7 +177,11 @@ public final class StepPlanner {
   }
 
   private TooLarge describeRefusal() {
-    return new TooLarge(minCount, "needs more candidates than a site can report");
+    return describeFailure("needs more candidates than a site can report", Long.MAX_VALUE);
+  }
+
+  private TooLarge describeFailure(String reason, long fittingCount) {
+    return new TooLarge(minCount, reason, fittingCount, layout.cut().positions().values().stream().mapToLong(SitePosition::expiredBaskets).sum());
   }
 
   private PlanDelta createQuotaDelta(double quotaSupport) {
@@ -211,15 +226,17 @@ public final class StepPlanner {
             - 1
             + countAtLeast(joins.values(), minCount + layout.getPresentQuotaSum());
     long requiredSize = plan.size() + countAtLeast(joins.values(), requiredBound);
+    SizeBounds bounds = new SizeBounds(snapshot, settings.maxResultItemsets());
     if (frequentCount > settings.maxResultItemsets()
-        || requiredSize > settings.maxTrackedItemsets()) {
-      return new TooLarge(minCount, ResultLimit.describeLimit(settings));
+        || requiredSize > settings.maxTrackedItemsets()
+        || (requiredSize > BOUNDED_GROWTH_RATIO * plan.size() && bounds.provesExcess(minCount))) {
+      return describeFailure(
+          ResultLimit.describeLimit(settings), bounds.findFittingCount(minCount, joins, search.sumItemCaps().values().stream().reduce(0L, Math::max)));
     }
     if (estimateByteSize(sums, requiredSize) > settings.tuning().memoryBytes()) {
-      return new TooLarge(
-          minCount,
+      return describeFailure(
           "needs more than the %d MiB of the coordinator's heap that are for counts"
-              .formatted(settings.tuning().memoryBytes() >> 20));
+              .formatted(settings.tuning().memoryBytes() >> 20), Long.MAX_VALUE);
     }
     // On dense data a small margin can hold far more itemsets than the result itself.
     long marginSize = plan.size() + joins.size() - requiredSize;
@@ -257,7 +274,7 @@ public final class StepPlanner {
     }
     if (plan.getItemNames().size() + items.size()
         > Math.min(ExcessTable.MAX_ITEM_COUNT, settings.maxTrackedItemsets())) {
-      return new TooLarge(minCount, ResultLimit.describeLimit(settings));
+      return describeFailure(ResultLimit.describeLimit(settings), Long.MAX_VALUE);
     }
     return new Step(
         new PlanDelta(

@@ -1,6 +1,8 @@
 package io.bordermine.coordinator.engine.policy;
 
 import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SizeCurve;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
@@ -9,11 +11,12 @@ import java.util.function.ToLongFunction;
  * @param windowSizes returns the baskets in the windows of a space's sites
  * @param loading whether a bulk load is in progress, during which background work would be wasted
  * @param siteCapacity the tracked itemsets, of all tiers, that the sites have memory for
- * @param minCountAheadSupport a lower support has recently proved too large
+ * @param restrictedCurves the sizes of restricted spaces, as the tiers that include them show
  */
 public record ClusterView(
     int siteCount,
     ToLongFunction<SearchSpace> windowSizes,
     boolean loading,
     long siteCapacity,
-    double minCountAheadSupport) {}
+    BuildHistory history,
+    Map<SearchSpace, SizeCurve> restrictedCurves) {}

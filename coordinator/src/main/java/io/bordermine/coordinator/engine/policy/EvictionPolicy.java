@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.policy;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
@@ -17,24 +20,29 @@ import java.util.function.Predicate;
  */
 final class EvictionPolicy {
   /** Outlasts the repeat of a query after a change of leader. */
-  private static final Duration ABANDONED_BUILD_LIFETIME = Duration.ofSeconds(5);
+  private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(5);
 
   /** A large tier that is at most this many times larger serves a query at a similar cost. */
   private static final double SIMILAR_SIZE_RATIO = 2.5;
 
-  private static final int SCOPED_MEMORY_DIVISOR = 4;
+  /** The share of the coordinator's memory, and of the sites', that scoped tiers get in addition. */
+  private static final double SCOPED_MEMORY_SHARE = 0.25;
+
+  /** Each scoped tier also costs stored entries and a visit in each decision. */
+  private static final int SCOPED_TIERS_PER_DEFAULT_TIER = 100;
 
   private final List<TierView> remaining;
-  private final Set<TierView> awaitedTiers;
-
+  private final Set<Long> awaitedIds;
+  private final ClusterView cluster;
   private final EngineSettings settings;
   private final EngineTuning tuning;
   private final List<TierAction> actions = new ArrayList<>();
 
-  EvictionPolicy(List<TierView> tiers, Set<TierView> awaitedTiers, EngineSettings settings) {
+  EvictionPolicy(
+      List<TierView> tiers, Set<Long> awaitedIds, ClusterView cluster, EngineSettings settings) {
     this.remaining = new ArrayList<>(tiers);
-    this.awaitedTiers = awaitedTiers;
-
+    this.awaitedIds = awaitedIds;
+    this.cluster = cluster;
     this.settings = settings;
     this.tuning = settings.tuning();
   }
@@ -54,36 +62,36 @@ final class EvictionPolicy {
                 && tier.isServing()
                 && !tier.space().scope().limitsDates())
         .<TierAction>map(
-            tier -> new TierAction.Discard(tier.id(), "most baskets have changed", false))
+            tier -> new TierAction.Discard(tier.id(), "most baskets have changed"))
         .toList();
   }
 
   List<TierAction> selectEvictions() {
+    Map<SearchSpace, List<TierView>> tiersBySpace =
+        remaining.stream().collect(Collectors.groupingBy(TierView::space));
     for (TierView tier : List.copyOf(remaining)) {
+      List<TierView> sameSpace = requireNonNull(tiersBySpace.get(tier.space()));
+      String reason = null;
       if (hasOutgrownLimit(tier)) {
-        discard(tier, "it exceeds a size limit", !tier.hasUncountedExpiry());
-      } else if (remaining.stream().anyMatch(other -> canReplace(other, tier))) {
-        discard(tier, "another tier covers it at a similar cost", false);
-      } else if (!awaitedTiers.contains(tier) && isUnused(tier)) {
-        discard(tier, "no query uses it", false);
+        reason = "it exceeds a size limit";
+      } else if (sameSpace.stream().anyMatch(other -> canReplace(other, tier, sameSpace))) {
+        reason = "another tier covers it at a similar cost";
+      } else if (!awaitedIds.contains(tier.id()) && isUnused(tier)) {
+        reason = "no query uses it";
+      }
+      if (reason != null) {
+        sameSpace.remove(tier);
+        discardTier(tier, reason);
       }
     }
-    enforceBudget(
-        tier -> tier.space().equals(SearchSpace.DEFAULT),
-        tuning.maxTierCount(),
-        tuning.memoryBytes());
-    enforceBudget(
-        tier -> !tier.space().equals(SearchSpace.DEFAULT),
-        2 * tuning.maxTierCount(),
-        tuning.memoryBytes() / SCOPED_MEMORY_DIVISOR);
+    enforceDefaultBudget();
+    enforceScopedBudget();
     return actions;
   }
 
-  private void discard(TierView tier, String reason, boolean tooLarge) {
-    remaining.remove(tier);
-    actions.add(
-        new TierAction.Discard(
-            tier.id(), reason, tooLarge && tier.space().equals(SearchSpace.DEFAULT)));
+  private void discardTier(TierView tier, String reason) {
+    remaining.removeIf(other -> other.id() == tier.id());
+    actions.add(new TierAction.Discard(tier.id(), reason));
   }
 
   /**
@@ -98,54 +106,98 @@ final class EvictionPolicy {
 
   private boolean isUnused(TierView tier) {
     if (!tier.isServing()) {
-      return !tier.countedAhead() && tier.unusedTime().compareTo(ABANDONED_BUILD_LIFETIME) > 0;
+      return tier.getRole() == TierRole.SCOPED
+          && !tier.countedAhead()
+          && !tier.wasUsedWithin(MIN_IDLE_TIME);
     }
     // The vector of an unreachable site cannot be counted again.
-    return tier.unusedTime().compareTo(tuning.unusedTierLifetime()) > 0
+    return !tier.wasUsedWithin(tuning.unusedTierLifetime())
         && tier.absentSequenceSum() == 0
-        && (!tier.space().equals(SearchSpace.DEFAULT)
+        && (tier.getRole() == TierRole.SCOPED
             || (!settings.countAhead() && tier.size() > tuning.largePlanSize()));
   }
 
-  private boolean canReplace(TierView other, TierView tier) {
+  private boolean canReplace(TierView other, TierView tier, List<TierView> sameSpace) {
+    if (other.id() == tier.id() || !other.isServing() || !tier.isServing()) {
+      return false;
+    }
     // At equal supports, the later tier is the rebuilt one.
     boolean isBetter =
         other.support() < tier.support()
             || (other.support() == tier.support()
-                && remaining.indexOf(other) > remaining.indexOf(tier));
-    int largeSize = tuning.largePlanSize();
+                && sameSpace.indexOf(other) > sameSpace.indexOf(tier));
     return isBetter
-        && other.isServing()
-        && tier.isServing()
-        && other.space().equals(tier.space())
         && other.complete()
         && other.absentSequenceSum() >= tier.absentSequenceSum()
-        && other.size()
-            <= (tier.size() <= largeSize ? largeSize : SIMILAR_SIZE_RATIO * tier.size());
+        && (other.size() <= tuning.largePlanSize()
+            || (tier.size() > tuning.largePlanSize()
+                && other.size() <= SIMILAR_SIZE_RATIO * tier.size()
+                && other.support() * TierView.MAX_SIMILAR_SUPPORT_RATIO >= tier.support()));
   }
 
-  /**
-   * Evicts by least recent use, and keeps the deepest tier longest, because it covers the others.
-   */
-  private void enforceBudget(Predicate<TierView> filter, int maxCount, long maxBytes) {
+  /** Keeps the rungs longer than the other tiers, and the deepest tier always. */
+  private void enforceDefaultBudget() {
     while (true) {
-      List<TierView> group = remaining.stream().filter(filter.and(TierView::isServing)).toList();
-      boolean tooLarge = group.stream().mapToLong(TierView::getByteSize).sum() > maxBytes;
+      List<TierView> group =
+          remaining.stream()
+              .filter(tier -> tier.isServing() && tier.getRole() != TierRole.SCOPED)
+              .toList();
+      boolean tooLarge =
+          group.stream().mapToLong(TierView::getByteSize).sum() > tuning.memoryBytes();
       Optional<TierView> deepest = TierPolicy.findDeepestTier(group, SearchSpace.DEFAULT);
       Optional<TierView> victim =
           group.stream()
+              .filter(tier -> isIdle(tier) && !deepest.equals(Optional.of(tier)))
               .filter(tier ->
-                  !awaitedTiers.contains(tier)
-                      && tier.unusedTime().compareTo(ABANDONED_BUILD_LIFETIME) > 0
-                      && !deepest.equals(Optional.of(tier)))
-              .filter(tier ->
-                  group.size() > maxCount
-                      || (tooLarge && group.size() > 1 && tier.size() > tuning.largePlanSize()))
-              .max(Comparator.comparing(TierView::unusedTime));
+                  (group.size() > tuning.maxTierCount() && tier.getRole() == TierRole.LOWERED)
+                      || (tooLarge && tier.size() > tuning.largePlanSize()))
+              .max(Comparator.comparing(TierView::getRole).thenComparing(TierView::unusedTime));
       if (victim.isEmpty()) {
         return;
       }
-      discard(victim.get(), "the tiers exceed their budget", false);
+      discardTier(victim.get(), "the tiers exceed their budget");
     }
+  }
+
+  private boolean isIdle(TierView tier) {
+    return !awaitedIds.contains(tier.id()) && !tier.wasUsedWithin(MIN_IDLE_TIME);
+  }
+
+  /** Evicts by least recent use. */
+  private void enforceScopedBudget() {
+    double usedShare = sumScopedShares(remaining, cluster, tuning);
+    if (usedShare <= 1) {
+      return;
+    }
+    List<TierView> victims =
+        remaining.stream()
+            .filter(tier -> tier.getRole() == TierRole.SCOPED && isIdle(tier))
+            .sorted(Comparator.comparing(TierView::unusedTime).reversed())
+            .toList();
+    for (int index = 0; index < victims.size() && usedShare > 1; index++) {
+      usedShare -= computeScopedShare(victims.get(index), cluster, tuning);
+      discardTier(victims.get(index), "the scoped tiers exceed their budget");
+    }
+  }
+
+  /** Returns the fraction of their budget that the scoped ones among {@code tiers} take. */
+  static double sumScopedShares(List<TierView> tiers, ClusterView cluster, EngineTuning tuning) {
+    return tiers.stream()
+        .filter(tier -> tier.getRole() == TierRole.SCOPED)
+        .mapToDouble(tier -> computeScopedShare(tier, cluster, tuning))
+        .sum();
+  }
+
+  private static double computeScopedShare(
+      TierView tier, ClusterView cluster, EngineTuning tuning) {
+    Set<String> sites = tier.space().sites();
+    double siteShare = sites.isEmpty() ? 1 : (double) sites.size() / Math.max(1, cluster.siteCount());
+    double memoryShare =
+        Math.max(
+            (double) tier.getByteSize() / tuning.memoryBytes(),
+            siteShare * tier.size() / Math.max(tuning.largePlanSize(), cluster.siteCapacity()));
+    return Math.max(
+        memoryShare / SCOPED_MEMORY_SHARE,
+        1.0 / SCOPED_TIERS_PER_DEFAULT_TIER / tuning.maxTierCount());
   }
 }

@@ -22,6 +22,6 @@ public sealed interface TierAction {
   /** Ends the queries that wait for {@code demand}. */
   record Refuse(Demand demand, BordermineException error) implements TierAction {}
 
-  /** Closes a tier. If it was {@code tooLarge}, count-ahead stays above its support for a while. */
-  record Discard(long tierId, String reason, boolean tooLarge) implements TierAction {}
+  /** Closes a tier. */
+  record Discard(long tierId, String reason) implements TierAction {}
 }

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.policy;
 
+import io.bordermine.coordinator.engine.counts.SizeCurve;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.ResultLimit;
@@ -36,10 +38,11 @@ public final class TierPolicy {
 
   static final double STAGE_RATIO = 10;
 
-  /** A result is refused uncounted if an extrapolation exceeds the limit by this factor. */
-  private static final double HOPELESS_SIZE_RATIO = 3;
+  /** Builds share the sites' cores, so more of them would only delay each other. */
+  private static final int MAX_SCOPED_BUILDS = 8;
 
-  private static final int MAX_CONCURRENT_BUILDS = 4;
+  /** Scoped tiers that are in use may exceed their budget by this factor. Then no more are built. */
+  private static final double MAX_SCOPED_OVERDRAFT = 2;
 
   /** From this count in the window on, rounding hardly changes the support in a part of it. */
   private static final int MIN_UNROUNDED_COUNT = 5000;
@@ -48,13 +51,15 @@ public final class TierPolicy {
   private final ClusterView cluster;
   private final EngineSettings settings;
   private final List<TierAction> actions = new ArrayList<>();
-  private final Map<TierView, Threshold> awaitedTiers = new LinkedHashMap<>();
+  private final RefusalPolicy refusals;
+  private final Map<Long, Threshold> awaitedTiers = new LinkedHashMap<>();
   private boolean buildStarted;
 
   private TierPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings settings) {
     this.tiers = tiers;
     this.cluster = cluster;
     this.settings = settings;
+    refusals = new RefusalPolicy(tiers, cluster, settings);
   }
 
   /**
@@ -66,6 +71,7 @@ public final class TierPolicy {
       Collection<Demand> demands,
       ClusterView cluster,
       EngineSettings settings) {
+    cluster.history().observeTiers(tiers);
     List<TierAction> outdated = EvictionPolicy.discardOutdatedTiers(tiers, settings.tuning());
     if (!outdated.isEmpty()) {
       return outdated;
@@ -74,13 +80,13 @@ public final class TierPolicy {
     demands.forEach(policy::serveDemand);
     List<TierAction> actions = policy.actions;
     policy.awaitedTiers.forEach(
-        (tier, threshold) -> actions.add(new TierAction.GrowForQuery(tier.id(), threshold)));
+        (id, threshold) -> actions.add(new TierAction.GrowForQuery(id, threshold)));
     BackgroundPolicy background = new BackgroundPolicy(tiers, cluster, settings);
     tiers.stream()
-        .filter(tier -> !policy.awaitedTiers.containsKey(tier))
+        .filter(tier -> !policy.awaitedTiers.containsKey(tier.id()))
         .forEach(tier -> background.selectGrowth(tier).ifPresent(actions::add));
     List<TierAction> evictions =
-        new EvictionPolicy(tiers, policy.awaitedTiers.keySet(), settings).selectEvictions();
+        new EvictionPolicy(tiers, policy.awaitedTiers.keySet(), cluster, settings).selectEvictions();
     actions.addAll(evictions);
     if (evictions.isEmpty() && !policy.buildStarted) {
       background.selectBuild().ifPresent(actions::add);
@@ -109,6 +115,17 @@ public final class TierPolicy {
         .toList();
   }
 
+  /** Returns the deepest current tier of a wider space that has all itemsets of {@code space}. */
+  public static Optional<TierView> findCurveSource(List<TierView> tiers, SearchSpace space) {
+    return tiers.stream()
+        .filter(tier ->
+            tier.isServing()
+                && tier.space().includes(space)
+                && !tier.space().equals(space)
+                && tier.findCurrentStatistics().isPresent())
+        .min(Comparator.comparingDouble(TierView::support));
+  }
+
   private static boolean canLowerInPlace(TierView tier, Demand demand) {
     // The size of a plan grows with about the inverse square of its support.
     return tier.statistics() != null
@@ -129,18 +146,16 @@ public final class TierPolicy {
   private void serveDemand(Demand demand) {
     Optional<TierView> serving = selectServingTiers(tiers, demand).stream().findFirst();
     Optional<BordermineException> refusal =
-        findFailure(demand)
-            .or(() ->
+        refusals.findSizeFailure(demand).or(() ->
                 serving.filter(tier -> tier.isWarmFor(demand)).isPresent()
                     ? Optional.empty()
-                    : predictFailure(demand));
+                    : refusals.predictSizeFailure(demand));
     if (refusal.isPresent()) {
       actions.add(new TierAction.Refuse(demand, refusal.get()));
     } else if (serving.isPresent()) {
       long basketCount = serving.get().basketCount();
       awaitedTiers.merge(
-          serving.get(),
-          demand.threshold(),
+          serving.get().id(), demand.threshold(),
           BinaryOperator.minBy(
               Comparator.comparingLong(threshold -> threshold.getMinCount(basketCount))));
     } else {
@@ -152,129 +167,133 @@ public final class TierPolicy {
     return tiers.stream().filter(tier -> tier.space().equals(space));
   }
 
-  private Optional<BordermineException> findFailure(Demand demand) {
-    for (TierView tier : streamTiers(demand.space()).toList()) {
-      long minCount = demand.threshold().getMinCount(tier.basketCount());
-      if (tier.failure() != null
-          && !tier.hasUncountedExpiry()
-          && minCount <= tier.failure().minCount() * TierView.SUPPORT_TOLERANCE) {
-        return Optional.of(createError(demand, minCount, tier.failure().reason()));
-      }
-    }
-    return Optional.empty();
-  }
-
-  private Optional<BordermineException> predictFailure(Demand demand) {
-    return findDeepestTier(tiers, demand.space())
-        .flatMap(TierView::findCurrentStatistics)
-        .map(TierStatistics::curve)
-        .flatMap(curve -> {
-          long minCount = demand.threshold().getMinCount(curve.getBasketCount());
-          if (curve.getProvenSize(minCount) > settings.maxResultItemsets()) {
-            return Optional.of(createError(demand, minCount, ResultLimit.describeLimit(settings)));
-          }
-          // A maximum length makes the size level off, which an extrapolation would miss.
-          boolean hopeless =
-              demand.space().maxLength() == Integer.MAX_VALUE
-                  && curve.estimateMinSize(minCount)
-                      > HOPELESS_SIZE_RATIO * settings.maxResultItemsets();
-          return hopeless
-              ? Optional.of(
-                  createError(
-                      demand,
-                      minCount,
-                      ResultLimit.describeLimit(settings)
-                          + ", extrapolated from higher thresholds"))
-              : Optional.empty();
-        });
-  }
-
-  private BordermineException createError(Demand demand, long minCount, String reason) {
-    return ResultLimit.createError(
-        minCount,
-        reason,
-        streamTiers(demand.space())
-            .flatMap(tier -> tier.findCurrentStatistics().stream())
-            .map(TierStatistics::curve)
-            .toList(),
-        settings);
-  }
-
   private void awaitBuild(Demand demand) {
     SearchSpace space = demand.space();
     Optional<TierView> parent = findDeepestTier(tiers, space);
     Optional<TierView> chainTier = findChainTier(demand);
     double support = selectSupport(demand, parent, chainTier.isEmpty());
+    // A build that stops above the demand becomes the parent of the next one.
     Optional<TierView> building =
         streamTiers(space)
             .filter(tier ->
                 !tier.isServing()
                     && tier.failure() == null
-                    && tier.support() <= support * TierView.SUPPORT_TOLERANCE
                     && support <= MAX_SHARED_SUPPORT_RATIO * tier.support())
-            .max(Comparator.comparingDouble(TierView::support));
+            .max(
+                Comparator.comparing((TierView tier) -> tier.isWarmFor(support))
+                    .thenComparingDouble(TierView::support));
     if (building.isPresent()) {
-      awaitedTiers.put(building.get(), Floor.toThreshold(building.get().support()));
-    } else if (!buildStarted && countCompetingBuilds(space, support) < MAX_CONCURRENT_BUILDS) {
+      awaitedTiers.put(building.get().id(), Floor.toThreshold(building.get().support()));
+      return;
+    }
+    Optional<BordermineException> refusal =
+        refusals.findRepeatedDefect(demand, support).or(() -> checkScopedBudget(space));
+    if (refusal.isPresent()) {
+      actions.add(new TierAction.Refuse(demand, refusal.get()));
+    } else if (!buildStarted && hasBuildSlot(space)) {
       buildStarted = true;
       actions.add(
           chainTier
               .or(() -> parent)
+              .filter(_ -> cluster.history().allowsFork(space))
               .<TierAction>map(tier -> new TierAction.Fork(tier.id(), space, support, false))
               .orElseGet(() -> new TierAction.Create(space, support, false)));
     }
   }
 
-  /** Neither a deeper build nor a scoped one keeps the default scope waiting. */
-  private long countCompetingBuilds(SearchSpace space, double support) {
-    boolean isDefault = space.equals(SearchSpace.DEFAULT);
-    return tiers.stream()
-        .filter(tier ->
-            !tier.isServing()
-                && !tier.countedAhead()
-                && tier.space().equals(SearchSpace.DEFAULT) == isDefault
-                && (!isDefault || tier.support() >= support))
-        .count();
+  private Optional<BordermineException> checkScopedBudget(SearchSpace space) {
+    List<TierView> inUse =
+        tiers.stream()
+            .filter(tier ->
+                tier.wasUsedWithin(BuildHistory.ABANDONMENT_DELAY) && !tier.space().equals(space))
+            .toList();
+    return !space.equals(SearchSpace.DEFAULT)
+            && EvictionPolicy.sumScopedShares(inUse, cluster, settings.tuning())
+                > MAX_SCOPED_OVERDRAFT
+        ? Optional.of(
+            new BordermineException(
+                ErrorCode.OVERLOADED,
+                "the scoped queries and watches in progress use all the memory for their counts;"
+                    + " retry later, or cancel a watch"))
+        : Optional.empty();
   }
 
   /**
-   * Finds the tier of all sites whose vectors answer a query of some sites. The deeper it is, the
-   * more of their regional itemsets it tracks, and the longer its vectors take to add up.
+   * A build that has a site outside {@code space} may be waiting for that site, so it holds a slot
+   * only until it has had the time to finish.
    */
+  private boolean hasBuildSlot(SearchSpace space) {
+    return space.equals(SearchSpace.DEFAULT)
+        || tiers.stream()
+                .filter(tier ->
+                    !tier.isServing()
+                        && tier.getRole() == TierRole.SCOPED
+                        && tier.wasUsedWithin(BuildHistory.ABANDONMENT_DELAY)
+                        && (tier.space().hasSitesWithin(space)
+                            || cluster.history().isRecentBuild(tier)))
+                .count()
+            < MAX_SCOPED_BUILDS;
+  }
+
+  /** Finds the smallest tier of all sites whose vectors answer a query of some sites. */
   private Optional<TierView> findChainTier(Demand demand) {
     SearchSpace space = demand.space();
-    List<TierView> warm =
-        streamTiers(new SearchSpace(Set.of(), space.scope(), space.maxLength()))
-            .filter(tier -> !space.sites().isEmpty() && tier.isServing() && tier.isWarmFor(demand))
-            .sorted(Comparator.comparingDouble(TierView::support))
-            .toList();
-    return warm.stream()
-        .filter(tier -> !tier.covers(demand, MAX_STAGE_RATIO))
-        .findFirst()
-        .or(() -> warm.reversed().stream().findFirst());
+    if (space.sites().isEmpty()) {
+      return Optional.empty();
+    }
+    return streamTiers(new SearchSpace(Set.of(), space.scope(), space.maxLength()))
+        .filter(tier -> tier.isServing() && tier.isWarmFor(demand))
+        .min(Comparator.comparingInt(TierView::size))
+        .filter(tier -> {
+          long basketCount = demand.basketCount().orElse(tier.basketCount());
+          double support = Floor.toSupport(demand.threshold().getMinCount(basketCount), basketCount);
+          return !tier.isOversizedFor(support, settings.tuning());
+        });
   }
 
   private double selectSupport(Demand demand, Optional<TierView> parent, boolean inStages) {
     Threshold threshold = demand.threshold();
-    long windowSize = cluster.windowSizes().applyAsLong(demand.space());
     if (parent.isEmpty() && demand.space().scope().limitsDates()) {
       // With the support 1, a first tier only learns how many baskets are in scope.
       return threshold instanceof Threshold.MinSupport(BigDecimal fraction)
-              && threshold.getMinCount(windowSize) >= MIN_UNROUNDED_COUNT
+              && threshold.getMinCount(cluster.windowSizes().applyAsLong(demand.space()))
+                  >= MIN_UNROUNDED_COUNT
           ? fraction.doubleValue()
           : 1;
     }
     long basketCount =
-        demand.basketCount().orElse(parent.map(TierView::basketCount).orElse(windowSize));
+        demand
+            .basketCount()
+            .orElseGet(() ->
+                parent
+                    .map(TierView::basketCount)
+                    .orElseGet(() -> cluster.windowSizes().applyAsLong(demand.space())));
     double support = Floor.toSupport(threshold.getMinCount(basketCount), basketCount);
+    return inStages ? selectStage(demand.space(), support, parent, basketCount) : support;
+  }
+
+  /** Returns {@code support}, or a higher one whose size shows whether that can fit. */
+  private double selectStage(
+      SearchSpace space, double support, Optional<TierView> parent, long basketCount) {
     double usualSupport =
         Floor.toSupport(settings.usualThreshold().getMinCount(basketCount), basketCount);
-    double parentSupport = parent.map(TierView::support).orElse(1.0);
-    if (!inStages
-        || demand.space().isRestricted()
-        || support * MAX_STAGE_RATIO >= Math.min(usualSupport, parentSupport)) {
-      return support;
+    double knownSupport = parent.map(TierView::support).orElse(1.0);
+    Optional<SizeCurve> curve = refusals.findDeepestCurve(space).filter(_ -> space.isRestricted());
+    if (curve.isEmpty()) {
+      // With required items, the number of baskets that count is unknown.
+      if (!space.scope().requiredItems().isEmpty()
+          || support * MAX_STAGE_RATIO >= Math.min(usualSupport, knownSupport)) {
+        return support;
+      }
+      return knownSupport > 2 * usualSupport ? usualSupport : knownSupport / STAGE_RATIO;
     }
-    return parentSupport > 2 * usualSupport ? usualSupport : parentSupport / STAGE_RATIO;
+    long knownCount = curve.get().getLowestCompleteCount();
+    // Sparse results grow with at most the inverse square of the support.
+    double ratio =
+        Math.sqrt(settings.maxResultItemsets() / (curve.get().getProvenSize(knownCount) + 1.0));
+    double stage =
+        Math.min(knownSupport, Floor.toSupport(knownCount, basketCount))
+            / Math.max(STAGE_RATIO, ratio);
+    return support * MAX_STAGE_RATIO >= stage * STAGE_RATIO ? support : stage;
   }
 }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.policy;
 
+import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
@@ -42,6 +43,12 @@ public record TierView(
   /** Supports within this factor count as equal, because a {@code minCount} drifts as a support. */
   public static final double SUPPORT_TOLERANCE = 1.01;
 
+  /** A tier is never too large for a support that is at most this factor above its own. */
+  static final double MAX_SIMILAR_SUPPORT_RATIO = 2;
+
+  /** A new plan has two or three itemsets for each frequent one. */
+  private static final int MAX_ITEMSETS_PER_ROW = 6;
+
   /** What a tier's growth is doing. */
   public enum Activity {
     IDLE,
@@ -49,6 +56,26 @@ public record TierView(
     GROWING,
     /** Background growth has ended recently, and the sites are left alone for a while. */
     BACKING_OFF
+  }
+
+  public TierRole getRole() {
+    return TierRole.of(space, countedAhead);
+  }
+
+  boolean wasUsedWithin(Duration duration) {
+    return unusedTime.compareTo(duration) <= 0;
+  }
+
+  boolean isWarmFor(double otherSupport) {
+    return support <= otherSupport * SUPPORT_TOLERANCE;
+  }
+
+  /** Returns whether a tier for {@code otherSupport} would be noticeably cheaper than this one. */
+  boolean isOversizedFor(double otherSupport, EngineTuning tuning) {
+    return support * MAX_SIMILAR_SUPPORT_RATIO < otherSupport
+        && size > tuning.largePlanSize()
+        && statistics != null
+        && size / MAX_ITEMSETS_PER_ROW > statistics.countFrequent(Floor.below(otherSupport));
   }
 
   boolean isServing() {
@@ -73,20 +100,6 @@ public record TierView(
     return Optional.ofNullable(statistics)
         .filter(known ->
             backlog + Math.abs(known.curve().getBasketCount() - basketCount) <= basketCount / 20);
-  }
-
-  /**
-   * Returns whether enough has expired since the counted cut that a failure may no longer apply.
-   */
-  boolean hasUncountedExpiry() {
-    if (statistics == null || !complete || space.scope().limitsDates()) {
-      return false;
-    }
-    long countedBaskets = statistics.curve().getBasketCount();
-    // Under steady turnover, a query must still get the refusal of the build that it has started.
-    return countedAhead
-        ? (backlog - (basketCount - countedBaskets)) / 2 > countedBaskets / 20
-        : basketCount < countedBaskets / 2;
   }
 
   long getByteSize() {

@@ -1,5 +1,9 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import io.bordermine.coordinator.engine.policy.BuildHistory;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SizeCurve;
+import java.util.Map;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.policy.ClusterView;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -12,8 +16,7 @@ import java.util.List;
 final class ClusterObserver {
   private static final Duration LOAD_OBSERVATION_PERIOD = Duration.ofSeconds(3);
 
-  /** After a tier has proved too large, count-ahead stays above its support by this factor. */
-  private static final double BACKOFF_SUPPORT_RATIO = 1.5;
+  
 
   private final EngineContext context;
   private final SiteDirectory directory;
@@ -21,14 +24,13 @@ final class ClusterObserver {
   private long observedChanges;
   private long observationNanos;
   private long siteCapacity = Long.MAX_VALUE;
-  private double minCountAheadSupport;
-  private long limitEndNanos;
+  
 
   ClusterObserver(EngineContext context, SiteDirectory directory) {
     this.context = context;
     this.directory = directory;
     observationNanos = context.nanoTime();
-    limitEndNanos = observationNanos;
+    
   }
 
   void observeSites() {
@@ -54,22 +56,27 @@ final class ClusterObserver {
             .filter(capacity -> capacity > 0)
             .min()
             .orElse(Long.MAX_VALUE);
-    if (observationNanos > limitEndNanos) {
-      minCountAheadSupport = 0;
-    }
+    
   }
 
-  void limitCountAhead(double failedSupport, Duration duration) {
-    minCountAheadSupport = Math.max(minCountAheadSupport, BACKOFF_SUPPORT_RATIO * failedSupport);
-    limitEndNanos = context.nanoTime() + duration.toNanos();
+  long getSiteCapacity() {
+    return siteCapacity;
   }
 
-  ClusterView getView() {
+  /** Returns the baskets that the sites of {@code space} have ever expired. */
+  long countExpiredBaskets(SearchSpace space) {
+    return directory.selectSites(space.sites()).stream()
+        .mapToLong(site -> site.getVerified().getPosition().expiredBaskets())
+        .sum();
+  }
+
+  ClusterView createView(BuildHistory history, Map<SearchSpace, SizeCurve> restrictedCurves) {
     return new ClusterView(
         directory.getSites().size(),
         space -> SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())),
         loading,
         siteCapacity,
-        minCountAheadSupport);
+        history,
+        restrictedCurves);
   }
 }

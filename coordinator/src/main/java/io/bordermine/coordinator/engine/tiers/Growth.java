@@ -280,7 +280,8 @@ final class Growth {
       LOGGER.info("{} refused a step: {}", site.getName(), refusal.getMessage());
       if (refusal.getReason() == RefusalReason.TOO_MANY_CANDIDATES) {
         preparing.call().cancel();
-        maxExpansions = expansionCount / 2;
+        // Predicted supersets may have added to the planned expansions.
+        maxExpansions = Math.min(maxExpansions, expansionCount) / 2;
         phase = new Idle();
       } else {
         preparing.call().removeSite(site);

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import io.bordermine.coordinator.engine.policy.BuildHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.ClusterStateStore;
@@ -50,13 +51,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class TierManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TierManager.class);
-  private static final Duration FAILURE_BACKOFF = Duration.ofHours(1);
+  
 
-  /**
-   * A tier for some sites starts with the plan of all, and is rebuilt if that is this much too
-   * large.
-   */
-  private static final double SUBSET_SIZE_RATIO = 4;
+  
 
   private final EngineContext context;
   private final SiteDirectory directory;
@@ -67,12 +64,14 @@ public final class TierManager {
   private final CheckpointWriter checkpoints;
   private final VectorCompactor compactor;
   private final ClusterObserver observer;
+  private final BuildHistory history;
+  private final RestrictedCurves restrictedCurves;
   private final Map<Long, Tier> tiers = new LinkedHashMap<>();
   private final Set<Tier> refreshRequests = new HashSet<>();
   private List<TierView> views = List.of();
   private boolean restored;
   private boolean closed;
-  private long predictionBackoffEndNanos;
+  
 
   public TierManager(
       EngineContext context,
@@ -90,7 +89,8 @@ public final class TierManager {
     checkpoints = new CheckpointWriter(context, vectors);
     compactor = new VectorCompactor(context, dispatcher, vectors);
     observer = new ClusterObserver(context, directory);
-    predictionBackoffEndNanos = context.nanoTime();
+    history = new BuildHistory(context::nanoTime, observer::countExpiredBaskets);
+    restrictedCurves = new RestrictedCurves(context, this::findCurveSource);
   }
 
   /** Puts the stored tiers into service, each as soon as it has been read. */
@@ -129,6 +129,7 @@ public final class TierManager {
 
   /** Follows a change of the membership, which keeps all tiers and their work in progress. */
   public void updateSites() {
+    history.clear();
     Set<Site> members = Set.copyOf(directory.getSites());
     for (Tier tier : tiers.values()) {
       tier.advancer.abandonAdvances(site -> !members.contains(site));
@@ -145,6 +146,10 @@ public final class TierManager {
     return TierPolicy.selectServingTiers(views, demand).stream()
         .flatMap(view -> Stream.ofNullable(tiers.get(view.id())))
         .toList();
+  }
+
+  private Optional<Tier> findCurveSource(SearchSpace space) {
+    return TierPolicy.findCurveSource(views, space).map(view -> tiers.get(view.id()));
   }
 
   /** Returns the baskets in {@code space}. For a date range, only a tier in service knows them. */
@@ -195,9 +200,7 @@ public final class TierManager {
       tier.findDefect()
           .ifPresentOrElse(
               defect -> {
-                if (tier.getEstimates().length > 0) {
-                  predictionBackoffEndNanos = context.nanoTime() + FAILURE_BACKOFF.toNanos();
-                }
+                history.recordDefect(tier.getCounts().getSpace(), tier.getSupport(), defect, tier.advancer.getRefusal().isPresent());
                 discardTier(tier, defect);
               },
               tier.growth::checkProgress);
@@ -211,7 +214,7 @@ public final class TierManager {
   public void advance(Collection<Demand> demands, Predicate<Tier> followsCommits) {
     if (restored) {
       List<TierAction> actions =
-          TierPolicy.decideActions(views, demands, observer.getView(), context.settings());
+          TierPolicy.decideActions(views, restrictedCurves.selectReadyDemands(demands), observer.createView(history, restrictedCurves.getCurves()), context.settings());
       tiers.values().forEach(Tier::startDecision);
       actions.forEach(this::execute);
       checkpoints.saveChanges(tiers.values());
@@ -269,7 +272,7 @@ public final class TierManager {
   private void execute(TierAction action) {
     switch (action) {
       case TierAction.Create create ->
-          startTier(createEmptyCounts(create.space()), create.support(), create.countedAhead(), 0);
+          startTier(createEmptyCounts(create.space()), create.support(), create.countedAhead());
       case TierAction.Fork fork -> forkTier(fork);
       case TierAction.GrowForQuery grow ->
           getTier(grow.tierId()).grow(grow.threshold(), Tier.Purpose.QUERY, new Inputs());
@@ -281,13 +284,7 @@ public final class TierManager {
             new Inputs());
       }
       case TierAction.Refuse refuse -> onRefusal.accept(refuse.demand(), refuse.error());
-      case TierAction.Discard discard -> {
-        Tier tier = getTier(discard.tierId());
-        if (discard.tooLarge()) {
-          observer.limitCountAhead(tier.getSupport(), FAILURE_BACKOFF);
-        }
-        discardTier(tier, discard.reason());
-      }
+      case TierAction.Discard discard -> discardTier(getTier(discard.tierId()), discard.reason());
     }
   }
 
@@ -308,30 +305,30 @@ public final class TierManager {
   private void forkTier(TierAction.Fork fork) {
     TierCounts parent = getTier(fork.parentId()).getCounts();
     List<Site> sites = directory.selectSites(fork.space().sites());
-    if (parent.getSpace().equals(fork.space())) {
-      startTier(parent.fork(), fork.support(), fork.countedAhead(), 0);
-    } else if (sites.stream()
-        .allMatch(site -> vectors.isReadable(parent.getContribution(site).vector()))) {
-      startTier(
-          parent.selectSites(fork.space(), sites),
-          fork.support(),
-          fork.countedAhead(),
-          SUBSET_SIZE_RATIO);
+    boolean isSubset = !parent.getSpace().equals(fork.space());
+    // A subset adds up its sites' vectors, and a lower tier bounds the absent sites by theirs.
+    boolean hasVectors =
+        sites.stream()
+            .filter(site -> isSubset || site.isUnreachable())
+            .allMatch(site -> vectors.isReadable(parent.getContribution(site).vector()));
+    TierCounts counts;
+    if (!hasVectors) {
+      counts = createEmptyCounts(fork.space());
     } else {
-      startTier(createEmptyCounts(fork.space()), fork.support(), fork.countedAhead(), 0);
+      counts = isSubset ? parent.selectSites(fork.space(), sites) : parent.fork();
     }
+    startTier(counts, fork.support(), fork.countedAhead());
   }
 
   private void startTier(
-      TierCounts counts, double support, boolean countedAhead, double freshSizeRatio) {
+      TierCounts counts, double support, boolean countedAhead) {
     context.metrics().tierConstructions().increment();
     addTier(
         new Tier.Description(
             context.runtime().random().nextLong() | 1,
             TierState.BUILDING,
             support,
-            countedAhead,
-            freshSizeRatio),
+            countedAhead, 0),
         counts);
   }
 
@@ -403,14 +400,14 @@ public final class TierManager {
     @Override
     public long getSiteCapacity(Tier tier) {
       int size = tier.getCounts().getSettled().size();
-      return observer.getView().siteCapacity()
+      return observer.getSiteCapacity()
           - views.stream().mapToLong(TierView::size).filter(other -> other < size / 2).sum();
     }
 
     @Override
     public boolean allowsPrediction(Tier tier) {
       // A restricted search has few levels, or few baskets to scan.
-      return context.nanoTime() >= predictionBackoffEndNanos
+      return history.allowsPrediction(tier.getCounts().getSpace())
           && !tier.getCounts().getSpace().isRestricted();
     }
   }

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.policy;
 
+import java.util.Map;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -33,6 +35,9 @@ class TierPolicyTest {
 
   private final List<TierView> tiers = new ArrayList<>();
   private long siteCapacity = Long.MAX_VALUE;
+  private long expiredCount;
+  private long nowNanos;
+  private final BuildHistory history = new BuildHistory(() -> nowNanos, _ -> expiredCount);
 
   private void addTier(SearchSpace space, TierState state, double support) {
     long[] counts = new long[(int) (2 * 17_000 * Math.pow(0.0005 / support, EXPONENT))];
@@ -77,8 +82,16 @@ class TierPolicyTest {
         Stream.of(supports)
             .map(support -> new Demand(SearchSpace.DEFAULT, Threshold.parseSupport(support)))
             .toList();
-    return TierPolicy.decideActions(
-        tiers, demands, new ClusterView(600, _ -> BASKET_COUNT, false, siteCapacity, 0), SETTINGS);
+    return decideActions(demands);
+  }
+
+  private List<TierAction> decideActions(List<Demand> demands) {
+    var cluster = new ClusterView(600, _ -> BASKET_COUNT, false, siteCapacity, history, Map.of());
+    return TierPolicy.decideActions(tiers, demands, cluster, SETTINGS);
+  }
+
+  private static SearchSpace createSiteSpace(int site) {
+    return new SearchSpace(Set.of("site-" + site), PlanScope.ALL, Integer.MAX_VALUE);
   }
 
   private double getForkSupport(List<TierAction> actions) {
@@ -133,6 +146,7 @@ class TierPolicyTest {
   private void addFailedBuild(boolean countedAhead, long insertedCount, long expiredCount) {
     addTier(SearchSpace.DEFAULT, TierState.BUILDING, 0.0005);
     TierView build = tiers.removeLast();
+    this.expiredCount = expiredCount;
     tiers.add(
         new TierView(
             build.id(),
@@ -150,7 +164,7 @@ class TierPolicyTest {
             Duration.ZERO,
             2,
             build.statistics(),
-            new StepPlanner.TooLarge(Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit")));
+            new StepPlanner.TooLarge(Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit", Long.MAX_VALUE, 0)));
   }
 
   @Test
@@ -158,7 +172,7 @@ class TierPolicyTest {
     addFailedBuild(true, BASKET_COUNT, BASKET_COUNT);
     List<TierAction> actions = decideActions("0.05%");
     assertTrue(actions.stream().noneMatch(TierAction.Refuse.class::isInstance), actions.toString());
-    assertTrue(actions.contains(new TierAction.Discard(0, "it exceeds a size limit", false)));
+    assertTrue(actions.contains(new TierAction.Discard(0, "it exceeds a size limit")));
   }
 
   @Test
@@ -192,14 +206,85 @@ class TierPolicyTest {
   @Test
   void scopedTiersEvictOnlyEachOther() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
-    for (int site = 0; site <= 2 * SETTINGS.tuning().maxTierCount(); site++) {
-      addTier(
-          new SearchSpace(Set.of("site-" + site), PlanScope.ALL, Integer.MAX_VALUE),
-          TierState.SERVING,
-          0.0005);
+    for (int site = 0; site < 5; site++) {
+      addTier(createSiteSpace(site), TierState.SERVING, 0.000042);
     }
     assertEquals(
-        List.of(new TierAction.Discard(1, "the tiers exceed their budget", false)),
+        List.of(new TierAction.Discard(1, "the scoped tiers exceed their budget")),
         decideActions());
+  }
+
+  @Test
+  void manySmallScopedTiersStay() {
+    for (int site = 0; site < 50; site++) {
+      addTier(createSiteSpace(site), TierState.SERVING, 0.0005);
+    }
+    assertTrue(decideActions().stream().noneMatch(TierAction.Discard.class::isInstance));
+  }
+
+  @Test
+  void siteSetStartsFromTheSmallestSufficientTier() {
+    var demands = List.of(new Demand(createSiteSpace(0), Threshold.parseSupport("0.05%")));
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
+    assertInstanceOf(TierAction.Create.class, decideActions(demands).getFirst());
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
+    assertEquals(1, ((TierAction.Fork) decideActions(demands).getFirst()).parentId());
+  }
+
+  @Test
+  void buildsThatWaitForAnotherSiteHoldNoSlot() {
+    for (int count = 0; count < 20; count++) {
+      addTier(createSiteSpace(1), TierState.BUILDING, 0.0005);
+    }
+    var demands = List.of(new Demand(createSiteSpace(0), Threshold.parseSupport("0.05%")));
+    assertTrue(decideActions(demands).stream().noneMatch(action ->
+        action instanceof TierAction.Create create && !create.countedAhead()));
+    nowNanos += Duration.ofSeconds(2).toNanos();
+    assertEquals(createSiteSpace(0), ((TierAction.Create) decideActions(demands).getFirst()).space());
+  }
+
+  @Test
+  void failedThresholdIsRefusedAgainUntilABasketExpires() {
+    addFailedBuild(false, 0, 0);
+    assertInstanceOf(TierAction.Refuse.class, decideActions("0.05%").getFirst());
+    tiers.clear();
+    assertInstanceOf(TierAction.Refuse.class, decideActions("0.05%").getFirst());
+    expiredCount++;
+    assertInstanceOf(TierAction.Create.class, decideActions("0.05%").getFirst());
+  }
+
+  @Test
+  void discardedBuildIsNotTriedAgainUnchanged() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
+    double support = getForkSupport(decideActions("0.02%"));
+    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false);
+    assertInstanceOf(TierAction.Create.class, decideActions("0.02%").getFirst());
+    assertTrue(history.allowsPrediction(SearchSpace.DEFAULT));
+    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false);
+    assertFalse(history.allowsPrediction(SearchSpace.DEFAULT));
+    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false);
+    assertInstanceOf(TierAction.Refuse.class, decideActions("0.02%").getFirst());
+    nowNanos += Duration.ofSeconds(3).toNanos();
+    assertInstanceOf(TierAction.Create.class, decideActions("0.02%").getFirst());
+  }
+
+  @Test
+  void lowerDemandWaitsForTheBuildInProgress() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
+    addTier(SearchSpace.DEFAULT, TierState.BUILDING, 0.0002);
+    assertEquals(
+        List.of(new TierAction.GrowForQuery(1, Floor.toThreshold(0.0002))),
+        decideActions("0.01%", "0.008%"));
+    assertEquals(List.of(new TierAction.GrowInBackground(1, true)), decideActions());
+  }
+
+  @Test
+  void rungsKeepTheirSupportsWhateverQueriesHaveBuilt() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0002);
+    assertEquals(0.00005, getForkSupport(decideActions()), 1e-9);
+    tiers.clear();
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.000018);
+    assertEquals(0.00005, getForkSupport(decideActions()), 1e-9);
   }
 }

@@ -1,0 +1,212 @@
+package io.bordermine.coordinator.engine.policy;
+
+import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SizeCurve;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/** Remembers the builds in progress and why tiers have failed, so that none is tried again unchanged. */
+public final class BuildHistory {
+  private static final Duration LIFETIME = Duration.ofHours(1);
+  private static final int MAX_SIZE_FAILURES = 256;
+
+  /** A build counts as abandoned once no query has waited for it for this long. */
+  static final Duration ABANDONMENT_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration USUAL_BUILD_TIME = Duration.ofSeconds(1);
+
+  /** After this many defects, each way to build a tier has been tried. */
+  private static final int STRATEGY_COUNT = 3;
+
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** After a tier has proved too large, count-ahead stays above its support by this factor. */
+  private static final double BACKOFF_SUPPORT_RATIO = 1.5;
+
+  private final LongSupplier clock;
+  private final ToLongFunction<SearchSpace> expiredCounts;
+  private final List<SizeFailure> sizeFailures = new ArrayList<>();
+  private final Map<SearchSpace, Defects> defects = new HashMap<>();
+  private Map<Long, Build> builds = Map.of();
+  private long decisionCount;
+
+  private record Build(long startNanos, boolean alwaysAwaited) {}
+
+  /**
+   * A threshold that did not fit.
+   *
+   * @param awaitedDecision the decision in which queries waited for its outcome; otherwise -1
+   */
+  record SizeFailure(
+      SearchSpace space,
+      StepPlanner.TooLarge limit,
+      SizeCurve curve,
+      long awaitedDecision,
+      long timeNanos) {}
+
+  /**
+   * The tiers of one space that have been discarded in a row.
+   *
+   * @param tooLarge whether the last reason was a site's refusal of the plan
+   */
+  record Defects(int count, String reason, boolean tooLarge, double support, long timeNanos) {
+    boolean allowsFork() {
+      return count == 1 && tooLarge;
+    }
+
+    boolean allowsPrediction() {
+      return count == 1 && !tooLarge;
+    }
+  }
+
+  /** {@code expiredCounts} returns the baskets that a space's sites have ever expired. */
+  public BuildHistory(LongSupplier clock, ToLongFunction<SearchSpace> expiredCounts) {
+    this.clock = clock;
+    this.expiredCounts = expiredCounts;
+  }
+
+  /** Takes in the tiers' failures and successes before a decision. */
+  void observeTiers(List<TierView> tiers) {
+    decisionCount++;
+    sizeFailures.removeIf(failure -> hasElapsed(failure.timeNanos(), LIFETIME));
+    defects.values().removeIf(last -> hasElapsed(last.timeNanos(), LIFETIME));
+    Map<Long, Build> previous = builds;
+    builds = new HashMap<>();
+    for (TierView tier : tiers) {
+      boolean isAwaited = tier.wasUsedWithin(ABANDONMENT_DELAY);
+      if (!tier.isServing()) {
+        Build build =
+            previous.getOrDefault(tier.id(), new Build(clock.getAsLong(), !tier.countedAhead()));
+        isAwaited &= build.alwaysAwaited();
+        builds.put(tier.id(), new Build(build.startNanos(), isAwaited));
+      }
+      if (tier.failure() != null && tier.statistics() != null) {
+        addSizeFailure(
+            new SizeFailure(
+                tier.space(),
+                tier.failure(),
+                tier.statistics().curve(),
+                isAwaited && !hasShrunk(tier) ? decisionCount : -1,
+                clock.getAsLong()));
+      } else if (tier.isServing() && !defects.isEmpty()) {
+        defects.computeIfPresent(
+            tier.space(),
+            (_, last) -> tier.support() <= last.support() * TierView.SUPPORT_TOLERANCE ? null : last);
+      }
+    }
+  }
+
+  boolean isRecentBuild(TierView tier) {
+    Build build = builds.get(tier.id());
+    return build != null && !hasElapsed(build.startNanos(), USUAL_BUILD_TIME);
+  }
+
+  private static boolean hasShrunk(TierView tier) {
+    return tier.statistics() != null
+        && tier.basketCount() < tier.statistics().curve().getBasketCount() / 2;
+  }
+
+  private void addSizeFailure(SizeFailure failure) {
+    sizeFailures.removeIf(other ->
+        other.space().equals(failure.space())
+            && other.limit().minCount() <= failure.limit().minCount());
+    if (sizeFailures.size() == MAX_SIZE_FAILURES) {
+      sizeFailures.removeFirst();
+    }
+    sizeFailures.add(failure);
+  }
+
+  /** Records a tier that cannot go on. {@code tooLarge} says that a site has refused its plan. */
+  public void recordDefect(SearchSpace space, double support, String reason, boolean tooLarge) {
+    int count = findDefects(space).map(Defects::count).orElse(0) + 1;
+    defects.put(space, new Defects(count, reason, tooLarge, support, clock.getAsLong()));
+  }
+
+  /** Forgets everything, as after a change of the members. */
+  public void clear() {
+    sizeFailures.clear();
+    defects.clear();
+  }
+
+  /**
+   * Returns a failure that rules out {@code demand}. Insertions only add itemsets, so it holds until
+   * a basket expires. The queries that waited for it get it even then, so that they end under a
+   * steady turnover.
+   */
+  Optional<SizeFailure> findSizeFailure(Demand demand) {
+    return sizeFailures.reversed().stream()
+        .filter(failure ->
+            failure.space().equals(demand.space())
+                && getMinCount(demand, failure)
+                    <= failure.limit().minCount() * TierView.SUPPORT_TOLERANCE
+                && (failure.awaitedDecision() == decisionCount
+                    || (countExpiredSince(failure) == 0
+                        && getMinCount(demand, failure) <= failure.limit().minCount()
+                        && isMinCountKnown(demand))))
+        .findFirst();
+  }
+
+  /** The baskets of a date range are known only to a tier that is current. */
+  private static boolean isMinCountKnown(Demand demand) {
+    return demand.basketCount().isPresent() || !demand.space().scope().limitsDates();
+  }
+
+  static long getMinCount(Demand demand, SizeFailure failure) {
+    return demand
+        .threshold()
+        .getMinCount(demand.basketCount().orElse(failure.curve().getBasketCount()));
+  }
+
+  private long countExpiredSince(SizeFailure failure) {
+    return expiredCounts.applyAsLong(failure.space()) - failure.limit().expiredCount();
+  }
+
+  /** Returns the lowest support that count-ahead may try, until half of the baskets have expired. */
+  double getMinCountAheadSupport(long basketCount) {
+    Defects last = defects.get(SearchSpace.DEFAULT);
+    double support = last != null && isBackingOff(last) ? last.support() : 0;
+    for (SizeFailure failure : sizeFailures) {
+      if (failure.space().equals(SearchSpace.DEFAULT)
+          && countExpiredSince(failure) <= failure.curve().getBasketCount() / 2) {
+        long knownCount = Math.min(basketCount, failure.curve().getBasketCount());
+        support = Math.max(support, Floor.toSupport(failure.limit().minCount(), knownCount));
+      }
+    }
+    return BACKOFF_SUPPORT_RATIO * support;
+  }
+
+  Optional<Defects> findDefects(SearchSpace space) {
+    return Optional.ofNullable(defects.isEmpty() ? null : defects.get(space));
+  }
+
+  /** Returns whether every way to build has failed, and the growing delay has not passed. */
+  boolean isBackingOff(Defects last) {
+    return last.count() >= STRATEGY_COUNT
+        && !hasElapsed(
+            last.timeNanos(),
+            FIRST_RETRY_DELAY.multipliedBy(1L << Math.min(last.count() - STRATEGY_COUNT, 10)));
+  }
+
+  /** Returns whether a build may send steps that the sites have not checked against their limits. */
+  public boolean allowsPrediction(SearchSpace space) {
+    return findDefects(space).map(Defects::allowsPrediction).orElse(true);
+  }
+
+  boolean allowsFork(SearchSpace space) {
+    return findDefects(space).map(Defects::allowsFork).orElse(true);
+  }
+
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return clock.getAsLong() - startNanos > duration.toNanos();
+  }
+}

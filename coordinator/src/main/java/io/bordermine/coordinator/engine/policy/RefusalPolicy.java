@@ -1,0 +1,87 @@
+package io.bordermine.coordinator.engine.policy;
+
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.counts.ResultLimit;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SizeCurve;
+import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Decides which demands cannot be met, from past failures and from the sizes seen so far. */
+record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings settings) {
+  /** A result is refused uncounted if an extrapolation exceeds the limit by this factor. */
+  private static final double HOPELESS_SIZE_RATIO = 3;
+
+  Optional<BordermineException> findSizeFailure(Demand demand) {
+    return cluster
+        .history()
+        .findSizeFailure(demand)
+        .map(failure ->
+            ResultLimit.createError(
+                BuildHistory.getMinCount(demand, failure),
+                failure.limit().reason(),
+                Stream.concat(streamCurves(demand.space()), Stream.of(failure.curve())).toList(),
+                failure.limit().fittingCount(),
+                settings));
+  }
+
+  Optional<BordermineException> predictSizeFailure(Demand demand) {
+    return findDeepestCurve(demand.space())
+        .flatMap(curve -> {
+          long minCount = demand.threshold().getMinCount(curve.getBasketCount());
+          String reason = ResultLimit.describeLimit(settings);
+          if (curve.getProvenSize(minCount) > settings.maxResultItemsets()) {
+            return Optional.of(createSizeError(demand, minCount, reason));
+          }
+          return curve.estimateMinSize(minCount) > HOPELESS_SIZE_RATIO * settings.maxResultItemsets()
+              ? Optional.of(
+                  createSizeError(
+                      demand, minCount, reason + ", extrapolated from higher thresholds"))
+              : Optional.empty();
+        });
+  }
+
+  /** Refuses a build at {@code support} if every way to count it has just failed. */
+  Optional<BordermineException> findRepeatedDefect(Demand demand, double support) {
+    return cluster
+        .history()
+        .findDefects(demand.space())
+        .filter(last ->
+            cluster.history().isBackingOff(last)
+                && support <= last.support() * TierView.SUPPORT_TOLERANCE)
+        .map(last ->
+            last.tooLarge()
+                ? createSizeError(
+                    demand,
+                    demand.threshold().getMinCount(demand.basketCount().orElse(0)),
+                    "needs too many counts: " + last.reason())
+                : new BordermineException(
+                    ErrorCode.UNAVAILABLE,
+                    "counting has failed %d times in a row: %s"
+                        .formatted(last.count(), last.reason())));
+  }
+
+  /** Returns the curve that is complete down to the lowest threshold. */
+  Optional<SizeCurve> findDeepestCurve(SearchSpace space) {
+    return streamCurves(space).min(Comparator.comparingLong(SizeCurve::getLowestCompleteCount));
+  }
+
+  private Stream<SizeCurve> streamCurves(SearchSpace space) {
+    return Stream.concat(
+        tiers.stream()
+            .filter(tier -> tier.isServing() && tier.space().equals(space))
+            .flatMap(tier -> tier.findCurrentStatistics().stream())
+            .map(TierStatistics::curve),
+        Stream.ofNullable(cluster.restrictedCurves().get(space)));
+  }
+
+  private BordermineException createSizeError(Demand demand, long minCount, String reason) {
+    return ResultLimit.createError(
+        minCount, reason, streamCurves(demand.space()).toList(), settings);
+  }
+}

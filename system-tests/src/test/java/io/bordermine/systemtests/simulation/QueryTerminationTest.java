@@ -1,0 +1,241 @@
+package io.bordermine.systemtests.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.ItemMapping;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * On tiny, dense and skewed windows, every query ends within a bounded number of steps, with the
+ * oracle's result or with a refusal of a result that is too large.
+ */
+class QueryTerminationTest {
+  private static final int MAX_RESULT_ITEMSETS = 3000;
+  private static final int MAX_STEP_COUNT = 40;
+  private static final int QUERY_COUNT = 10;
+  private static final Duration MAX_ANSWER_TIME = Duration.ofSeconds(10);
+  private static final Pattern SUGGESTION = Pattern.compile("; minCount (\\d+)");
+
+  @Test
+  void everyQueryEnds() {
+    List<Integer> refusalCounts = SeededRuns.runSeeds(24, seed -> new Scenario(seed).runQueries());
+    assertTrue(refusalCounts.size() == 1 || Collections.max(refusalCounts) > 0);
+  }
+
+  private static final class Scenario {
+    private final SplittableRandom random;
+    private final SimulatedCluster cluster;
+    private final RecordingClient client;
+    private final List<DatedBasket> baskets = new ArrayList<>();
+    private final ItemMapping catalog;
+    private List<Site> reachableSites;
+
+    private record DatedBasket(String site, LocalDate date, List<String> items) {}
+
+    Scenario(long seed) {
+      random = new SplittableRandom(seed);
+      var settings =
+          new EngineSettings(
+              random.nextBoolean(),
+              MAX_RESULT_ITEMSETS,
+              100 * MAX_RESULT_ITEMSETS,
+              random.nextBoolean() ? 20_000 : 1_000_000,
+              EngineSettings.DEFAULT_ALPHA);
+      cluster =
+          new SimulatedCluster(seed, Shape.createFlat(random.nextInt(1, 6)).withEngine(settings));
+      client = new RecordingClient(cluster);
+      reachableSites = cluster.sites;
+      int categoryCount = random.nextInt(3, 25);
+      catalog =
+          new ItemMapping(
+              IntStream.range(0, 200)
+                  .boxed()
+                  .collect(
+                      Collectors.toMap(item -> "i" + item, item -> "i" + item % categoryCount)));
+    }
+
+    /** Returns the number of refusals. */
+    int runQueries() {
+      cluster.sites.forEach(this::loadWindow);
+      FaultInjector faults = new FaultInjector(cluster);
+      int outageIndex = cluster.sites.size() > 1 ? random.nextInt(2 * QUERY_COUNT) : -1;
+      int refusalCount = 0;
+      for (int index = 0; index < QUERY_COUNT; index++) {
+        if (index == outageIndex) {
+          cluster.sites.getLast().nodes().forEach(node -> faults.stopMachine(node.machine));
+          reachableSites = cluster.sites.subList(0, cluster.sites.size() - 1);
+          cluster.simulation.runFor(Duration.ofSeconds(15));
+        }
+        refusalCount += checkQuery(drawQuery()) ? 0 : 1;
+      }
+      faults.healAll();
+      cluster.waitUntilHealthy();
+      client.checkHistory();
+      return refusalCount;
+    }
+
+    private void loadWindow(Site site) {
+      for (int day = random.nextInt(3); day >= 0; day--) {
+        List<List<String>> batch = drawBatch();
+        LocalDate date = SimulatedHistory.START_DATE.minusDays(day);
+        String batchId = client.createBatch(site, batch);
+        client.history.datesByBatchId.put(batchId, date);
+        cluster.simulation.waitFor(client.sendWrite(site, batchId, true), SimulatedCluster.TIMEOUT);
+        batch.forEach(items -> baskets.add(new DatedBasket(site.id(), date, items)));
+      }
+    }
+
+    private List<List<String>> drawBatch() {
+      int maxLength = random.nextInt(2, random.nextBoolean() ? 10 : 19);
+      return switch (random.nextInt(4)) {
+        case 0 -> Collections.nCopies(random.nextInt(1, 100), drawBasket(maxLength, 200));
+        case 1 -> drawBaskets(random.nextInt(1, 20), maxLength, 200);
+        case 2 -> drawBaskets(random.nextInt(1, 100), maxLength, 20);
+        default -> drawBaskets(random.nextInt(1, 600), 8, 200);
+      };
+    }
+
+    private List<List<String>> drawBaskets(int count, int maxLength, int itemCount) {
+      return Stream.generate(() -> drawBasket(random.nextInt(1, maxLength + 1), itemCount))
+          .limit(count)
+          .toList();
+    }
+
+    private List<String> drawBasket(int length, int itemCount) {
+      return Stream.generate(() -> "i" + random.nextInt(1 + random.nextInt(itemCount)))
+          .limit(length)
+          .distinct()
+          .toList();
+    }
+
+    private QueryEngine.Query drawQuery() {
+      Set<String> sites =
+          cluster.sites.stream()
+              .map(Site::id)
+              .filter(_ -> random.nextInt(5) == 0)
+              .collect(Collectors.toSet());
+      var scope =
+          new PlanScope(
+              random.nextInt(4) == 0
+                  ? SimulatedHistory.START_DATE.minusDays(random.nextInt(2))
+                  : LocalDate.MIN,
+              LocalDate.MAX,
+              random.nextInt(5) == 0 ? catalog : null,
+              List.of());
+      return new QueryEngine.Query(
+          random.nextBoolean()
+              ? new Threshold.MinCount((long) Math.pow(120, random.nextDouble()))
+              : Threshold.parseSupport(List.of("0.05%", "1%", "10%").get(random.nextInt(3))),
+          QueryEngine.AllowLag.SLOW,
+          MAX_ANSWER_TIME,
+          random.nextBoolean(),
+          true,
+          new QueryEngine.Scope(sites, scope),
+          new QueryEngine.Restriction(
+              random.nextInt(4) == 0 ? drawBasket(random.nextInt(1, 3), 10) : List.of(),
+              random.nextInt(3) == 0 ? random.nextInt(1, 5) : Integer.MAX_VALUE));
+    }
+
+    /** Returns false if the query was refused. */
+    private boolean checkQuery(QueryEngine.Query query) {
+      long stepCount = cluster.sumCounter("bordermine.expansion.steps");
+      AnswerStream stream = client.sendQuery(cluster.getLeader().getEngine(), query);
+      cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
+      stepCount = cluster.sumCounter("bordermine.expansion.steps") - stepCount;
+      assertTrue(stepCount <= MAX_STEP_COUNT, stepCount + " steps for " + query);
+      if (stream.error == null) {
+        new FrequentSetChecker(cluster, client).checkConvergence(stream, reachableSites);
+        return true;
+      }
+      String description = stream.error + " for " + query;
+      assertEquals(ErrorCode.RESULT_TOO_LARGE, stream.error.getCode(), description);
+      List<Set<String>> inScope = selectBaskets(query);
+      long minCount = query.threshold().getMinCount(inScope.size());
+      // The threshold of a date range is unknown while one of its sites is absent.
+      if (reachableSites.size() == cluster.sites.size()) {
+        assertTrue(countItemsets(inScope, query, minCount) > MAX_RESULT_ITEMSETS, "the result fits: " + description);
+ Matcher suggestion = SUGGESTION.matcher(requireNonNull(stream.error.getMessage()));
+        assertTrue(suggestion.find(), description);
+        long suggested = Long.parseLong(suggestion.group(1));
+        assertTrue(countItemsets(inScope, query, suggested) <= MAX_RESULT_ITEMSETS, "the suggestion is too low: " + description);
+        assertTrue(
+            suggested <= 4 || countItemsets(inScope, query, suggested / 4) > MAX_RESULT_ITEMSETS, "the suggestion is too high: " + description);
+      }
+      return false;
+    }
+
+    private List<Set<String>> selectBaskets(QueryEngine.Query query) {
+      Set<String> sites = query.scope().sites();
+      PlanScope scope = query.scope().baskets();
+      return baskets.stream()
+          .filter(basket -> sites.isEmpty() || sites.contains(basket.site()))
+          .filter(basket -> !basket.date().isBefore(scope.fromDate()))
+          .map(basket ->
+              basket.items().stream()
+                  .map(item ->
+                      scope.mapping() == null
+                          ? item
+                          : requireNonNull(catalog.getValuesByItem().get(item)))
+                  .collect(Collectors.toSet()))
+          .toList();
+    }
+
+    /** Counts the query's result, but stops above the limit. */
+    private static int countItemsets(
+        List<Set<String>> baskets, QueryEngine.Query query, long minCount) {
+      List<String> include = query.restriction().include();
+      List<Set<String>> matching =
+          baskets.stream().filter(basket -> basket.containsAll(include)).toList();
+      int maxDepth = query.restriction().maxLength() - include.size();
+      if (matching.size() < minCount || maxDepth < 0) {
+        return 0;
+      }
+      List<String> items =
+          matching.stream()
+              .flatMap(Set::stream)
+              .distinct()
+              .filter(item -> !include.contains(item))
+              .toList();
+      return countSupersets(matching, items, minCount, maxDepth, include.isEmpty() ? 0 : 1);
+    }
+
+    private static int countSupersets(
+        List<Set<String>> baskets, List<String> items, long minCount, int maxDepth, int count) {
+      List<String> frequent = new ArrayList<>();
+      for (int index = 0;
+          index < items.size() && maxDepth > 0 && count <= MAX_RESULT_ITEMSETS;
+          index++) {
+        String item = items.get(index);
+        List<Set<String>> matching =
+            baskets.stream().filter(basket -> basket.contains(item)).toList();
+        if (matching.size() >= minCount) {
+          count = countSupersets(matching, frequent, minCount, maxDepth - 1, count + 1);
+          frequent.add(item);
+        }
+      }
+      return count;
+    }
+  }
+}
