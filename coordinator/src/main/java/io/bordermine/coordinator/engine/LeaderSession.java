@@ -7,6 +7,7 @@ import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.monitor.FrequentSetMonitor;
 import io.bordermine.coordinator.engine.policy.Demand;
+import io.bordermine.coordinator.engine.policy.TierRole;
 import io.bordermine.coordinator.engine.queries.ClientRequest;
 import io.bordermine.coordinator.engine.queries.Execution;
 import io.bordermine.coordinator.engine.queries.QuerySources;
@@ -168,7 +169,9 @@ final class LeaderSession implements ChildRegistry.Listener {
   }
 
   private boolean isFollowingCommits(Tier tier) {
-    return isActive() && !(idleRefresh && monitor.isMonitored(tier));
+    return isActive()
+        && tier.getRole() != TierRole.SCOPED
+        && !(idleRefresh && monitor.isMonitored(tier));
   }
 
   private void schedulePass() {

@@ -175,13 +175,18 @@ class QueryTerminationTest {
       long minCount = query.threshold().getMinCount(inScope.size());
       // The threshold of a date range is unknown while one of its sites is absent.
       if (reachableSites.size() == cluster.sites.size()) {
-        assertTrue(countItemsets(inScope, query, minCount) > MAX_RESULT_ITEMSETS, "the result fits: " + description);
- Matcher suggestion = SUGGESTION.matcher(requireNonNull(stream.error.getMessage()));
+        assertTrue(
+            countItemsets(inScope, query, minCount) > MAX_RESULT_ITEMSETS,
+            "the result fits: " + description);
+        Matcher suggestion = SUGGESTION.matcher(requireNonNull(stream.error.getMessage()));
         assertTrue(suggestion.find(), description);
         long suggested = Long.parseLong(suggestion.group(1));
-        assertTrue(countItemsets(inScope, query, suggested) <= MAX_RESULT_ITEMSETS, "the suggestion is too low: " + description);
         assertTrue(
-            suggested <= 4 || countItemsets(inScope, query, suggested / 4) > MAX_RESULT_ITEMSETS, "the suggestion is too high: " + description);
+            countItemsets(inScope, query, suggested) <= MAX_RESULT_ITEMSETS,
+            "the suggestion is too low: " + description);
+        assertTrue(
+            suggested <= 4 || countItemsets(inScope, query, suggested / 4) > MAX_RESULT_ITEMSETS,
+            "the suggestion is too high: " + description);
       }
       return false;
     }

@@ -11,6 +11,14 @@ public final class Floor {
   private static final double WIDE_MARGIN = 0.8;
   private static final double NARROW_MARGIN = 0.87;
 
+  /**
+   * No itemset reaches a support above 1, so such a tier counts only the baskets. At 1, equal
+   * baskets would make all their subsets frequent.
+   */
+  public static final double MAX_SUPPORT = 1.25;
+
+  private static final Threshold UNREACHABLE_THRESHOLD = new Threshold.MinCount(1L << 50);
+
   private Floor() {}
 
   /** Returns the support down to which a tier polls, so that drift rarely makes a query wait. */
@@ -25,11 +33,13 @@ public final class Floor {
 
   /** Returns a support that {@link #toCount} turns into {@code minCount} again. */
   public static double toSupport(long minCount, long basketCount) {
-    return Math.min(1, (minCount - 0.5) / Math.max(1, basketCount));
+    return Math.min(MAX_SUPPORT, (minCount - 0.5) / Math.max(1, basketCount));
   }
 
   public static Threshold toThreshold(double support) {
-    return new Threshold.MinSupport(BigDecimal.valueOf(support));
+    return support > 1
+        ? UNREACHABLE_THRESHOLD
+        : new Threshold.MinSupport(BigDecimal.valueOf(support));
   }
 
   public static long toCount(double support, long basketCount) {

@@ -51,7 +51,8 @@ public final class ResultLimit {
       for (SizeCurve other : curves) {
         estimated = other.getProvenSize(estimated) > maxSize ? proven : estimated;
       }
-      message += "; "
+      message +=
+          "; "
               + describeThreshold(Math.min(proven, estimated), curve.getBasketCount())
               + (estimated < proven ? " would probably fit" : " would fit");
     }

@@ -1,9 +1,9 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.Objects;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanScope;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**

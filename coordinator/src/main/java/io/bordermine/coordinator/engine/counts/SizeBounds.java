@@ -83,7 +83,8 @@ final class SizeBounds {
 
   /**
    * Returns a low threshold above {@code failedCount} whose result probably fits. {@code joins} has
-   * the bounds of the candidates that reach {@code failedCount}. No untracked item exceeds {@code itemBound}.
+   * the bounds of the candidates that reach {@code failedCount}. No untracked item exceeds {@code
+   * itemBound}.
    */
   long findFittingCount(long failedCount, SparseVector joins, long itemBound) {
     long low = Math.max(failedCount, itemBound);
@@ -111,7 +112,8 @@ final class SizeBounds {
       boolean hasJoin = join < joins.size() && Plan.getKeyParent(joins.keys()[join]) == index;
       int child = Plan.ABSENT;
       long bound;
-      if (hasChild && (!hasJoin || plan.getChildItem(offset) < Plan.getKeyItem(joins.keys()[join]))) {
+      if (hasChild
+          && (!hasJoin || plan.getChildItem(offset) < Plan.getKeyItem(joins.keys()[join]))) {
         child = plan.getChild(offset++);
         bound = snapshot.lowerBounds[child];
       } else if (hasJoin) {
@@ -121,7 +123,9 @@ final class SizeBounds {
       }
       if (bound >= minCount) {
         areJoinsKnown &= child != Plan.ABSENT && plan.isExpanded(child);
-        size += areJoinsKnown ? estimateMaxSize(child, depth + 1, minCount, joins)
+        size +=
+            areJoinsKnown
+                ? estimateMaxSize(child, depth + 1, minCount, joins)
                 : SizeCurve.countSubsets(rank, maxDepth - depth - 1);
         rank++;
       }

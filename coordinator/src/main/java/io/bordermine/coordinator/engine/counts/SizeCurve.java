@@ -1,7 +1,7 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.Arrays;
 import io.bordermine.core.plan.Plan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -144,8 +144,8 @@ public final class SizeCurve {
   }
 
   /**
-   * Returns a size that tends to be too low. It extrapolates the slowest growth of the last octaves,
-   * continues any slowdown, and stays within the combinations of the frequent items.
+   * Returns a size that tends to be too low. It extrapolates the slowest growth of the last
+   * octaves, continues any slowdown, and stays within the combinations of the frequent items.
    */
   public double estimateMinSize(long minCount) {
     if (!supportsExtrapolation() || minCount >= lowestCompleteCount) {

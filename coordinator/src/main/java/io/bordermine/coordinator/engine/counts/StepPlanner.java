@@ -1,7 +1,7 @@
 package io.bordermine.coordinator.engine.counts;
 
-import io.bordermine.core.SitePosition;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -181,7 +181,11 @@ public final class StepPlanner {
   }
 
   private TooLarge describeFailure(String reason, long fittingCount) {
-    return new TooLarge(minCount, reason, fittingCount, layout.cut().positions().values().stream().mapToLong(SitePosition::expiredBaskets).sum());
+    return new TooLarge(
+        minCount,
+        reason,
+        fittingCount,
+        layout.cut().positions().values().stream().mapToLong(SitePosition::expiredBaskets).sum());
   }
 
   private PlanDelta createQuotaDelta(double quotaSupport) {
@@ -231,12 +235,15 @@ public final class StepPlanner {
         || requiredSize > settings.maxTrackedItemsets()
         || (requiredSize > BOUNDED_GROWTH_RATIO * plan.size() && bounds.provesExcess(minCount))) {
       return describeFailure(
-          ResultLimit.describeLimit(settings), bounds.findFittingCount(minCount, joins, search.sumItemCaps().values().stream().reduce(0L, Math::max)));
+          ResultLimit.describeLimit(settings),
+          bounds.findFittingCount(
+              minCount, joins, search.sumItemCaps().values().stream().reduce(0L, Math::max)));
     }
     if (estimateByteSize(sums, requiredSize) > settings.tuning().memoryBytes()) {
       return describeFailure(
           "needs more than the %d MiB of the coordinator's heap that are for counts"
-              .formatted(settings.tuning().memoryBytes() >> 20), Long.MAX_VALUE);
+              .formatted(settings.tuning().memoryBytes() >> 20),
+          Long.MAX_VALUE);
     }
     // On dense data a small margin can hold far more itemsets than the result itself.
     long marginSize = plan.size() + joins.size() - requiredSize;

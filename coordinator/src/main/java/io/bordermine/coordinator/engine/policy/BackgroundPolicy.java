@@ -1,7 +1,6 @@
 package io.bordermine.coordinator.engine.policy;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
-import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import java.util.List;
@@ -15,14 +14,16 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
   private static final double MAX_SIZE_RATIO_INCREASE = 1.5;
 
   Optional<TierAction> selectGrowth(TierView tier) {
-    if (tier.getRole() == TierRole.SCOPED && !tier.wasUsedWithin(settings.tuning().activePeriod())) {
+    if (tier.getRole() == TierRole.SCOPED
+        && !tier.wasUsedWithin(settings.tuning().activePeriod())) {
       return Optional.empty();
     }
     Optional<TierStatistics> statistics =
         tier.findCurrentStatistics().filter(_ -> tier.isServing());
     boolean needsMargin =
         !tier.isServing()
-            ? tier.countedAhead() || tier.getRole() == TierRole.LOWERED : tier.activity() == TierView.Activity.GROWING
+            ? tier.countedAhead() || tier.getRole() == TierRole.LOWERED
+            : tier.activity() == TierView.Activity.GROWING
                 || (tier.activity() == TierView.Activity.IDLE
                     && statistics
                         .filter(known -> known.pollableSupport() >= GROWTH_TRIGGER * tier.support())
@@ -50,8 +51,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
   private Optional<TierAction> rebuildBloatedTier() {
     return tiers.stream()
         .filter(tier ->
-            tier.getRole() != TierRole.SCOPED
-                || tier.wasUsedWithin(BuildHistory.ABANDONMENT_DELAY))
+            tier.getRole() != TierRole.SCOPED || tier.wasUsedWithin(BuildHistory.ABANDONMENT_DELAY))
         .filter(tier -> tier.isServing() && isBloated(tier))
         .filter(tier -> cluster.history().findDefects(tier.space()).isEmpty())
         .filter(tier ->

@@ -7,15 +7,16 @@ import io.bordermine.coordinator.engine.counts.StepPlanner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
-/** Remembers the builds in progress and why tiers have failed, so that none is tried again unchanged. */
+/**
+ * Remembers the builds in progress and why tiers have failed, so that none is tried again
+ * unchanged.
+ */
 public final class BuildHistory {
   private static final Duration LIFETIME = Duration.ofHours(1);
   private static final int MAX_SIZE_FAILURES = 256;
@@ -101,7 +102,8 @@ public final class BuildHistory {
       } else if (tier.isServing() && !defects.isEmpty()) {
         defects.computeIfPresent(
             tier.space(),
-            (_, last) -> tier.support() <= last.support() * TierView.SUPPORT_TOLERANCE ? null : last);
+            (_, last) ->
+                tier.support() <= last.support() * TierView.SUPPORT_TOLERANCE ? null : last);
       }
     }
   }
@@ -139,9 +141,9 @@ public final class BuildHistory {
   }
 
   /**
-   * Returns a failure that rules out {@code demand}. Insertions only add itemsets, so it holds until
-   * a basket expires. The queries that waited for it get it even then, so that they end under a
-   * steady turnover.
+   * Returns a failure that rules out {@code demand}. Insertions only add itemsets, so it holds
+   * until a basket expires. The queries that waited for it get it even then, so that they end under
+   * a steady turnover.
    */
   Optional<SizeFailure> findSizeFailure(Demand demand) {
     return sizeFailures.reversed().stream()
@@ -171,7 +173,9 @@ public final class BuildHistory {
     return expiredCounts.applyAsLong(failure.space()) - failure.limit().expiredCount();
   }
 
-  /** Returns the lowest support that count-ahead may try, until half of the baskets have expired. */
+  /**
+   * Returns the lowest support that count-ahead may try, until half of the baskets have expired.
+   */
   double getMinCountAheadSupport(long basketCount) {
     Defects last = defects.get(SearchSpace.DEFAULT);
     double support = last != null && isBackingOff(last) ? last.support() : 0;
@@ -197,7 +201,9 @@ public final class BuildHistory {
             FIRST_RETRY_DELAY.multipliedBy(1L << Math.min(last.count() - STRATEGY_COUNT, 10)));
   }
 
-  /** Returns whether a build may send steps that the sites have not checked against their limits. */
+  /**
+   * Returns whether a build may send steps that the sites have not checked against their limits.
+   */
   public boolean allowsPrediction(SearchSpace space) {
     return findDefects(space).map(Defects::allowsPrediction).orElse(true);
   }

@@ -1,8 +1,7 @@
 package io.bordermine.coordinator.engine.policy;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
@@ -11,9 +10,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides which tiers to discard. Scoped tiers have their own budget, and never displace others.
@@ -25,7 +25,9 @@ final class EvictionPolicy {
   /** A large tier that is at most this many times larger serves a query at a similar cost. */
   private static final double SIMILAR_SIZE_RATIO = 2.5;
 
-  /** The share of the coordinator's memory, and of the sites', that scoped tiers get in addition. */
+  /**
+   * The share of the coordinator's memory, and of the sites', that scoped tiers get in addition.
+   */
   private static final double SCOPED_MEMORY_SHARE = 0.25;
 
   /** Each scoped tier also costs stored entries and a visit in each decision. */
@@ -61,8 +63,7 @@ final class EvictionPolicy {
                                 tier.basketCount(), tier.statistics().curve().getBasketCount()))
                 && tier.isServing()
                 && !tier.space().scope().limitsDates())
-        .<TierAction>map(
-            tier -> new TierAction.Discard(tier.id(), "most baskets have changed"))
+        .<TierAction>map(tier -> new TierAction.Discard(tier.id(), "most baskets have changed"))
         .toList();
   }
 
@@ -191,7 +192,8 @@ final class EvictionPolicy {
   private static double computeScopedShare(
       TierView tier, ClusterView cluster, EngineTuning tuning) {
     Set<String> sites = tier.space().sites();
-    double siteShare = sites.isEmpty() ? 1 : (double) sites.size() / Math.max(1, cluster.siteCount());
+    double siteShare =
+        sites.isEmpty() ? 1 : (double) sites.size() / Math.max(1, cluster.siteCount());
     double memoryShare =
         Math.max(
             (double) tier.getByteSize() / tuning.memoryBytes(),

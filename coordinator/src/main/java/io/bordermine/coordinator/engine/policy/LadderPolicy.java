@@ -47,7 +47,8 @@ final class LadderPolicy {
           settings.countAhead()
               && basketCount > 0
               && usualCount
-                  >= Math.max(MIN_SITE_COUNT, cluster.siteCount()) * settings.tuning().minSiteCount();
+                  >= Math.max(MIN_SITE_COUNT, cluster.siteCount())
+                      * settings.tuning().minSiteCount();
       return isWorthCounting && support >= cluster.history().getMinCountAheadSupport(basketCount)
           ? Optional.of(createRung(support))
           : Optional.empty();
@@ -101,8 +102,7 @@ final class LadderPolicy {
             statistics.curve().estimateCount(Math.max(1, resultSize)));
     double support = Math.max(Floor.toSupport(minCount, deepest.basketCount()), nextSupport);
     if (support * MIN_LOWERING_RATIO < deepest.support()) {
-      support =
-          Math.max(support, cluster.history().getMinCountAheadSupport(deepest.basketCount()));
+      support = Math.max(support, cluster.history().getMinCountAheadSupport(deepest.basketCount()));
     }
     return support * MIN_LOWERING_RATIO < deepest.support()
         ? Optional.of(createRung(support))

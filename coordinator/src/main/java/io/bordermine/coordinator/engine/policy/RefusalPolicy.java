@@ -38,7 +38,8 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
           if (curve.getProvenSize(minCount) > settings.maxResultItemsets()) {
             return Optional.of(createSizeError(demand, minCount, reason));
           }
-          return curve.estimateMinSize(minCount) > HOPELESS_SIZE_RATIO * settings.maxResultItemsets()
+          return curve.estimateMinSize(minCount)
+                  > HOPELESS_SIZE_RATIO * settings.maxResultItemsets()
               ? Optional.of(
                   createSizeError(
                       demand, minCount, reason + ", extrapolated from higher thresholds"))

@@ -1,13 +1,11 @@
 package io.bordermine.coordinator.engine.policy;
 
-import io.bordermine.coordinator.engine.counts.SizeCurve;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
-import io.bordermine.coordinator.engine.counts.ResultLimit;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
-import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.coordinator.engine.counts.SizeCurve;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -41,7 +39,9 @@ public final class TierPolicy {
   /** Builds share the sites' cores, so more of them would only delay each other. */
   private static final int MAX_SCOPED_BUILDS = 8;
 
-  /** Scoped tiers that are in use may exceed their budget by this factor. Then no more are built. */
+  /**
+   * Scoped tiers that are in use may exceed their budget by this factor. Then no more are built.
+   */
   private static final double MAX_SCOPED_OVERDRAFT = 2;
 
   /** From this count in the window on, rounding hardly changes the support in a part of it. */
@@ -86,7 +86,8 @@ public final class TierPolicy {
         .filter(tier -> !policy.awaitedTiers.containsKey(tier.id()))
         .forEach(tier -> background.selectGrowth(tier).ifPresent(actions::add));
     List<TierAction> evictions =
-        new EvictionPolicy(tiers, policy.awaitedTiers.keySet(), cluster, settings).selectEvictions();
+        new EvictionPolicy(tiers, policy.awaitedTiers.keySet(), cluster, settings)
+            .selectEvictions();
     actions.addAll(evictions);
     if (evictions.isEmpty() && !policy.buildStarted) {
       background.selectBuild().ifPresent(actions::add);
@@ -146,7 +147,9 @@ public final class TierPolicy {
   private void serveDemand(Demand demand) {
     Optional<TierView> serving = selectServingTiers(tiers, demand).stream().findFirst();
     Optional<BordermineException> refusal =
-        refusals.findSizeFailure(demand).or(() ->
+        refusals
+            .findSizeFailure(demand)
+            .or(() ->
                 serving.filter(tier -> tier.isWarmFor(demand)).isPresent()
                     ? Optional.empty()
                     : refusals.predictSizeFailure(demand));
@@ -155,7 +158,8 @@ public final class TierPolicy {
     } else if (serving.isPresent()) {
       long basketCount = serving.get().basketCount();
       awaitedTiers.merge(
-          serving.get().id(), demand.threshold(),
+          serving.get().id(),
+          demand.threshold(),
           BinaryOperator.minBy(
               Comparator.comparingLong(threshold -> threshold.getMinCount(basketCount))));
     } else {
@@ -246,7 +250,8 @@ public final class TierPolicy {
         .min(Comparator.comparingInt(TierView::size))
         .filter(tier -> {
           long basketCount = demand.basketCount().orElse(tier.basketCount());
-          double support = Floor.toSupport(demand.threshold().getMinCount(basketCount), basketCount);
+          double support =
+              Floor.toSupport(demand.threshold().getMinCount(basketCount), basketCount);
           return !tier.isOversizedFor(support, settings.tuning());
         });
   }
@@ -254,12 +259,12 @@ public final class TierPolicy {
   private double selectSupport(Demand demand, Optional<TierView> parent, boolean inStages) {
     Threshold threshold = demand.threshold();
     if (parent.isEmpty() && demand.space().scope().limitsDates()) {
-      // With the support 1, a first tier only learns how many baskets are in scope.
+      // Otherwise, a first tier only learns how many baskets are in scope.
       return threshold instanceof Threshold.MinSupport(BigDecimal fraction)
               && threshold.getMinCount(cluster.windowSizes().applyAsLong(demand.space()))
                   >= MIN_UNROUNDED_COUNT
           ? fraction.doubleValue()
-          : 1;
+          : Floor.MAX_SUPPORT;
     }
     long basketCount =
         demand

@@ -1,22 +1,20 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import io.bordermine.coordinator.engine.policy.BuildHistory;
+import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SizeCurve;
-import java.util.Map;
-import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.policy.BuildHistory;
 import io.bordermine.coordinator.engine.policy.ClusterView;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.core.SitePosition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Derives the policy's view of the cluster from the heartbeats. */
 final class ClusterObserver {
   private static final Duration LOAD_OBSERVATION_PERIOD = Duration.ofSeconds(3);
-
-  
 
   private final EngineContext context;
   private final SiteDirectory directory;
@@ -24,13 +22,11 @@ final class ClusterObserver {
   private long observedChanges;
   private long observationNanos;
   private long siteCapacity = Long.MAX_VALUE;
-  
 
   ClusterObserver(EngineContext context, SiteDirectory directory) {
     this.context = context;
     this.directory = directory;
     observationNanos = context.nanoTime();
-    
   }
 
   void observeSites() {
@@ -56,7 +52,6 @@ final class ClusterObserver {
             .filter(capacity -> capacity > 0)
             .min()
             .orElse(Long.MAX_VALUE);
-    
   }
 
   long getSiteCapacity() {

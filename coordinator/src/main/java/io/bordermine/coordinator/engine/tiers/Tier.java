@@ -9,6 +9,7 @@ import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.coordinator.engine.policy.TierRole;
 import io.bordermine.coordinator.engine.policy.TierState;
 import io.bordermine.coordinator.engine.policy.TierView;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
@@ -132,6 +133,10 @@ public final class Tier {
 
   public boolean isServing() {
     return state == TierState.SERVING;
+  }
+
+  public TierRole getRole() {
+    return TierRole.of(counts.getSpace(), countedAhead);
   }
 
   public double getSupport() {

@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import io.bordermine.coordinator.engine.policy.BuildHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.ClusterStateStore;
@@ -12,9 +11,11 @@ import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.policy.BuildHistory;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.policy.TierAction;
 import io.bordermine.coordinator.engine.policy.TierPolicy;
+import io.bordermine.coordinator.engine.policy.TierRole;
 import io.bordermine.coordinator.engine.policy.TierState;
 import io.bordermine.coordinator.engine.policy.TierView;
 import io.bordermine.coordinator.engine.sites.CutPublisher;
@@ -28,7 +29,6 @@ import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.PlanChain;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -51,9 +51,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class TierManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TierManager.class);
-  
-
-  
 
   private final EngineContext context;
   private final SiteDirectory directory;
@@ -71,7 +68,6 @@ public final class TierManager {
   private List<TierView> views = List.of();
   private boolean restored;
   private boolean closed;
-  
 
   public TierManager(
       EngineContext context,
@@ -200,7 +196,11 @@ public final class TierManager {
       tier.findDefect()
           .ifPresentOrElse(
               defect -> {
-                history.recordDefect(tier.getCounts().getSpace(), tier.getSupport(), defect, tier.advancer.getRefusal().isPresent());
+                history.recordDefect(
+                    tier.getCounts().getSpace(),
+                    tier.getSupport(),
+                    defect,
+                    tier.advancer.getRefusal().isPresent());
                 discardTier(tier, defect);
               },
               tier.growth::checkProgress);
@@ -214,18 +214,19 @@ public final class TierManager {
   public void advance(Collection<Demand> demands, Predicate<Tier> followsCommits) {
     if (restored) {
       List<TierAction> actions =
-          TierPolicy.decideActions(views, restrictedCurves.selectReadyDemands(demands), observer.createView(history, restrictedCurves.getCurves()), context.settings());
+          TierPolicy.decideActions(
+              views,
+              restrictedCurves.selectReadyDemands(demands),
+              observer.createView(history, restrictedCurves.getCurves()),
+              context.settings());
       tiers.values().forEach(Tier::startDecision);
       actions.forEach(this::execute);
       checkpoints.saveChanges(tiers.values());
     }
     for (Tier tier : tiers.values()) {
-      boolean inUse =
-          tier.getCounts().getSpace().equals(SearchSpace.DEFAULT)
-              || tier.wasUsedWithin(context.tuning().activePeriod());
+
       boolean refreshes =
-          tier.isServing()
-              && (refreshRequests.contains(tier) || (inUse && followsCommits.test(tier)));
+          tier.isServing() && (refreshRequests.contains(tier) || followsCommits.test(tier));
       // A tier that has just been started has not seen its sites yet.
       tier.updateSites(List.of());
       tier.advanceSites(refreshes);
@@ -320,15 +321,15 @@ public final class TierManager {
     startTier(counts, fork.support(), fork.countedAhead());
   }
 
-  private void startTier(
-      TierCounts counts, double support, boolean countedAhead) {
+  private void startTier(TierCounts counts, double support, boolean countedAhead) {
     context.metrics().tierConstructions().increment();
     addTier(
         new Tier.Description(
             context.runtime().random().nextLong() | 1,
             TierState.BUILDING,
             support,
-            countedAhead, 0),
+            countedAhead,
+            0),
         counts);
   }
 
@@ -347,7 +348,9 @@ public final class TierManager {
     Set<Long> active = new TreeSet<>();
     Set<Long> pending = new TreeSet<>();
     for (Tier tier : tiers.values()) {
-      (tier.isServing() ? active : pending).add(tier.getCounts().getSettled().id());
+      // A standby copy would scan its window for each scoped tier, even outside that tier's sites.
+      (tier.isServing() && tier.getRole() != TierRole.SCOPED ? active : pending)
+          .add(tier.getCounts().getSettled().id());
       pending.add(tier.growth.getLatestPlan().getVersion().id());
       tier.getCounts()
           .getContributions()

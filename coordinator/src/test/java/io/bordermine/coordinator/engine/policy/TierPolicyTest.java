@@ -1,8 +1,7 @@
 package io.bordermine.coordinator.engine.policy;
 
-import java.util.Map;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -164,7 +164,8 @@ class TierPolicyTest {
             Duration.ZERO,
             2,
             build.statistics(),
-            new StepPlanner.TooLarge(Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit", Long.MAX_VALUE, 0)));
+            new StepPlanner.TooLarge(
+                Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit", Long.MAX_VALUE, 0)));
   }
 
   @Test
@@ -237,10 +238,13 @@ class TierPolicyTest {
       addTier(createSiteSpace(1), TierState.BUILDING, 0.0005);
     }
     var demands = List.of(new Demand(createSiteSpace(0), Threshold.parseSupport("0.05%")));
-    assertTrue(decideActions(demands).stream().noneMatch(action ->
-        action instanceof TierAction.Create create && !create.countedAhead()));
+    assertTrue(
+        decideActions(demands).stream()
+            .noneMatch(
+                action -> action instanceof TierAction.Create create && !create.countedAhead()));
     nowNanos += Duration.ofSeconds(2).toNanos();
-    assertEquals(createSiteSpace(0), ((TierAction.Create) decideActions(demands).getFirst()).space());
+    assertEquals(
+        createSiteSpace(0), ((TierAction.Create) decideActions(demands).getFirst()).space());
   }
 
   @Test
