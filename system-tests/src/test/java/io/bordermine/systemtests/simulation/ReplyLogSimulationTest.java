@@ -2,6 +2,7 @@ package io.bordermine.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
@@ -108,10 +109,14 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     for (Coordinator coordinator : cluster.coordinators) {
       coordinator.machine.losePower();
       coordinator.machine.getDisk().wipe();
+      dropLogMessagesTo(coordinator);
       cluster.startIfStopped(coordinator.machine);
+      cluster.simulation.waitUntil(coordinator::isCaughtUp, Duration.ofSeconds(60));
+      runSeconds(3);
+      assertFalse(coordinator.isReady(), "ready without the reply log");
+      cluster.simulation.getNetwork().setDropFilter(_ -> false);
       cluster.simulation.waitUntil(coordinator::isReady, Duration.ofSeconds(60));
     }
-    waitUntilAllReady();
     assertEquals(expected, client.runQuery("10%", AllowLag.UNREACHABLE).getCounts());
     assertFirstSiteCanBeSubtracted();
   }
@@ -161,12 +166,7 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
     stopFirstSite();
     Coordinator follower = findFollower();
-    String host = follower.machine.getHost();
-    cluster
-        .simulation
-        .getNetwork()
-        .setDropFilter(
-            message -> message.service().equals("coordinator-replies") && message.target().equals(host));
+    dropLogMessagesTo(follower);
     commitBatches(200);
     Map<String, Long> expected = client.runQuery("10%", AllowLag.UNREACHABLE).getCounts();
     long replyCount = countAdvances();
@@ -216,10 +216,10 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     cluster.simulation.runFor(Duration.ofMillis(10));
   }
 
-  private void waitUntilAllReady() {
-    assertTrue(cluster.simulation.runUntil(
-        () -> cluster.coordinators.stream().allMatch(Coordinator::isReady), Duration.ofSeconds(60)), cluster::toString);
-    runSeconds(3);
+  private void dropLogMessagesTo(Coordinator coordinator) {
+    String host = coordinator.machine.getHost();
+    cluster.simulation.getNetwork().setDropFilter(
+        message -> message.service().equals("coordinator-replies") && message.target().equals(host));
   }
 
   private void stopFirstSite() {
