@@ -2,14 +2,11 @@ package io.bordermine.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.bordermine.counting.BasketBatch;
-import io.bordermine.counting.PackedNames;
 import io.bordermine.counting.ScanContext;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.Arrays;
 
 /**
  * Parses CSV with one basket a row. The lines before the first quote need no CSV grammar, so they
@@ -28,40 +25,15 @@ final class BasketCsvParser {
     UnquotedLines unquotedLines = new UnquotedLines(input);
     long lineNumber =
         FimiParser.parse(
-            unquotedLines,
-            String.valueOf(separator),
-            firstLineNumber,
-            context,
-            batch -> addTrimmed(batch, output));
+            unquotedLines, String.valueOf(separator), firstLineNumber, context, output::addBatch);
     CsvRows.readRows(
         unquotedLines.getRemainder(),
         separator,
         lineNumber,
         row -> {
-          row.cells().forEach(output::addItem);
+          row.cells().forEach(output::addCell);
           output.endBasket();
         });
-  }
-
-  private static void addTrimmed(BasketBatch batch, ChunkBuilder output) {
-    if (!hasPadding(batch.packedNames())) {
-      output.addBatch(batch);
-      return;
-    }
-    String[] names = Arrays.stream(batch.itemNames()).map(String::trim).toArray(String[]::new);
-    output.addRenamed(batch, names);
-  }
-
-  /** Returns whether {@link String#trim} would change one of the non-empty {@code names}. */
-  private static boolean hasPadding(PackedNames names) {
-    byte[] bytes = names.getBytes();
-    int[] offsets = names.getOffsets();
-    for (int index = 1; index < offsets.length; index++) {
-      if ((bytes[offsets[index - 1]] & 0xFF) <= ' ' || (bytes[offsets[index] - 1] & 0xFF) <= ' ') {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The lines of a stream before the first that has a quote or exceeds the buffer. */

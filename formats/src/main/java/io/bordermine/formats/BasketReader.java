@@ -9,10 +9,13 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the baskets of one table in any {@link InputFormat}, which may have several files. */
@@ -22,10 +25,15 @@ public final class BasketReader {
   private final ScanContext context;
   private final @Nullable OverlapCheck overlapCheck;
   private final List<String> report = new ArrayList<>();
+  private final boolean oneTable;
+  private final Map<List<String>, UnusedColumnCheck> unusedColumnChecks = new LinkedHashMap<>();
   private @Nullable List<Object> keyShape;
+  private boolean hasPlainCells;
+  private boolean hasBaskets;
+  private @Nullable BasketBatch lastBatch;
   private volatile @Nullable InputFile openFile;
 
-  /** How the paths of one command relate. A directory is always one table. */
+  /** How the paths of one command relate. A directory is one table, unless it is the only path. */
   public enum Grouping {
     ONE_TABLE,
     SEPARATE_TABLES,
@@ -35,15 +43,17 @@ public final class BasketReader {
 
   /** Creates a reader of {@code path}, which is {@code -} for standard input. */
   public BasketReader(Path path, InputSettings settings, ScanContext context) {
-    this(List.of(path), settings, context, null);
+    this(List.of(path), false, settings, context, null);
   }
 
   private BasketReader(
       List<Path> paths,
+      boolean oneTable,
       InputSettings settings,
       ScanContext context,
       @Nullable OverlapCheck overlapCheck) {
     this.paths = paths;
+    this.oneTable = oneTable;
     this.settings = settings;
     this.context = context;
     this.overlapCheck = overlapCheck;
@@ -52,12 +62,22 @@ public final class BasketReader {
   /** Creates one reader for each table. Each must be read once, and not concurrently. */
   public static List<BasketReader> createReaders(
       List<Path> paths, Grouping grouping, InputSettings settings, ScanContext context) {
+    if (grouping == Grouping.SEPARATE_TABLES && paths.size() == 1) {
+      return listFiles(paths).stream()
+          .collect(
+              Collectors.groupingBy(DataSet::getGroup, LinkedHashMap::new, Collectors.toList()))
+          .values()
+          .stream()
+          .map(files -> new BasketReader(files, true, settings, context, null))
+          .toList();
+    }
     if (grouping == Grouping.ONE_TABLE || paths.size() == 1) {
-      return List.of(new BasketReader(paths, settings, context, null));
+      return List.of(
+          new BasketReader(paths, grouping == Grouping.ONE_TABLE, settings, context, null));
     }
     OverlapCheck check = grouping == Grouping.UNKNOWN ? new OverlapCheck() : null;
     return paths.stream()
-        .map(path -> new BasketReader(List.of(path), settings, context, check))
+        .map(path -> new BasketReader(List.of(path), check == null, settings, context, check))
         .toList();
   }
 
@@ -95,45 +115,83 @@ public final class BasketReader {
     return file == null ? 0 : file.getProgress();
   }
 
+  private static List<Path> listFiles(List<Path> paths) {
+    List<Path> files = paths.stream().flatMap(path -> DataSet.listFiles(path).stream()).toList();
+    if (files.isEmpty()) {
+      throw new InputException(paths.getFirst() + " contains no data file");
+    }
+    return files;
+  }
+
   private void readTable(
       boolean datesUsed,
       Consumer<BasketChunk> consumer,
       Consumer<EmptyReceipt> emptyReceiptConsumer) {
     report.clear();
-    List<Path> files = paths.stream().flatMap(path -> DataSet.listFiles(path).stream()).toList();
-    if (files.isEmpty()) {
-      throw new InputException(paths.getFirst() + " contains no data file");
-    }
+    unusedColumnChecks.clear();
+    hasBaskets = false;
+    Preview preview = new Preview();
+    Consumer<BasketChunk> output =
+        chunk -> {
+          if (!hasBaskets) {
+            warnOfSimilarItems(chunk.baskets());
+          }
+          hasBaskets = true;
+          preview.addChunk(chunk);
+          consumer.accept(chunk);
+        };
     try (var grouper =
         new ReceiptGrouper(settings.dates(), datesUsed, ReceiptGrouper.DEFAULT_BUFFER_BYTES)) {
-      for (Path path : files) {
-        InputFile.readFile(path, settings, file -> readFile(file, datesUsed, grouper, consumer));
+      for (Path path : listFiles(paths)) {
+        InputFile.readFile(path, settings, file -> readFile(file, datesUsed, grouper, output));
       }
-      emitReceipts(grouper, datesUsed, new ChunkBuilder(consumer, emptyReceiptConsumer));
+      emitReceipts(grouper, datesUsed, new ChunkBuilder(output, emptyReceiptConsumer));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    addToReport(preview.describeBaskets());
+  }
+
+  private void addToReport(String text) {
+    report.add(InputFile.getName(paths.getFirst()) + ": " + text);
+  }
+
+  private void warnOfSimilarItems(BasketBatch batch) {
+    String similarItems = ItemCheck.findSimilarItems(batch);
+    if (similarItems != null) {
+      addToReport("warning: " + similarItems);
     }
   }
 
   private void emitReceipts(ReceiptGrouper grouper, boolean datesUsed, ChunkBuilder output)
       throws IOException {
-    String name = InputFile.getName(paths.getFirst());
     if (overlapCheck != null) {
       overlapCheck.startTable(datesUsed);
     }
     try {
-      new ItemCheck(settings).checkItems(grouper.getItemNames());
+      for (UnusedColumnCheck check : unusedColumnChecks.values()) {
+        check.checkColumns(warning -> addToReport("warning: " + warning));
+      }
+      new ItemCheck(settings, null).checkItems(grouper.getItemNames());
       grouper.emitBaskets(output, overlapCheck);
+      if (hasPlainCells) {
+        grouper.checkNotJoined();
+      }
       output.flush();
+      if (!hasBaskets && grouper.getItemNames().isEmpty() && !settings.rowFilter().isEmpty()) {
+        throw new InputException("no row with an item meets the conditions of --where");
+      }
+    } catch (ItemException e) {
+      throw InputFile.locateItem(e, paths.getFirst(), settings);
     } catch (BordermineException e) {
-      throw new BordermineException(e.getCode(), name + ": " + e.getMessage(), e.getSites());
+      throw new BordermineException(
+          e.getCode(), InputFile.getName(paths.getFirst()) + ": " + e.getMessage(), e.getSites());
     }
     if (grouper.getCancelledItemCount() > 0) {
-      report.add(
-          name + ": items without a positive quantity skipped: " + grouper.getCancelledItemCount());
+      addToReport("items without a positive quantity skipped: " + grouper.getCancelledItemCount());
     }
     if (overlapCheck != null && overlapCheck.getDuplicateCount() > 0) {
-      report.add(name + ": receipts of earlier files skipped: " + overlapCheck.getDuplicateCount());
+      addToReport("receipts of earlier files skipped: " + overlapCheck.getDuplicateCount());
     }
   }
 
@@ -141,33 +199,36 @@ public final class BasketReader {
       InputFile file, boolean datesUsed, ReceiptGrouper grouper, Consumer<BasketChunk> consumer)
       throws IOException {
     openFile = file;
+    lastBatch = null;
     FileLayout layout = detectLayout(file);
-    boolean typed = layout.format() == InputFormat.JSONL || layout.format() == InputFormat.PARQUET;
-    ItemCheck itemCheck = new ItemCheck(settings);
+    ItemCheck itemCheck = new ItemCheck(settings, layout.grammar());
     ChunkBuilder output =
         new ChunkBuilder(chunk -> {
-          if (!typed) {
-            itemCheck.checkBatch(chunk.baskets());
-          }
+          itemCheck.checkBatch(chunk.baskets());
+          lastBatch = chunk.baskets();
           consumer.accept(chunk);
         });
     output.setNullValue(settings.nullValue());
+    output.setItemSeparator(settings.itemSeparator());
+    int reportIndex = report.size();
     String details =
         parseContent(
             file,
             layout,
             output,
-            header ->
-                checkKeyShape(
-                    new TableReader(
-                        header,
-                        DataSet.parsePartition(file.getPath()),
-                        settings,
-                        datesUsed,
-                        grouper,
-                        output)));
+            header -> createTable(file.getPath(), header, datesUsed, grouper, output));
     output.flush();
+    if (details.isEmpty() && !settings.rowFilter().isEmpty()) {
+      throw new InputException("--where needs a table with named columns");
+    }
+    if (lastBatch != null
+        && layout.grammar() != null
+        && !layout.grammar().numeric()
+        && settings.footerRows() == null) {
+      LabelCheck.checkFooter(lastBatch);
+    }
     report.add(
+        reportIndex,
         InputFile.getName(file.getPath())
             + ": "
             + layout.format()
@@ -178,16 +239,41 @@ public final class BasketReader {
                 : "; footer rows skipped: " + settings.footerRows()));
   }
 
-  private TableReader checkKeyShape(TableReader table) {
+  private TableReader createTable(
+      Path file,
+      List<String> header,
+      boolean datesUsed,
+      ReceiptGrouper grouper,
+      ChunkBuilder output) {
+    TableReader table =
+        new TableReader(
+            header,
+            DataSet.parsePartition(file),
+            settings,
+            layout ->
+                unusedColumnChecks.computeIfAbsent(
+                    layout.header(), _ -> new UnusedColumnCheck(layout, settings, datesUsed)),
+            grouper,
+            output);
     TableLayout layout = table.getLayout();
     List<Object> shape =
-        List.of(layout.basketColumns().length, layout.siteColumn() < 0, layout.dateColumn() < 0);
+        List.of(
+            layout.basketColumns().length,
+            layout.siteColumn() < 0,
+            layout.dateColumn() < 0,
+            layout.quantityColumn() < 0);
     if (keyShape != null && !keyShape.equals(shape)) {
       throw new InputException(
-          "the basket, site and date columns differ from those of the table's earlier files");
+          "the basket, site, date and quantity columns differ from those of the table's earlier files");
     }
     keyShape = shape;
+    grouper.selectPart(TablePart.createPart(file, layout, oneTable));
     return table;
+  }
+
+  private String finishTable(TableReader table) {
+    hasPlainCells |= table.hasPlainCells();
+    return table.finishRows();
   }
 
   /** Returns the description of a table, or an empty string. */
@@ -208,7 +294,7 @@ public final class BasketReader {
             FimiParser.SEPARATORS,
             firstLineNumber + metadataCount,
             context,
-            batch -> output.addBatch(checkNotCsv(batch)));
+            output::addBatch);
         yield metadataCount == 0 ? "" : "; SPMF metadata lines skipped: " + metadataCount;
       }
       case BASKET_CSV -> {
@@ -217,10 +303,10 @@ public final class BasketReader {
       }
       case RECEIPT_CSV -> {
         TableReader table = tableFactory.apply(layout.header());
-        CsvTable rows = new CsvTable(table, settings);
+        CsvTable rows = new CsvTable(table, layout.separator(), settings);
         CsvRows.readRows(input, layout.separator(), firstLineNumber, rows::addRow);
         String skippedRows = rows.finishRows();
-        yield table.finishRows() + skippedRows;
+        yield finishTable(table) + skippedRows;
       }
       case JSONL -> {
         List<String> header = JsonLinesParser.readFieldNames(file.getHead());
@@ -230,13 +316,13 @@ public final class BasketReader {
         }
         TableReader table = tableFactory.apply(header);
         JsonLinesParser.parseObjects(input, header, table);
-        yield table.finishRows();
+        yield finishTable(table);
       }
       case PARQUET -> {
         try (ParquetTable parquet = new ParquetTable(file)) {
           TableReader table = tableFactory.apply(parquet.getHeader());
           parquet.readRows(table);
-          yield table.finishRows();
+          yield finishTable(table);
         }
       }
     };
@@ -249,18 +335,14 @@ public final class BasketReader {
             : settings.format();
     if (format == InputFormat.FIMI || (format == null && file.hasSpmfMetadata())) {
       return new FileLayout(
-          InputFormat.FIMI, ' ', Objects.requireNonNullElse(settings.headerRows(), 0), List.of());
+          InputFormat.FIMI,
+          ' ',
+          Objects.requireNonNullElse(settings.headerRows(), 0),
+          List.of(),
+          format == null ? new ItemGrammar(InputFormat.FIMI, "", true) : null);
     }
     return format == InputFormat.JSONL || format == InputFormat.PARQUET
         ? new FileLayout(format, ' ', 0, List.of())
         : new FormatDetector(file, settings).detectLayout();
-  }
-
-  /** Detection sees only the first lines, which may all be one-item rows of a CSV file. */
-  private BasketBatch checkNotCsv(BasketBatch batch) {
-    if (settings.format() == null && batch.packedNames().containsAny(",;")) {
-      throw FormatDetector.createFormatError("some lines contain a comma or a semicolon");
-    }
-    return batch;
   }
 }

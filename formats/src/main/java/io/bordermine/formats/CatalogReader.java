@@ -2,7 +2,6 @@ package io.bordermine.formats;
 
 import io.bordermine.core.analysis.ItemCatalog;
 import java.io.IOException;
-import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -26,6 +26,7 @@ public final class CatalogReader {
   private final List<ItemCatalog.Item> items = new ArrayList<>();
   private final Map<Field, Integer> fieldColumns = new EnumMap<>(Field.class);
   private final Map<String, Integer> levelColumns = new LinkedHashMap<>();
+  private final IdShapeCheck idCheck = new IdShapeCheck();
   private final StringJoiner report = new StringJoiner("; ");
 
   /** A field of an item, with the column names that usually denote it. */
@@ -47,27 +48,12 @@ public final class CatalogReader {
     }
   }
 
-  /** Creates a reader for one file. */
+  /** Creates a reader for one file. Of {@code settings}, only those for text and codes apply. */
   public CatalogReader(
-      Map<Field, String> statedColumns,
-      List<String> ignoredColumns,
-      @Nullable Charset encoding,
-      boolean exponentsAllowed) {
+      Map<Field, String> statedColumns, List<String> ignoredColumns, InputSettings settings) {
     this.statedColumns = statedColumns;
     this.ignoredColumns = ignoredColumns.stream().map(ColumnRole::normalizeName).toList();
-    settings =
-        new InputSettings(
-            null,
-            encoding,
-            null,
-            null,
-            null,
-            Map.of(),
-            false,
-            null,
-            null,
-            exponentsAllowed,
-            InputSettings.DEFAULT.dates());
+    this.settings = settings;
   }
 
   public List<ItemCatalog.Item> readItems(Path path) {
@@ -88,9 +74,12 @@ public final class CatalogReader {
         List<String> header = normalizeCells(candidate);
         if (candidate.getValues().size() > 1 && !findColumns(header, Field.CODE).isEmpty()) {
           assignColumns(candidate.cells(), header);
-          file.skipLines(candidate.lineNumber());
+          long headerRows =
+              Math.max(
+                  candidate.lineNumber(), Objects.requireNonNullElse(settings.headerRows(), 0));
+          file.skipLines(headerRows);
           CsvRows.readRows(
-              file.getStream(), separator, candidate.lineNumber() + 1, row -> addItem(header, row));
+              file.getStream(), separator, headerRows + 1, row -> addItem(header, separator, row));
           checkCodes();
           return;
         }
@@ -100,7 +89,11 @@ public final class CatalogReader {
   }
 
   private void checkCodes() {
-    NumberDamageCheck check = new NumberDamageCheck(settings);
+    if (items.isEmpty()) {
+      throw new InputException("the file has a header and no items");
+    }
+    idCheck.checkIds(settings);
+    NumberDamageCheck check = new NumberDamageCheck(settings.exponentsAllowed());
     items.forEach(item -> check.addCode(item.code()));
     check.checkExponents();
   }
@@ -148,7 +141,8 @@ public final class CatalogReader {
     }
   }
 
-  private void addItem(List<String> header, TextRow row) {
+  private void addItem(List<String> header, char separator, TextRow row) {
+    row.checkQuotes(separator, header.size(), "");
     row.checkWidth(1, header.size());
     String code = getField(row, Field.CODE);
     if (code == null) {
@@ -157,8 +151,9 @@ public final class CatalogReader {
     if (header.contains(ColumnRole.normalizeName(code)) && normalizeCells(row).equals(header)) {
       return;
     }
+    idCheck.addId(code, row.lineNumber());
     Map<String, String> levels = new LinkedHashMap<>();
-    levelColumns.forEach((name, column) -> levels.put(name, row.getCell(column)));
+    levelColumns.forEach((name, column) -> levels.put(name, readCell(row, column)));
     levels.values().removeIf(String::isEmpty);
     items.add(
         new ItemCatalog.Item(
@@ -166,8 +161,14 @@ public final class CatalogReader {
   }
 
   private @Nullable String getField(TextRow row, Field field) {
-    String cell = row.getCell(fieldColumns.getOrDefault(field, -1));
+    String cell = readCell(row, fieldColumns.getOrDefault(field, -1));
     return cell.isEmpty() ? null : cell;
+  }
+
+  private String readCell(TextRow row, int column) {
+    String cell = row.getCell(column);
+    ItemCheck.checkNotNull(cell, settings.nullValue());
+    return cell.equals(settings.nullValue()) ? "" : cell;
   }
 
   private static List<String> normalizeCells(TextRow row) {

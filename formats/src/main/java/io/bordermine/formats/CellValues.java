@@ -1,16 +1,19 @@
 package io.bordermine.formats;
 
 import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.StringTokenizer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the lists, quantities and flags in the cells of a table. */
+/** Parses the text, lists, quantities and flags in the cells of a table. */
 final class CellValues {
   static final Pattern MISSING_VALUE =
       Pattern.compile("|nan|n/?a|null|none|\\\\N|#N/A|#[A-Z/0]+[!?]", Pattern.CASE_INSENSITIVE);
@@ -23,6 +26,9 @@ final class CellValues {
   private static final Set<String> FALSE_VALUES =
       Set.of("", "0", "0.0", "false", "f", "no", "n", "?");
   private static final int QUANTITY_SCALE = 1_000_000;
+  private static final int MAX_LISTED_COUNT = 8;
+  private static final int MAX_QUOTED_LENGTH = 60;
+  private static final Pattern QUANTITY = Pattern.compile("(-?\\d+([.,]\\d+)?)?");
 
   private CellValues() {}
 
@@ -37,15 +43,83 @@ final class CellValues {
     // NumPy separates numbers by spaces.
     Matcher element =
         ELEMENT.matcher(
-            HeaderCheck.isNumber(content.replace(" ", "")) ? content.replace(' ', ',') : content);
+            CellValues.isNumber(content.replace(" ", "")) ? content.replace(' ', ',') : content);
     while (element.find()) {
       String quoted = element.group(1) != null ? element.group(1) : element.group(2);
-      items.add(
-          quoted == null
-              ? element.group().trim()
-              : quoted.contains("\\") ? JsonLinesParser.parseString(element.group()) : quoted);
+      // Python prints a missing element as None or nan, and JSON as null.
+      if (quoted != null || !List.of("None", "nan", "null").contains(element.group().trim())) {
+        items.add(
+            normalizeText(
+                quoted == null
+                    ? element.group()
+                    : quoted.contains("\\")
+                        ? JsonLinesParser.parseString(element.group())
+                        : quoted));
+      }
     }
     return items;
+  }
+
+  /** Removes the differences that a reader of the text cannot see, and the spaces around it. */
+  static String normalizeText(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) >= '\u00A0') {
+        StringBuilder visible = new StringBuilder(text.length());
+        for (int next = 0; next < text.length(); next++) {
+          char character = text.charAt(next);
+          if ("\u00AD\u200B\u200E\u200F\u2060".indexOf(character) < 0) {
+            visible.append(
+                Character.getType(character) == Character.SPACE_SEPARATOR ? ' ' : character);
+          }
+        }
+        return Normalizer.normalize(visible, Normalizer.Form.NFC).trim();
+      }
+    }
+    return text.trim();
+  }
+
+  /**
+   * Returns the start of {@code value} for a message, without characters that a terminal
+   * interprets.
+   */
+  static String quoteValue(String value) {
+    StringBuilder quoted = new StringBuilder("'");
+    for (int index = 0; index < Math.min(value.length(), MAX_QUOTED_LENGTH); index++) {
+      quoted.append(Character.isISOControl(value.charAt(index)) ? '\uFFFD' : value.charAt(index));
+    }
+    return quoted.append(value.length() > MAX_QUOTED_LENGTH ? "...'" : "'").toString();
+  }
+
+  static String formatValues(List<String> values) {
+    StringJoiner text =
+        new StringJoiner(", ", "[", values.size() > MAX_LISTED_COUNT ? ", ...]" : "]");
+    for (String value : values.subList(0, Math.min(values.size(), MAX_LISTED_COUNT))) {
+      text.add(quoteValue(value));
+    }
+    return text.toString();
+  }
+
+  /** Returns whether {@code cell} has only ASCII digits, or is empty. */
+  static boolean isNumber(String cell) {
+    for (int index = 0; index < cell.length(); index++) {
+      if (cell.charAt(index) < '0' || cell.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static List<String> splitCell(String cell, char separator) {
+    List<String> parts = new ArrayList<>();
+    for (var tokens = new StringTokenizer(cell, String.valueOf(separator));
+        tokens.hasMoreTokens(); ) {
+      parts.add(tokens.nextToken().trim());
+    }
+    return parts;
+  }
+
+  static boolean isQuantity(String cell) {
+    return QUANTITY.matcher(cell).matches();
   }
 
   static boolean isFlag(String cell) {
@@ -66,13 +140,22 @@ final class CellValues {
 
   /** Returns a quantity in millionths, so that sums are exact. */
   static long parseQuantity(String cell) {
+    if (!cell.isEmpty() && cell.length() < 10 && isNumber(cell)) {
+      return Long.parseLong(cell) * QUANTITY_SCALE;
+    }
     boolean negative = isNegative(cell);
     try {
       String digits = negative ? cell.replaceAll("[^\\d.,]", "") : cell;
-      double quantity = new BigDecimal(digits.replace(',', '.')).doubleValue();
+      // Of several separators, all but the last group digits.
+      double quantity =
+          new BigDecimal(digits.replaceAll("[ ']|[.,](?=.*[.,])", "").replace(',', '.'))
+              .doubleValue();
       return Math.round(Math.min(quantity, 1e9) * QUANTITY_SCALE) * (negative ? -1 : 1);
     } catch (NumberFormatException e) {
-      throw new InputException("the quantity '" + cell + "' is not a number");
+      throw new InputException(
+          "the quantity "
+              + quoteValue(cell)
+              + " is not a number; correct it, or pass --quantity-column none to count every row");
     }
   }
 }

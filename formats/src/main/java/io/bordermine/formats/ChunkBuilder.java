@@ -8,6 +8,7 @@ import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class ChunkBuilder {
   private final ByteArrayOutputStream idBytes = new ByteArrayOutputStream();
   private final IntArrayList idOffsets = IntArrayList.of(0);
   private @Nullable String nullValue;
+  private @Nullable Character itemSeparator;
   private @Nullable String site;
   private @Nullable LocalDate date;
 
@@ -37,6 +39,19 @@ final class ChunkBuilder {
   /** Sets the text that is no item. */
   void setNullValue(@Nullable String text) {
     nullValue = text;
+  }
+
+  /** Sets the character at which {@link #addCell} splits. */
+  void setItemSeparator(@Nullable Character separator) {
+    itemSeparator = separator;
+  }
+
+  void addCell(String cell) {
+    if (itemSeparator == null) {
+      addItem(cell);
+    } else {
+      CellValues.splitCell(cell, itemSeparator).forEach(this::addItem);
+    }
   }
 
   /** Sets the site and date of the following baskets. */
@@ -73,19 +88,22 @@ final class ChunkBuilder {
     }
   }
 
-  /** Adds the baskets of {@code batch} with {@code names} in place of its own. */
-  void addRenamed(BasketBatch batch, String[] names) {
-    for (int basket = 0; basket < batch.getBasketCount(); basket++) {
-      for (int index = batch.offsets()[basket]; index < batch.offsets()[basket + 1]; index++) {
-        addItem(names[batch.items()[index]]);
-      }
-      endBasket();
-    }
-  }
-
+  /** Adds baskets whose names are cells as the file has them. */
   void addBatch(BasketBatch batch) {
-    if (nullValue != null) {
-      addRenamed(batch, batch.itemNames());
+    String[] names =
+        mayNeedNormalization(batch.packedNames())
+            ? Arrays.stream(batch.itemNames()).map(CellValues::normalizeText).toArray(String[]::new)
+            : null;
+    if (nullValue != null
+        || itemSeparator != null
+        || (names != null && !Arrays.equals(names, batch.itemNames()))) {
+      String[] cells = names == null ? batch.itemNames() : names;
+      for (int basket = 0; basket < batch.getBasketCount(); basket++) {
+        for (int index = batch.offsets()[basket]; index < batch.offsets()[basket + 1]; index++) {
+          addCell(cells[batch.items()[index]]);
+        }
+        endBasket();
+      }
       return;
     }
     flush();
@@ -105,5 +123,15 @@ final class ChunkBuilder {
       idOffsets.size(1);
       builder = new BasketBatchBuilder();
     }
+  }
+
+  /** Returns whether a name has a space, a control character or a character beyond ASCII. */
+  private static boolean mayNeedNormalization(PackedNames names) {
+    for (byte character : names.getBytes()) {
+      if (character <= ' ') {
+        return true;
+      }
+    }
+    return false;
   }
 }

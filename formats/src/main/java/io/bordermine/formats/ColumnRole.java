@@ -1,5 +1,6 @@
 package io.bordermine.formats;
 
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -12,8 +13,8 @@ public enum ColumnRole {
   SITE("(site|store|shop|branch|outlet)(id|no|nr|number|code|name)?"),
   DATE(
       "(transaction|receipt|order|invoice|bill|ticket|sales?|purchase|business)?(date|datetime|timestamp)"),
-  // These are never assigned by name.
-  QUANTITY("(?!)"),
+  QUANTITY("(item|line|order|sales?)?(quantity|qty)(sold)?"),
+  /** Never assigned by name. */
   IGNORE("(?!)");
 
   private final Pattern usualNames;
@@ -31,6 +32,11 @@ public enum ColumnRole {
       }
     }
     return normalized.toString();
+  }
+
+  static boolean hasUsualName(String name) {
+    String normalizedName = normalizeName(name);
+    return Arrays.stream(values()).anyMatch(role -> role.isUsualName(normalizedName));
   }
 
   boolean isUsualName(String normalizedName) {

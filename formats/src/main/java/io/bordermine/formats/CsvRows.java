@@ -90,7 +90,7 @@ final class CsvRows {
       if (index == MAX_CELL_COUNT) {
         throw new CsvParseException("the row exceeds the limit of " + MAX_CELL_COUNT + " cells");
       }
-      String cell = new String(buffer, offset, length).trim();
+      String cell = CellValues.normalizeText(new String(buffer, offset, length));
       cells.add(cell);
       hasValue |= !cell.isEmpty();
     }

@@ -18,15 +18,11 @@ final class CsvTable {
   private final int minCellCount;
   private long headerCount;
   private long totalCount;
-  private long numberedRowCount;
+  private final char separator;
+  private final IdShapeCheck idCheck = new IdShapeCheck();
 
-  /** The rows since the last one whose basket id is written like that of the first row. */
-  private long trailingRowCount;
-
-  private long trailingLineNumber;
-  private boolean idsHaveSpaces;
-
-  CsvTable(TableReader table, InputSettings settings) {
+  CsvTable(TableReader table, char separator, InputSettings settings) {
+    this.separator = separator;
     this.table = table;
     this.settings = settings;
     layout = table.getLayout();
@@ -45,7 +41,7 @@ final class CsvTable {
     List<String> cells = row.cells();
     int[] basketColumns = layout.basketColumns();
     String id = row.getCell(basketColumns.length == 0 ? 0 : basketColumns[0]);
-    boolean numeric = !id.isEmpty() && HeaderCheck.isNumber(id);
+    boolean numeric = !id.isEmpty() && CellValues.isNumber(id);
     if (!numeric && isRepeatedHeader(row, id)) {
       headerCount++;
       return;
@@ -61,15 +57,13 @@ final class CsvTable {
         && settings.footerRows() == null
         && layout.itemColumns()[0] + basketColumns.length > 0
         && TOTAL_WORD.matcher(id).find()) {
-      throw createFooterError(row.lineNumber(), "N to skip the last N rows");
+      throw IdShapeCheck.createFooterError(row.lineNumber(), "N to skip the last N rows");
     }
-    idsHaveSpaces |= numberedRowCount + trailingRowCount == 0 && id.contains(" ");
-    if (numeric
-        || (id.chars().anyMatch(Character::isDigit) && (idsHaveSpaces || !id.contains(" ")))) {
-      numberedRowCount++;
-      trailingRowCount = 0;
-    } else if (trailingRowCount++ == 0) {
-      trailingLineNumber = row.lineNumber();
+    if (settings.format() == null) {
+      row.checkQuotes(
+          separator,
+          normalizedHeader.size(),
+          ", or pass --input-format receipt-csv if the cell has line breaks");
     }
     row.checkWidth(
         minCellCount,
@@ -77,20 +71,17 @@ final class CsvTable {
             ? Math.max(cells.size(), normalizedHeader.size())
             : normalizedHeader.size());
     try {
-      table.addRow(cells);
+      if (table.addRow(cells) && basketColumns.length > 0) {
+        idCheck.addId(id, row.lineNumber());
+      }
     } catch (InputException e) {
       throw e.addLocation("line " + row.lineNumber());
     }
   }
 
-  /** Rejects an unexplained footer, and describes the skipped rows. */
+  /** Rejects rows that appear to be no sales, and describes the skipped rows. */
   String finishRows() {
-    if (settings.footerRows() == null
-        && layout.basketColumns().length > 0
-        && trailingRowCount > 0
-        && numberedRowCount > trailingRowCount) {
-      throw createFooterError(trailingLineNumber, trailingRowCount + " to skip it");
-    }
+    idCheck.checkIds(settings);
     return (headerCount == 0 ? "" : "; repeated headers skipped: " + headerCount)
         + (totalCount == 0 ? "" : "; total rows skipped: " + totalCount);
   }
@@ -113,13 +104,5 @@ final class CsvTable {
     return !cell.isEmpty()
         && !Character.isDigit(cell.charAt(cell.length() - 1))
         && TOTAL_LABEL.matcher(cell).matches();
-  }
-
-  private static InputException createFooterError(long lineNumber, String advice) {
-    return new InputException(
-        lineNumber,
-        "the row may be a total or a footer; pass --footer-rows "
-            + advice
-            + ", or --footer-rows 0 if it is a sale");
   }
 }

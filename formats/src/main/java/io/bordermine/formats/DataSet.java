@@ -9,21 +9,62 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A table that is a directory of files, as Spark, Hive and pandas write it. */
 final class DataSet {
+  /** The names that Spark, Dask, DuckDB, pyarrow and Hive give to the files of a table. */
+  private static final String GENERATED_NAME =
+      "(part|data|chunk)[-_.]?\\d.*|\\p{XDigit}{32}-\\d+\\..*|\\d{6}_\\d+.*";
+
   private DataSet() {}
+
+  /** Rejects a path in a table whose log decides which files are current. */
+  static void checkNotVersioned(Path path) {
+    for (Path directory = path.toAbsolutePath().normalize();
+        directory != null;
+        directory = directory.getParent()) {
+      String[] metadata =
+          directory.resolve("metadata").toFile().list((_, name) -> name.endsWith(".metadata.json"));
+      String format =
+          Files.exists(directory.resolve("_delta_log"))
+              ? "a Delta"
+              : Files.exists(directory.resolve(".hoodie"))
+                  ? "a Hudi"
+                  : metadata != null && metadata.length > 0 ? "an Iceberg" : null;
+      if (format != null) {
+        throw createVersionedError(directory + " is " + format + " table");
+      }
+    }
+  }
+
+  static InputException createVersionedError(String evidence) {
+    return new InputException(
+        evidence + ", whose files include deleted and replaced rows; export it as Parquet");
+  }
+
+  /** Returns a path that is equal for the files that one job wrote, whatever their partitions. */
+  static Path getGroup(Path file) {
+    boolean generated = Pattern.matches(GENERATED_NAME, String.valueOf(file.getFileName()));
+    Path group = Path.of("");
+    for (Path name : generated ? file.resolveSibling("") : file) {
+      group = name.toString().contains("=") ? group : group.resolve(name);
+    }
+    return file.isAbsolute() ? file.resolve("/").resolve(group) : group;
+  }
 
   /** Returns {@code path}, or the files below it except markers such as {@code _SUCCESS}. */
   static List<Path> listFiles(Path path) {
     if (!Files.isDirectory(path)) {
       return List.of(path);
     }
-    if (Files.exists(path.resolve("_delta_log"))) {
+    if (Files.exists(path.resolve("_temporary"))) {
       throw new InputException(
-          path + " is a Delta table, whose files include deleted rows; export it as Parquet");
+          path
+              + " has a directory _temporary, so the job that writes it has not finished; wait for it, or run it again");
     }
+    checkNotVersioned(path);
     try (Stream<Path> entries = Files.list(path)) {
       return entries
           .filter(entry -> "._".indexOf(entry.getFileName().toString().charAt(0)) < 0)

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -160,7 +161,7 @@ final class DateParser {
   private Map<DateOrder, LocalDate> parseCell(String text) {
     if (statedFormat != null) {
       TemporalAccessor fields = statedFormat.parse(text);
-      return applyTime(createCandidates(LocalDate.from(fields)), fields);
+      return applyTime(createCandidates(LocalDate.from(fields)), fields, text);
     }
     int timeIndex = findTimeIndex(text);
     if (timeIndex == text.length() && SPREADSHEET_SERIAL.matcher(text).matches()) {
@@ -168,11 +169,11 @@ final class DateParser {
           SPREADSHEET_EPOCH
               .atStartOfDay()
               .plusSeconds(Math.round(Double.parseDouble(text.replace(',', '.')) * 86_400));
-      return applyTime(createCandidates(time.toLocalDate()), time);
+      return applyTime(createCandidates(time.toLocalDate()), time, text);
     }
     if (timeIndex == text.length() && EPOCH_TIME.matcher(text).matches()) {
       var time = Instant.ofEpochSecond(Long.parseLong(text, 0, 10, 10)).atZone(ZoneOffset.UTC);
-      return applyTime(createCandidates(time.toLocalDate()), time);
+      return applyTime(createCandidates(time.toLocalDate()), time, text);
     }
     if (timeCache.size() == MAX_CACHE_SIZE) {
       timeCache.clear();
@@ -185,7 +186,8 @@ final class DateParser {
             candidates,
             timeCache.computeIfAbsent(
                 text.substring(timeIndex + 1),
-                time -> TIME.parse(time.replace(',', '.').replace('\u202F', ' '))));
+                time -> TIME.parse(time.replace(',', '.').replace('\u202F', ' '))),
+            text);
   }
 
   private Map<DateOrder, LocalDate> parseDateText(String text) {
@@ -201,7 +203,7 @@ final class DateParser {
 
   /** Moves {@code candidates} by the days that the time zone and the start of the day imply. */
   private Map<DateOrder, LocalDate> applyTime(
-      Map<DateOrder, LocalDate> candidates, TemporalAccessor fields) {
+      Map<DateOrder, LocalDate> candidates, TemporalAccessor fields, String text) {
     LocalTime time = fields.query(TemporalQueries.localTime());
     ZoneId zone = fields.query(TemporalQueries.zone());
     lastTime = time;
@@ -219,6 +221,14 @@ final class DateParser {
     if (settings.zone() == null && settings.dayStart() == null) {
       return candidates;
     }
+    if (zone != null
+        && settings.zone() != null
+        && !zone.normalized().equals(ZoneOffset.UTC)
+        && !(zone instanceof ZoneOffset)
+        && !text.contains("/" + zone.getId().replaceFirst(".*/", ""))) {
+      checkAbbreviation(text, settings.zone());
+      zone = null;
+    }
     Map<DateOrder, LocalDate> moved = new EnumMap<>(DateOrder.class);
     for (var candidate : candidates.entrySet()) {
       LocalDateTime local = candidate.getValue().atTime(time);
@@ -230,6 +240,18 @@ final class DateParser {
       moved.put(candidate.getKey(), local.toLocalDate().minusDays(beforeStart ? 1 : 0));
     }
     return moved;
+  }
+
+  /** An abbreviation such as IST or CST names several zones, so it must be one of {@code zone}. */
+  private static void checkAbbreviation(String text, ZoneId zone) {
+    TimeZone names = TimeZone.getTimeZone(zone);
+    List<String> words = List.of(text.toUpperCase(Locale.ROOT).split("[^A-Z]+"));
+    if (!words.contains(names.getDisplayName(false, TimeZone.SHORT, Locale.US))
+        && !words.contains(names.getDisplayName(true, TimeZone.SHORT, Locale.US))) {
+      throw new InputException(
+          "the zone abbreviation in '%s' is ambiguous, and is not that of %s; omit --time-zone to take the dates as written, or export offsets"
+              .formatted(text, zone));
+    }
   }
 
   /** Returns the index of the character before the hour, or the length of {@code text}. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Determines how to read a text file from its name, its first lines and the user's settings. */
@@ -30,12 +31,25 @@ final class FormatDetector {
    *
    * @param skippedLines the number of lines above the data
    * @param header the column names of {@link InputFormat#RECEIPT_CSV}
+   * @param grammar null if the format is stated or has named columns
    */
-  record FileLayout(InputFormat format, char separator, long skippedLines, List<String> header) {}
+  record FileLayout(
+      InputFormat format,
+      char separator,
+      long skippedLines,
+      List<String> header,
+      @Nullable ItemGrammar grammar) {
+    FileLayout(InputFormat format, char separator, long skippedLines, List<String> header) {
+      this(format, separator, skippedLines, header, null);
+    }
+  }
 
   FileLayout detectLayout() {
     InputFormat format = settings.format();
     if (format == null && isJson()) {
+      if (sample.getFirstLine().startsWith("[")) {
+        ShapeCheck.checkNotNumberMatrix(sample.splitWords(" \t,[]"), InputFormat.JSONL);
+      }
       return new FileLayout(InputFormat.JSONL, ' ', 0, List.of());
     }
     if (sample.hasLine("@data")
@@ -43,14 +57,14 @@ final class FormatDetector {
       throw new InputException(
           "the file is in the ARFF format; convert it to CSV and pass --one-hot");
     }
-    FileLayout table = settings.oneHot() ? assumeTableHeader() : findTableHeader();
-    if (!settings.oneHot()
+    FileLayout table = settings.matrix() != null ? assumeTableHeader() : findTableHeader();
+    if (settings.matrix() == null
         && !separators.isEmpty()
         && (table == null || !TableLayout.isHeader(table.header(), settings))) {
       List<TextRow> rows = sample.splitCsv(getLikelySeparator());
       TextRow header = findWidestRow(rows);
       if (format == null && header != null && !settings.columns().containsKey(ColumnRole.ITEM)) {
-        ShapeCheck.checkNotOneHot(header, rows);
+        ShapeCheck.checkNotMatrix(header, rows);
       }
       if (settings.nullValue() == null) {
         ShapeCheck.checkNotPadded(rows);
@@ -59,10 +73,17 @@ final class FormatDetector {
     if (table != null) {
       return table;
     }
-    if (format == InputFormat.RECEIPT_CSV || !settings.columns().isEmpty()) {
+    if (format == InputFormat.RECEIPT_CSV
+        || !settings.columns().isEmpty()
+        || !settings.rowFilter().isEmpty()) {
       return assumeTableHeader();
     }
-    return format == InputFormat.BASKET_CSV || isCsv() ? detectBasketCsv() : detectFimi();
+    return format == InputFormat.BASKET_CSV || isCsv()
+        ? detectBasketCsv()
+        : checkBaskets(
+            InputFormat.FIMI,
+            separators.isEmpty() ? ' ' : '\t',
+            sample.splitWords(FimiParser.SEPARATORS));
   }
 
   private boolean isJson() {
@@ -116,11 +137,27 @@ final class FormatDetector {
         }
         if (settings.format() != InputFormat.BASKET_CSV
             && TableLayout.isHeader(row.cells(), settings)) {
+          if (headerRows == null) {
+            checkTitles(rows.subList(0, index), row);
+          }
           return new FileLayout(InputFormat.RECEIPT_CSV, separator, skippedLines, row.cells());
         }
       }
     }
     return null;
+  }
+
+  /** A row above the header that fills its columns and has a number may be a sale. */
+  private static void checkTitles(List<TextRow> titles, TextRow header) {
+    for (TextRow title : titles) {
+      if (title.getValues().size() == header.getValues().size()
+          && CellValues.isNumber(title.getValues().getFirst())) {
+        throw new InputException(
+            title.lineNumber(),
+            "the row is above the header, but may be a sale; move the header to the top, or pass --header-rows %d to skip the rows above it"
+                .formatted(header.lineNumber()));
+      }
+    }
   }
 
   /** Items can be named item1 and item2 too, but then other rows have such names. */
@@ -162,12 +199,15 @@ final class FormatDetector {
     }
     if (separators.isEmpty() || separators.equals(List.of('\t'))) {
       if (sample.getFirstLine().startsWith("\"")) {
+        if (sample.getFirstLine().matches("\"[^\"]*\"")) {
+          return true;
+        }
         throw createFormatError("the file has quoted text");
       }
       if (!separators.isEmpty()
           && !hasFimiExtension()
           && hasSpacesInCells('\t')
-          && !sample.splitWords().stream().allMatch(HeaderCheck::isNumeric)) {
+          && !sample.splitWords(FimiParser.SEPARATORS).stream().allMatch(TextRow::isNumeric)) {
         throw createFormatError("the file has both tabs and spaces between words");
       }
       return false;
@@ -185,28 +225,6 @@ final class FormatDetector {
         .anyMatch(cell -> cell.contains(" "));
   }
 
-  private FileLayout detectFimi() {
-    int lineNumber = sample.findLine('\u00A0');
-    if (lineNumber > 0) {
-      throw new InputException(
-          lineNumber,
-          "a no-break space (U+00A0) may separate two items; replace it with a space, or pass --input-format fimi if it is part of an item");
-    }
-    if (settings.headerRows() == null) {
-      HeaderCheck check = new HeaderCheck(sample.splitWords());
-      check.checkLabels();
-      if (!hasFimiExtension()) {
-        check.checkIsolatedRows(true);
-      }
-    }
-    ShapeCheck.checkNoIdColumn(
-        getDataRows(sample.splitWords()),
-        describeSeparator(separators.isEmpty() ? ' ' : '\t'),
-        InputFormat.FIMI);
-    return new FileLayout(
-        InputFormat.FIMI, ' ', Objects.requireNonNullElse(settings.headerRows(), 0), List.of());
-  }
-
   private FileLayout detectBasketCsv() {
     char separator = getLikelySeparator();
     if (separator != '\t'
@@ -216,33 +234,52 @@ final class FormatDetector {
           "the separator may be %s or %s; pass --separator"
               .formatted(describeSeparator(separator), describeSeparator(separators.get(1))));
     }
-    Integer headerRows = settings.headerRows();
-    if (headerRows == null) {
-      headerRows = sample.getDeclaredSeparator() == null ? 0 : 1;
-      List<TextRow> rows = sample.splitCsv(separator);
-      HeaderCheck check = new HeaderCheck(rows.subList(headerRows, rows.size()));
-      check.checkLabels();
-      if (settings.format() == null && check.isTable()) {
-        throw new InputException(
-            "the rows have equal lengths, like a table; pass --basket-column and --item-column for"
-                + " one item a row (column numbers with --header-rows 0), or --input-format"
-                + " basket-csv for one basket a row");
-      }
-      check.checkIsolatedRows(settings.format() != null);
-      check.checkIndexHeader();
-    }
-    if (settings.format() == null) {
-      ShapeCheck.checkNoIdColumn(
-          getDataRows(sample.splitCsv(separator)),
-          describeSeparator(separator),
-          InputFormat.BASKET_CSV);
-    }
-    return new FileLayout(InputFormat.BASKET_CSV, separator, headerRows, List.of());
+    return checkBaskets(InputFormat.BASKET_CSV, separator, sample.splitCsv(separator));
   }
 
-  private List<TextRow> getDataRows(List<TextRow> rows) {
-    int headerRows = Objects.requireNonNullElse(settings.headerRows(), 0);
-    return rows.stream().filter(row -> row.lineNumber() > headerRows).toList();
+  /** Returns the layout of a file with one basket a row, unless {@code allRows} contradict it. */
+  private FileLayout checkBaskets(InputFormat format, char separator, List<TextRow> allRows) {
+    int headerRows =
+        Objects.requireNonNullElse(
+            settings.headerRows(), sample.getDeclaredSeparator() == null ? 0 : 1);
+    List<TextRow> rows =
+        allRows.stream()
+            .filter(row -> row.lineNumber() > headerRows)
+            .map(this::splitCells)
+            .filter(row -> !row.getValues().isEmpty())
+            .toList();
+    boolean stated = settings.format() != null;
+    if (!stated) {
+      ShapeCheck.checkBaskets(rows, describeSeparator(separator), format);
+    }
+    if (settings.headerRows() == null) {
+      LabelCheck.checkHeader(rows, stated || format == InputFormat.FIMI);
+    }
+    return new FileLayout(
+        format,
+        separator,
+        headerRows,
+        List.of(),
+        stated ? null : ItemGrammar.createGrammar(format, rows));
+  }
+
+  /**
+   * Returns the cells as the parser will: split at the item separator, and empty for the null
+   * value.
+   */
+  private TextRow splitCells(TextRow row) {
+    Character separator = settings.itemSeparator();
+    return separator == null && settings.nullValue() == null
+        ? row
+        : new TextRow(
+            row.lineNumber(),
+            row.cells().stream()
+                .flatMap(cell ->
+                    separator == null
+                        ? Stream.of(cell)
+                        : CellValues.splitCell(cell, separator).stream())
+                .map(cell -> cell.equals(settings.nullValue()) ? "" : cell)
+                .toList());
   }
 
   /** Counts an empty first cell, which is the name of an index column. */
@@ -261,7 +298,7 @@ final class FormatDetector {
     return separator == '\t' ? "tab" : "'" + separator + "'";
   }
 
-  static InputException createFormatError(String evidence) {
+  private static InputException createFormatError(String evidence) {
     return new InputException(
         evidence
             + "; pass --input-format fimi if spaces separate the items, or else --input-format basket-csv");

@@ -4,7 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 
 /** Malformed or ambiguous input. */
-final class InputException extends BordermineException {
+class InputException extends BordermineException {
   InputException(String message) {
     super(ErrorCode.INVALID_ARGUMENT, message);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.BordermineException;
 import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.FileInputStream;
@@ -17,15 +18,20 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** An open file or standard input, decompressed if it starts with the gzip signature. */
+/**
+ * An open file or standard input, decompressed if it starts with a signature of gzip, Zstandard or
+ * bzip2.
+ */
 public final class InputFile implements Closeable {
   static final int HEAD_BYTES = 1 << 16;
 
@@ -40,18 +46,20 @@ public final class InputFile implements Closeable {
     InputStream source = isStandardInput(path) ? System.in : new FileInputStream(path.toFile());
     try {
       InputStream content = new BufferedInputStream(countBytes(source), HEAD_BYTES);
-      compressed = Arrays.equals(peekBytes(content, 2), new byte[] {0x1F, (byte) 0x8B});
-      if (compressed) {
-        content = new BufferedInputStream(Gzip.openStream(content));
-      }
+      InputStream decompressed =
+          Signatures.decompressStream(peekBytes(content, Signatures.HEAD_BYTES), content);
+      compressed = !decompressed.equals(content);
+      content = compressed ? new BufferedInputStream(decompressed) : content;
+      Signatures.checkSupported(peekBytes(content, Signatures.HEAD_BYTES));
       content = convertToUtf8(content, settings.encoding());
       int footerRowCount = Objects.requireNonNullElse(settings.footerRows(), 0);
       stream =
-          footerRowCount == 0
+          footerRowCount == 0 && settings.commentPrefix() == null
               ? content
-              : new BufferedInputStream(new FooterFilter(content, footerRowCount));
+              : new BufferedInputStream(
+                  new LineFilter(content, footerRowCount, settings.commentPrefix()));
       head = peekBytes(stream, HEAD_BYTES);
-    } catch (IOException e) {
+    } catch (IOException | InputException e) {
       source.close();
       throw e;
     }
@@ -119,9 +127,36 @@ public final class InputFile implements Closeable {
       }
       throw new InputException(
           "cannot read " + name + ": " + Objects.requireNonNullElse(e.getCause(), e));
+    } catch (ItemException e) {
+      throw locateItem(e, path, settings);
     } catch (BordermineException e) {
       throw new BordermineException(e.getCode(), name + ": " + e.getMessage(), e.getSites());
     }
+  }
+
+  /** Adds the path to {@code error}, and the item's first line if the file can be read again. */
+  static InputException locateItem(ItemException error, Path path, InputSettings settings) {
+    if (!isStandardInput(path) && Files.isRegularFile(path)) {
+      String firstLine = error.getItem().lines().findFirst().orElse("");
+      Pattern item =
+          Pattern.compile(
+              "(?<!\\w)" + Pattern.quote(firstLine).replace(" ", "\\E\\h\\Q") + "(?!\\w)");
+      try (InputFile file = new InputFile(path, settings)) {
+        var lines = new BufferedReader(new InputStreamReader(file.stream, UTF_8));
+        long lineNumber = 1;
+        for (String line = ParquetTable.hasSignature(file.head) ? null : lines.readLine();
+            line != null;
+            line = lines.readLine(), lineNumber++) {
+          if (lineNumber > Objects.requireNonNullElse(settings.headerRows(), 0)
+              && item.matcher(line).find()) {
+            return error.addLocation(path + ": line " + lineNumber);
+          }
+        }
+      } catch (IOException e) {
+        // The error is reported without a line.
+      }
+    }
+    return error.addLocation(getName(path));
   }
 
   /** Returns whether the content can be read from {@link #getPath} at any offset. */
@@ -152,10 +187,12 @@ public final class InputFile implements Closeable {
     return head;
   }
 
-  /** Returns the lower-case extension before any {@code .gz}, or an empty string. */
+  /** Returns the lower-case extension before that of a compression, or an empty string. */
   String getExtension() {
     String name = String.valueOf(path.getFileName()).toLowerCase(Locale.ROOT);
-    name = name.endsWith(".gz") ? name.substring(0, name.length() - 3) : name;
+    for (String suffix : List.of(".gz", ".zst", ".zstd", ".bz2")) {
+      name = name.endsWith(suffix) ? name.substring(0, name.length() - suffix.length()) : name;
+    }
     return name.contains(".") ? name.substring(name.lastIndexOf('.') + 1) : "";
   }
 

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headerRows the number of lines above the data
  * @param footerRows the number of non-empty lines below the data
- * @param itemSeparator splits a cell of the item column into several items; never detected
+ * @param rowFilter the conditions that a row of a table must all meet
+ * @param commentPrefix starts a line that is skipped
+ * @param matrix the kind of cell, if each item has a column
+ * @param itemSeparator splits a cell into several items, or is {@link #NO_SEPARATOR}; never
+ *     detected
  * @param nullValue the text of a cell without an item
  */
 public record InputSettings(
@@ -23,11 +27,16 @@ public record InputSettings(
     @Nullable Integer headerRows,
     @Nullable Integer footerRows,
     Map<ColumnRole, List<String>> columns,
-    boolean oneHot,
+    List<RowCondition> rowFilter,
+    @Nullable String commentPrefix,
+    @Nullable Matrix matrix,
     @Nullable Character itemSeparator,
     @Nullable String nullValue,
     boolean exponentsAllowed,
     Dates dates) {
+  /** States that a cell is one item. */
+  public static final char NO_SEPARATOR = '\0';
+
   public static final InputSettings DEFAULT =
       new InputSettings(
           null,
@@ -36,7 +45,9 @@ public record InputSettings(
           null,
           null,
           Map.of(),
-          false,
+          List.of(),
+          null,
+          null,
           null,
           null,
           false,
@@ -47,12 +58,38 @@ public record InputSettings(
       throw new InputException(
           "--separator must be an ASCII character other than a quote or a line end");
     }
+    if (commentPrefix != null && commentPrefix.isBlank()) {
+      throw new InputException("--comment-prefix must not be empty");
+    }
     if (headerRows != null && headerRows < 0) {
       throw new InputException("--header-rows must be at least 0, but is " + headerRows);
     }
     if (footerRows != null && footerRows < 0) {
       throw new InputException("--footer-rows must be at least 0, but is " + footerRows);
     }
+  }
+
+  /** Returns the settings that apply to a catalog. */
+  public static InputSettings createForCatalog(
+      @Nullable Charset encoding,
+      @Nullable Integer headerRows,
+      @Nullable Integer footerRows,
+      @Nullable String nullValue,
+      boolean exponentsAllowed) {
+    return new InputSettings(
+        null,
+        encoding,
+        null,
+        headerRows,
+        footerRows,
+        Map.of(),
+        List.of(),
+        null,
+        null,
+        null,
+        nullValue,
+        exponentsAllowed,
+        DEFAULT.dates());
   }
 
   /**
@@ -67,6 +104,12 @@ public record InputSettings(
       @Nullable String pattern,
       @Nullable ZoneId zone,
       @Nullable LocalTime dayStart) {}
+
+  /** The cells of a table that has a column for each item. */
+  public enum Matrix {
+    ONE_HOT,
+    QUANTITIES
+  }
 
   /** The order of day, month and year in a date such as 01/02/24. */
   public enum DateOrder {

@@ -12,8 +12,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
@@ -28,15 +30,20 @@ import tools.jackson.core.json.JsonReadFeature;
 public final class JsonLinesParser {
   private static final String SYNTAX_ERROR = "the line is not valid JSON in UTF-8";
   private static final JsonFactory FACTORY = new JsonFactory();
+
+  /** Python writes a missing number as NaN. */
+  private static final JsonFactory FILE_FACTORY =
+      JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+
   private static final JsonFactory LITERAL_FACTORY =
       JsonFactory.builder().enable(JsonReadFeature.ALLOW_SINGLE_QUOTES).build();
 
   private final JsonParser parser;
-  private final boolean integersAllowed;
+  private final boolean isFile;
 
-  private JsonLinesParser(JsonParser parser, boolean integersAllowed) {
+  private JsonLinesParser(JsonParser parser, boolean isFile) {
     this.parser = parser;
-    this.integersAllowed = integersAllowed;
+    this.isFile = isFile;
   }
 
   /** Parses a request body without limits. */
@@ -82,11 +89,11 @@ public final class JsonLinesParser {
     }
   }
 
-  /** Returns the field names of the first object in {@code head}, which may be truncated. */
+  /** Returns the field names of the objects in {@code head}, which may be truncated. */
   static List<String> readFieldNames(byte[] head) {
-    List<String> names = new ArrayList<>();
-    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), head)) {
-      if (parser.nextToken() == JsonToken.START_OBJECT) {
+    Set<String> names = new LinkedHashSet<>();
+    try (JsonParser parser = FILE_FACTORY.createParser(ObjectReadContext.empty(), head)) {
+      while (parser.nextToken() == JsonToken.START_OBJECT) {
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
           names.add(name);
           parser.nextToken();
@@ -98,7 +105,7 @@ public final class JsonLinesParser {
         throw new InputException(e.getLocation().getLineNr(), SYNTAX_ERROR);
       }
     }
-    return names;
+    return List.copyOf(names);
   }
 
   /** Parses a file with one object a line, as the rows of a table. */
@@ -107,16 +114,16 @@ public final class JsonLinesParser {
     for (int column : table.getUsedColumns()) {
       columns.put(header.get(column), column);
     }
-    readLines(
-        input, true, line -> table.addRow(line.readObject(columns, header, table.getItemColumn())));
+    readLines(input, true, line -> table.addRow(line.readObject(columns, header, table)));
   }
 
   private static void readLines(
-      InputStream input, boolean integersAllowed, Consumer<JsonLinesParser> lineReader) {
+      InputStream input, boolean isFile, Consumer<JsonLinesParser> lineReader) {
     long lineNumber = 0;
     boolean insideValue = false;
-    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), input)) {
-      JsonLinesParser line = new JsonLinesParser(parser, integersAllowed);
+    try (JsonParser parser =
+        (isFile ? FILE_FACTORY : FACTORY).createParser(ObjectReadContext.empty(), input)) {
+      JsonLinesParser line = new JsonLinesParser(parser, isFile);
       while (parser.nextToken() != null) {
         long previousLineNumber = lineNumber;
         lineNumber = parser.currentTokenLocation().getLineNr();
@@ -143,7 +150,8 @@ public final class JsonLinesParser {
   }
 
   private List<Object> readObject(
-      Map<String, Integer> columns, List<String> header, int itemColumn) {
+      Map<String, Integer> columns, List<String> header, TableReader table) {
+    int itemColumn = table.getItemColumn();
     if (!parser.hasToken(JsonToken.START_OBJECT)) {
       throw new InputException("expected a JSON object, as in the first line");
     }
@@ -154,19 +162,23 @@ public final class JsonLinesParser {
       JsonToken token = parser.nextToken();
       fieldCount += column == null ? 0 : 1;
       int index = column == null ? header.indexOf(name) : column;
+      boolean missing = isMissing();
+      if (index < 0 && !missing) {
+        table.checkIgnored(name);
+      }
       if (index >= 0
           && token.isScalarValue()
-          && token != JsonToken.VALUE_NULL
+          && !missing
           && (column == null || (index != itemColumn && token != JsonToken.VALUE_STRING))) {
         cells.set(index, parser.getString());
-      } else if (column == null || token == JsonToken.VALUE_NULL) {
+      } else if (column == null || missing) {
         parser.skipChildren();
       } else if (token == JsonToken.START_ARRAY) {
         List<String> items = new ArrayList<>();
         readArray(items::add);
         cells.set(column, items);
       } else {
-        cells.set(column, readText().trim());
+        cells.set(column, CellValues.normalizeText(readText()));
       }
     }
     if (fieldCount != columns.size()) {
@@ -181,6 +193,10 @@ public final class JsonLinesParser {
       throw new InputException("expected a JSON array of items");
     }
     while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (isFile) {
+        itemConsumer.accept(isMissing() ? "" : CellValues.normalizeText(readText()));
+        continue;
+      }
       String item = readText();
       if (item.isEmpty()) {
         throw new InputException("an item must not be an empty string");
@@ -189,15 +205,26 @@ public final class JsonLinesParser {
     }
   }
 
+  private boolean isMissing() {
+    return parser.hasToken(JsonToken.VALUE_NULL)
+        || (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && parser.isNaN());
+  }
+
   private String readText() {
     if (parser.currentToken().isStructStart()) {
       throw new InputException(
           "expected one flat JSON array or object a line, but found a nested value");
     }
     if (!parser.hasToken(JsonToken.VALUE_STRING)
-        && !(integersAllowed && parser.hasToken(JsonToken.VALUE_NUMBER_INT))) {
+        && !(isFile && parser.hasToken(JsonToken.VALUE_NUMBER_INT))) {
       throw new InputException(
-          "expected a JSON string" + (integersAllowed ? " or integer" : " for each item"));
+          "expected a JSON string"
+              + (isFile
+                  ? " or integer, but found "
+                      + (parser.currentToken().isBoolean()
+                          ? "a Boolean"
+                          : "a floating-point number")
+                  : " for each item"));
     }
     String text = parser.getString();
     for (int index = 0; index < text.length(); index++) {

@@ -11,17 +11,28 @@ final class NumberDamageCheck {
   private static final Pattern EXPONENT_NOTATION =
       Pattern.compile("\\d(?:[.,]\\d+)?([eE])\\+(\\d{1,3})");
 
+  /** Three zeros may be a group of digits. */
+  private static final Pattern ZERO_FRACTION = Pattern.compile("\\d+[.,](00?|0{4,})");
+
   private final boolean exponentsAllowed;
   private final BitSet integerLengths = new BitSet();
   private final Map<Integer, String> exponentsByLength = new HashMap<>();
 
-  NumberDamageCheck(InputSettings settings) {
-    exponentsAllowed = settings.exponentsAllowed();
+  NumberDamageCheck(boolean exponentsAllowed) {
+    this.exponentsAllowed = exponentsAllowed;
   }
 
   void addCode(String code) {
-    if (HeaderCheck.isNumber(code)) {
+    if (CellValues.isNumber(code)) {
       integerLengths.set(code.length());
+    } else if (!exponentsAllowed
+        && code.endsWith("0")
+        && Character.isDigit(code.charAt(0))
+        && ZERO_FRACTION.matcher(code).matches()) {
+      throw new ItemException(
+          code,
+          "'%s' is a code that was converted to floating point; export codes as text, or pass --allow-float-codes if the fraction is part of the code"
+              .formatted(code));
     } else if (!exponentsAllowed && code.indexOf('+') > 0) {
       Matcher notation = EXPONENT_NOTATION.matcher(code);
       if (notation.matches()) {
@@ -47,7 +58,8 @@ final class NumberDamageCheck {
   }
 
   private static InputException createError(String code) {
-    return new InputException(
+    return new ItemException(
+        code,
         "'"
             + code
             + "' is in exponent notation and may have lost digits; export codes as text, or pass --allow-exponents if they are exact");

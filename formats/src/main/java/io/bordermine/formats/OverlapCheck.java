@@ -6,6 +6,9 @@ import java.util.List;
 
 /** Finds receipts that occur in several tables of one command, by 64-bit hashes. */
 final class OverlapCheck {
+  static final String ADVICE =
+      "pass --one-table if its lines are divided among the files, or --separate-tables if each file numbers its own baskets";
+
   private final Long2LongOpenHashMap contentHashes = new Long2LongOpenHashMap();
   private boolean duplicatesKept;
   private long duplicateCount;
@@ -33,11 +36,7 @@ final class OverlapCheck {
       return true;
     }
     if (previous != contentHash || (dateKey == 0 && !duplicatesKept)) {
-      throw new InputException(
-          "basket '"
-              + id
-              + "' is also in an earlier file; pass --one-table if its lines are divided among the files,"
-              + " or --separate-tables if each file numbers its own baskets");
+      throw new InputException("basket '" + id + "' is also in an earlier file; " + ADVICE);
     }
     duplicateCount += duplicatesKept ? 0 : 1;
     return duplicatesKept;

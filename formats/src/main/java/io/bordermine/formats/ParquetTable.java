@@ -39,6 +39,7 @@ final class ParquetTable implements Closeable {
   ParquetTable(InputFile file) throws IOException {
     libraryLogger.setLevel(Level.WARNING);
     if (file.isSeekable()) {
+      DataSet.checkNotVersioned(file.getPath());
       reader = openReader(file.getPath());
       return;
     }
@@ -68,6 +69,9 @@ final class ParquetTable implements Closeable {
 
   void readRows(TableReader table) throws IOException {
     List<String> header = getHeader();
+    if (header.contains("_hoodie_commit_time")) {
+      throw DataSet.createVersionedError("the column _hoodie_commit_time shows a Hudi table");
+    }
     List<SchemaNode> nodes = reader.getFileSchema().getRootNode().children();
     int[] usedColumns = table.getUsedColumns();
     int[] columns =
@@ -77,6 +81,7 @@ final class ParquetTable implements Closeable {
                     .filter(index ->
                         index < nodes.size()
                             && nodes.get(index) instanceof SchemaNode.PrimitiveNode))
+            .distinct()
             .toArray();
     String[] names = IntStream.of(columns).mapToObj(header::get).toArray(String[]::new);
     // A projection takes a dot for the path of a nested field.
@@ -91,8 +96,7 @@ final class ParquetTable implements Closeable {
         rows.next();
         for (int index = 0; index < columns.length; index++) {
           SchemaNode node = nodes.get(columns[index]);
-          boolean isCode =
-              index < usedColumns.length && columns[index] != table.getLayout().quantityColumn();
+          boolean isCode = index < usedColumns.length && !table.isQuantityColumn(columns[index]);
           Object value =
               node instanceof SchemaNode.PrimitiveNode primitive
                       && primitive.type() == PhysicalType.INT96
@@ -101,8 +105,10 @@ final class ParquetTable implements Closeable {
           cells.set(
               columns[index],
               value instanceof PqList list
-                  ? list.values().stream().map(item -> formatValue(item, node, isCode)).toList()
-                  : formatValue(value, node, isCode).trim());
+                  ? list.values().stream()
+                      .map(item -> CellValues.normalizeText(formatValue(item, node, isCode)))
+                      .toList()
+                  : CellValues.normalizeText(formatValue(value, node, isCode)));
         }
         table.addRow(cells);
       }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,14 @@ final class ReceiptGrouper implements Closeable {
   private final MidnightCheck midnightCheck = new MidnightCheck();
   private long unnamedBasketCount;
   private long cancelledItemCount;
+  private long addedItemCount;
+  private long emittedBasketCount;
+
+  /** The parts of the table that must have no basket in common. */
+  private final List<TablePart> parts = new ArrayList<>();
+
+  private final Map<TablePart, Integer> partIndexes = new HashMap<>();
+  private int partIndex;
 
   /** Whether each item code is followed by the two halves of its quantity. */
   private boolean hasQuantities;
@@ -69,6 +78,34 @@ final class ReceiptGrouper implements Closeable {
 
   List<String> getItemNames() {
     return itemNames;
+  }
+
+  /** Rejects item cells that may hold several items, after the baskets have been emitted. */
+  void checkNotJoined() {
+    ItemCheck.checkNotJoined(
+        itemNames,
+        itemCodes::containsKey,
+        addedItemCount <= emittedBasketCount ? emittedBasketCount : 0);
+  }
+
+  /** Selects the part of the table that has the following rows. */
+  void selectPart(TablePart part) {
+    partIndex =
+        partIndexes.computeIfAbsent(
+            part,
+            _ -> {
+              parts.add(part);
+              return parts.size() - 1;
+            });
+    current = null;
+  }
+
+  private void checkSamePart(Basket basket, int otherPartIndex) {
+    if (basket.partIndex != otherPartIndex) {
+      throw parts
+          .get(basket.partIndex)
+          .createOverlapError(parts.get(otherPartIndex), basket.key.id);
+    }
   }
 
   /** Returns the number of items whose quantities in a basket had no positive sum. */
@@ -93,7 +130,8 @@ final class ReceiptGrouper implements Closeable {
     } else if (current != null && current.key.equals(key)) {
       return current.key;
     }
-    current = buffer.computeIfAbsent(key, _ -> new Basket(key, new int[4], 0));
+    current = buffer.computeIfAbsent(key, _ -> new Basket(key, partIndex, new int[4], 0));
+    checkSamePart(current, partIndex);
     bufferBytes += current.itemCount == 0 ? BASKET_BYTES + key.id.length() : 0;
     return current.key;
   }
@@ -104,6 +142,7 @@ final class ReceiptGrouper implements Closeable {
       itemCodes.put(name, code);
       itemNames.add(name);
     }
+    addedItemCount++;
     appendValue(code);
   }
 
@@ -154,9 +193,12 @@ final class ReceiptGrouper implements Closeable {
           listed[code] = false;
         }
         cancelledItemCount += codes.size() - items.size();
+        emittedBasketCount += codes.isEmpty() ? 0 : 1;
         emitBasket(basket.key, items, output, overlapCheck);
         codes.clear();
         items.clear();
+      } else {
+        checkSamePart(basket, runs.element().current.partIndex);
       }
     }
   }
@@ -229,12 +271,12 @@ final class ReceiptGrouper implements Closeable {
     byte[] id = basket.key.id.getBytes(UTF_8);
     ByteBuffer record =
         ByteBuffer.allocate(
-            Long.BYTES + Integer.BYTES * (4 + basket.itemCount) + site.length + id.length);
+            Long.BYTES + Integer.BYTES * (5 + basket.itemCount) + site.length + id.length);
     record
         .putInt(record.capacity() - Integer.BYTES)
         .putLong(basket.dateSortKey)
         .putInt(basket.key.dateCode);
-    record.putInt(site.length).put(site).putInt(id.length).put(id);
+    record.putInt(site.length).put(site).putInt(id.length).put(id).putInt(basket.partIndex);
     record.asIntBuffer().put(basket.items, 0, basket.itemCount);
     output.write(record.array());
   }
@@ -244,9 +286,10 @@ final class ReceiptGrouper implements Closeable {
     input.readFully(record.array());
     long dateSortKey = record.getLong();
     Key key = new Key(record.getInt(), readString(record), readString(record));
+    int partIndex = record.getInt();
     int[] items = new int[record.remaining() / Integer.BYTES];
     record.asIntBuffer().get(items);
-    Basket basket = new Basket(key, items, items.length);
+    Basket basket = new Basket(key, partIndex, items, items.length);
     basket.dateSortKey = dateSortKey;
     return basket;
   }
@@ -289,6 +332,7 @@ final class ReceiptGrouper implements Closeable {
   /** The lines of one basket that one run holds. */
   private static final class Basket {
     final Key key;
+    final int partIndex;
 
     // Copied from the key, so that most comparisons cause no further cache miss.
     final String site;
@@ -298,7 +342,8 @@ final class ReceiptGrouper implements Closeable {
     int itemCount;
     long dateSortKey;
 
-    Basket(Key key, int[] items, int itemCount) {
+    Basket(Key key, int partIndex, int[] items, int itemCount) {
+      this.partIndex = partIndex;
       this.key = key;
       site = key.site;
       idPrefix = packPrefix(key.id);

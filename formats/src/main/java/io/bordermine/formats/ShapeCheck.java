@@ -1,36 +1,52 @@
 package io.bordermine.formats;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Rejects sample rows whose columns show that a row is not simply a list of items. */
+/** Rejects sample rows that have columns: in a basket, the position of an item has no meaning. */
 final class ShapeCheck {
   private static final int MIN_ROW_COUNT = 3;
-  private static final int SIGNIFICANT_RUN_COUNT = 10;
+  private static final int SIGNIFICANT_ROW_COUNT = 5;
   private static final int MAX_RECEIPT_LINE_WIDTH = 8;
 
   private ShapeCheck() {}
 
-  /** Rejects a header above columns that are mostly flags. */
-  static void checkNotOneHot(TextRow header, List<TextRow> sample) {
+  /** Rejects a header above columns that are mostly flags or quantities. */
+  static void checkNotMatrix(TextRow header, List<TextRow> sample) {
     List<TextRow> rows = sample.subList(sample.indexOf(header) + 1, sample.size());
-    int width = header.cells().size();
     if (rows.size() < 2
-        || rows.getFirst().cells().size() != width
+        || rows.getFirst().cells().size() != header.cells().size()
         || header.cells().stream().allMatch(CellValues::isFlag)) {
       return;
     }
-    long flagColumnCount =
-        IntStream.range(0, width)
-            .filter(column ->
-                rows.stream().allMatch(row -> CellValues.isFlag(row.getCell(column)))
-                    && rows.stream().anyMatch(row -> !row.getCell(column).isEmpty()))
-            .count();
-    if (flagColumnCount >= 2 && 2 * flagColumnCount >= width) {
+    List<String> otherNames = new ArrayList<>();
+    int flagColumnCount = 0;
+    int quantityColumnCount = 0;
+    for (int column = 0; column < header.cells().size(); column++) {
+      List<String> cells = getColumn(rows, column);
+      String name = header.getCell(column);
+      if (cells.stream().allMatch(CellValues::isFlag) && !String.join("", cells).isEmpty()) {
+        flagColumnCount++;
+      } else if (!CellValues.isNumber(name)
+          && cells.stream().allMatch(CellValues::isQuantity)
+          && cells.stream().anyMatch(cell -> cell.matches("0([.,]0+)?"))) {
+        quantityColumnCount++;
+      } else if (!name.isEmpty() && !ColumnRole.hasUsualName(name)) {
+        otherNames.add(name);
+      }
+    }
+    if (flagColumnCount + quantityColumnCount >= Math.max(2, otherNames.size())) {
       throw new InputException(
-          "the columns have only true and false values, as in a one-hot table; pass --one-hot, or --input-format basket-csv if the values are items");
+          "the table appears to have a column for each item; pass %s%s, or --input-format basket-csv if the values are items"
+              .formatted(
+                  quantityColumnCount == 0 ? "--one-hot" : "--quantity-matrix",
+                  otherNames.isEmpty()
+                      ? ""
+                      : " and --ignore-column for those of the columns %s that are no items (their values are of another kind)"
+                          .formatted(CellValues.formatValues(otherNames))));
     }
   }
 
@@ -46,45 +62,125 @@ final class ShapeCheck {
     }
   }
 
-  /** Rejects a first column that numbers the rows, or groups them as a basket id does. */
-  static void checkNoIdColumn(List<TextRow> rows, String separator, InputFormat format) {
+  /** Rejects rows unless each is only a list of items. {@code separator} is the option's value. */
+  static void checkBaskets(List<TextRow> rows, String separator, InputFormat format) {
+    checkNotNumberMatrix(rows, format);
     if (rows.size() < MIN_ROW_COUNT) {
       return;
     }
-    int width = rows.getFirst().cells().size();
-    boolean equalWidths = width <= MAX_RECEIPT_LINE_WIDTH;
-    boolean consecutive = true;
-    Set<String> ids = new HashSet<>();
-    String previousId = "";
-    long previousNumber = -1;
-    for (TextRow row : rows) {
-      String id = row.cells().getFirst();
-      String digits = id.replaceAll("\\D", "");
-      if (row.getValues().size() < 2
-          || digits.isEmpty()
-          || (!id.equals(previousId) && !ids.add(id))) {
-        return;
+    String alternative = "pass --input-format " + format + " only if every value is an item";
+    int width = rows.get(rows.size() / 2).getValues().size();
+    long equalWidthCount = rows.stream().filter(row -> row.getValues().size() == width).count();
+    boolean rectangular = width > 1 && equalWidthCount >= 0.9 * rows.size();
+    for (int column = 0; column < MIN_ROW_COUNT; column++) {
+      int index = column;
+      if (!rectangular
+          && rows.stream()
+              .allMatch(row ->
+                  row.getCell(index).equals(String.valueOf(row.getValues().size() - index - 1)))) {
+        throw new InputException(
+            "value %d of each line is the number of values after it; remove the values up to it, or %s"
+                .formatted(column + 1, alternative));
       }
-      long number = Long.parseLong(digits.substring(Math.max(0, digits.length() - 18)));
-      consecutive &= previousNumber < 0 || id.equals(previousId) || number == previousNumber + 1;
-      equalWidths &= row.cells().size() == width;
-      previousId = id;
-      previousNumber = number;
     }
-    boolean disjoint =
-        rows.stream().flatMap(row -> row.cells().stream().skip(1)).noneMatch(ids::contains);
-    boolean idShaped = ids.size() == rows.size() ? consecutive : equalWidths && ids.size() > 1;
-    if (idShaped && (disjoint || (consecutive && ids.size() >= SIGNIFICANT_RUN_COUNT))) {
+    List<String> ids = getColumn(rows, 0);
+    if (isIdColumn(ids, rows, rectangular && width <= MAX_RECEIPT_LINE_WIDTH)) {
       throw new InputException(
-          ("the first value of each line may be a basket id; pass --separator %s %s,"
-                  + " or --input-format %s if it is an item")
+          "the first value of each line may be a basket id; pass --separator %s %s, or %s"
               .formatted(
                   separator,
                   rows.getFirst().lineNumber() > 1
                       ? "with --basket-column and --item-column"
                       : "--header-rows 0 --basket-column 1"
-                          + (ids.size() < rows.size() ? " --item-column 2" : ""),
-                  format));
+                          + (Set.copyOf(ids).size() < rows.size() ? " --item-column 2" : ""),
+                  alternative));
     }
+    if (isIdColumn(rows.stream().map(row -> row.getValues().getLast()).toList(), rows, false)) {
+      throw new InputException(
+          "the last value of each line may be a basket id; remove it, or " + alternative);
+    }
+    if (rectangular && format == InputFormat.BASKET_CSV) {
+      throw new InputException(
+          "the rows have equal lengths, like a table; pass --basket-column and --item-column for one item a"
+              + " row (column numbers with --header-rows 0), or --one-hot or --quantity-matrix for a named column"
+              + " for each item; "
+              + alternative
+              + " whatever its column");
+    }
+    List<String> first = rows.getFirst().cells();
+    if (format == InputFormat.BASKET_CSV
+        && first.size() > 1
+        && IntStream.range(0, first.size())
+            .allMatch(index -> first.get(index).equals(String.valueOf(index)))
+        && rows.stream().allMatch(row -> row.cells().size() == first.size())) {
+      throw new InputException(
+          "the first line numbers the columns; pass --header-rows 1, or " + alternative);
+    }
+    for (TextRow row : rows) {
+      if (row.cells().subList(0, row.getValues().size()).contains("")) {
+        throw new InputException(
+            row.lineNumber(),
+            "a value follows an empty cell, as in a table; name its columns with --item-column, or "
+                + alternative);
+      }
+    }
+  }
+
+  /** Rejects rows of equal length, most of which repeat a number. */
+  static void checkNotNumberMatrix(List<TextRow> rows, InputFormat format) {
+    int repetitiveCount = 0;
+    for (TextRow row : rows) {
+      if (row.cells().size() != rows.getFirst().cells().size() || !row.isNumeric()) {
+        return;
+      }
+      repetitiveCount += new HashSet<>(row.getValues()).size() < row.getValues().size() ? 1 : 0;
+    }
+    if (rows.size() > 1 && 2 * repetitiveCount > rows.size()) {
+      throw new InputException(
+          "the rows have equal lengths and repeat numbers, like a matrix without item names; convert it to CSV with a"
+              + " header and pass --one-hot or --quantity-matrix, or pass --input-format "
+              + format
+              + " if the numbers are items");
+    }
+  }
+
+  /** An id has digits, and is consecutive or, in receipt lines, constant in runs of rows. */
+  private static boolean isIdColumn(List<String> ids, List<TextRow> rows, boolean runsPossible) {
+    Set<String> distinctIds = new HashSet<>();
+    boolean consecutive = true;
+    long previousNumber = -1;
+    for (int index = 0; index < ids.size(); index++) {
+      String digits = ids.get(index).replaceAll("\\D", "");
+      boolean repeated = index > 0 && ids.get(index).equals(ids.get(index - 1));
+      if (rows.get(index).getValues().size() < 2
+          || digits.isEmpty()
+          || (repeated ? !runsPossible : !distinctIds.add(ids.get(index)))) {
+        return false;
+      }
+      long number = Long.parseLong(digits.substring(Math.max(0, digits.length() - 18)));
+      consecutive &= index == 0 || repeated || number == previousNumber + 1;
+      previousNumber = number;
+    }
+    boolean disjoint =
+        rows.stream().flatMap(row -> row.cells().stream()).filter(distinctIds::contains).count()
+            == ids.size();
+    boolean significant = distinctIds.size() >= SIGNIFICANT_ROW_COUNT;
+    // Unlike ids, the items of a few random baskets are all distinct only by chance.
+    boolean itemsRecur =
+        2
+                * rows.stream()
+                    .flatMap(row -> row.getValues().stream())
+                    .filter(cell -> !distinctIds.contains(cell))
+                    .distinct()
+                    .count()
+            <= rows.stream().mapToInt(row -> row.getValues().size() - 1).sum();
+    return distinctIds.size() > 1
+        && (consecutive
+            ? disjoint || significant
+            : disjoint && (distinctIds.size() < ids.size() || (significant && itemsRecur)));
+  }
+
+  private static List<String> getColumn(List<TextRow> rows, int column) {
+    return rows.stream().map(row -> row.getCell(column)).toList();
   }
 }

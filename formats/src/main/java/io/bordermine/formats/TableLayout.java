@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /**
  * The column indexes of a table; -1 for an absent column.
  *
+ * @param filterColumns the column of each condition of the row filter
  * @param unusedColumns those that have no role and that the user has not chosen to ignore
  */
 record TableLayout(
@@ -21,6 +22,7 @@ record TableLayout(
     int siteColumn,
     int dateColumn,
     int quantityColumn,
+    int[] filterColumns,
     int[] unusedColumns) {
   /** The option value that disables the detection of a column. */
   private static final String NO_COLUMN = "none";
@@ -31,7 +33,7 @@ record TableLayout(
       List.of("item", "product", "article", "sku", "column", "col", "");
   private static final int MAX_LISTED_COUNT = 30;
   private static final List<String> OTHER_NAMES =
-      List.of("id", "name", "description", "quantity", "qty", "price", "time", "customer");
+      List.of("id", "name", "description", "price", "time", "customer");
 
   /** Assigns the columns that {@code settings} names, and the others by their usual names. */
   static TableLayout resolveColumns(List<String> header, InputSettings settings) {
@@ -52,9 +54,25 @@ record TableLayout(
         resolveColumn(header, ColumnRole.SITE, settings),
         resolveColumn(header, ColumnRole.DATE, settings),
         resolveColumn(header, ColumnRole.QUANTITY, settings),
+        settings.rowFilter().stream()
+            .mapToInt(condition -> findFilterColumn(header, condition))
+            .toArray(),
         findUnassignedColumns(header, settings)
             .filter(index -> Arrays.binarySearch(itemColumns, index) < 0)
             .toArray());
+  }
+
+  private static int findFilterColumn(List<String> header, RowCondition condition) {
+    int index =
+        header.stream()
+            .map(ColumnRole::normalizeName)
+            .toList()
+            .indexOf(ColumnRole.normalizeName(condition.column()));
+    if (index < 0) {
+      throw new InputException(
+          "--where names '%s', but the columns are %s".formatted(condition.column(), header));
+    }
+    return index;
   }
 
   private static int[] resolveItemColumns(List<String> header, InputSettings settings) {
@@ -65,10 +83,13 @@ record TableLayout(
       }
     }
     int[] columns = findNumberedColumns(header);
-    if (settings.oneHot() || Objects.equals(settings.headerRows(), 0)) {
+    if (settings.matrix() != null || Objects.equals(settings.headerRows(), 0)) {
       columns =
           findUnassignedColumns(header, settings)
-              .filter(index -> !header.get(index).isEmpty())
+              .filter(index ->
+                  !header.get(index).isEmpty()
+                      && settings.rowFilter().stream()
+                          .noneMatch(condition -> findFilterColumn(header, condition) == index))
               .toArray();
     } else if (columns.length < 2
         || (!findColumns(header, ColumnRole.ITEM, settings).isEmpty()
@@ -99,12 +120,20 @@ record TableLayout(
 
   /** Returns the columns that have a role, in ascending order. */
   int[] getUsedColumns() {
-    return Stream.of(basketColumns, itemColumns, new int[] {siteColumn, dateColumn, quantityColumn})
+    return Stream.of(
+            basketColumns,
+            itemColumns,
+            filterColumns,
+            new int[] {siteColumn, dateColumn, quantityColumn})
         .flatMapToInt(IntStream::of)
         .filter(index -> index >= 0)
         .distinct()
         .sorted()
         .toArray();
+  }
+
+  String formatBasketColumns() {
+    return String.join(",", IntStream.of(basketColumns).mapToObj(header::get).toList());
   }
 
   /** Returns text such as {@code basket: Receipt; item: Item; ignored: Price}. */
@@ -119,6 +148,7 @@ record TableLayout(
         + describeRole("site", siteColumn)
         + describeRole("date", dateColumn)
         + describeRole("quantity", quantityColumn)
+        + describeRole("filter", filterColumns)
         + describeRole("ignored", ignored);
   }
 
@@ -149,9 +179,7 @@ record TableLayout(
 
   static boolean isColumnName(String cell) {
     String name = ColumnRole.normalizeName(cell);
-    return LIST_NAMES.contains(name)
-        || OTHER_NAMES.contains(name)
-        || Arrays.stream(ColumnRole.values()).anyMatch(role -> role.isUsualName(name));
+    return LIST_NAMES.contains(name) || OTHER_NAMES.contains(name) || ColumnRole.hasUsualName(name);
   }
 
   /** Returns whether a column with this name usually has several items in a cell. */
@@ -186,7 +214,9 @@ record TableLayout(
                 role.getLabel(),
                 header,
                 role.getOption(),
-                role == ColumnRole.ITEM ? ", or --one-hot for a column for each item" : ""));
+                role == ColumnRole.ITEM
+                    ? ", or --one-hot or --quantity-matrix for a column for each item"
+                    : ""));
   }
 
   private static int resolveColumn(List<String> header, ColumnRole role, InputSettings settings) {

@@ -2,19 +2,21 @@ package io.bordermine.formats;
 
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringTokenizer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of one CSV, JSON or Parquet file with named columns to baskets. */
 final class TableReader {
   private static final char ID_SEPARATOR = '\u001F';
+  private static final int MIN_MATRIX_ROW_COUNT = 3;
 
   private final List<String> fileHeader;
   private final List<String> partitionValues;
@@ -38,6 +40,12 @@ final class TableReader {
   private long quantity;
   private long rowCount;
   private long emptyRowCount;
+  private long filteredRowCount;
+
+  /** For each column of a quantity matrix, the number of rows with a positive value. */
+  private final long[] purchaseCounts;
+
+  private boolean hasPlainCells;
 
   /** Whether text cells are printed lists, which the first one decides. */
   private @Nullable Boolean printedLists;
@@ -46,13 +54,13 @@ final class TableReader {
    * Creates a reader.
    *
    * @param partition further columns that have one value in the whole file
-   * @param datesUsed false if dates only distinguish baskets
+   * @param unusedColumnChecks gives the check that the table's files with these columns share
    */
   TableReader(
       List<String> fileHeader,
       Map<String, String> partition,
       InputSettings settings,
-      boolean datesUsed,
+      Function<TableLayout, UnusedColumnCheck> unusedColumnChecks,
       ReceiptGrouper grouper,
       ChunkBuilder output) {
     this.fileHeader = fileHeader;
@@ -67,16 +75,22 @@ final class TableReader {
             .map(name -> partition.getOrDefault(name, ""))
             .toList();
     layout = TableLayout.resolveColumns(header, settings);
-    unusedColumnCheck = new UnusedColumnCheck(layout, settings, datesUsed);
-    keyCheck = new NumberDamageCheck(settings);
+    unusedColumnCheck = unusedColumnChecks.apply(layout);
+    keyCheck = new NumberDamageCheck(settings.exponentsAllowed());
     keyValues = new String[header.size()];
     int[] itemColumns = layout.itemColumns();
-    grouped = layout.getUsedColumns().length > itemColumns.length;
+    grouped =
+        layout.basketColumns().length > 0
+            || layout.siteColumn() >= 0
+            || layout.dateColumn() >= 0
+            || layout.quantityColumn() >= 0
+            || settings.matrix() == InputSettings.Matrix.QUANTITIES;
+    purchaseCounts = new long[header.size()];
     expectsLists =
         !settings.columns().containsKey(ColumnRole.ITEM)
             && TableLayout.isListName(header.get(itemColumns[0]));
     openEnded =
-        !settings.oneHot()
+        settings.matrix() == null
             && !settings.columns().containsKey(ColumnRole.ITEM)
             && itemColumns.length > 1
             && itemColumns[itemColumns.length - 1] == header.size() - 1;
@@ -104,13 +118,49 @@ final class TableReader {
 
   /** Returns the first column with item codes, or -1 for a one-hot table. */
   int getItemColumn() {
-    return settings.oneHot() ? -1 : layout.itemColumns()[0];
+    return settings.matrix() != null ? -1 : layout.itemColumns()[0];
   }
 
-  /** Adds a row whose cells are strings, empty if missing, or lists of strings. */
-  void addRow(List<?> fileCells) {
+  boolean isQuantityColumn(int column) {
+    return column == layout.quantityColumn()
+        || (settings.matrix() == InputSettings.Matrix.QUANTITIES
+            && Arrays.binarySearch(layout.itemColumns(), column) >= 0);
+  }
+
+  /** Rejects a JSON field that is not in the header, unless the user ignores it. */
+  void checkIgnored(String name) {
+    if (settings.columns().getOrDefault(ColumnRole.IGNORE, List.of()).stream()
+        .noneMatch(names -> names.equals(name) || List.of(names.split(",")).contains(name))) {
+      throw new InputException(
+          "the field '%s' is not in the first lines; add it to the first line, or pass --ignore-column '%1$s'"
+              .formatted(name));
+    }
+  }
+
+  /**
+   * Returns whether a cell of the only item column has been taken for one item, without an option
+   * that says so.
+   */
+  boolean hasPlainCells() {
+    return hasPlainCells;
+  }
+
+  /**
+   * Adds a row whose cells are strings, empty if missing, or lists of strings. Returns false if the
+   * row filter skips it.
+   */
+  boolean addRow(List<?> fileCells) {
     List<?> cells = partitionValues.isEmpty() ? fileCells : appendPartition(fileCells);
     rowCount++;
+    for (int index = 0; index < layout.filterColumns().length; index++) {
+      if (!settings
+          .rowFilter()
+          .get(index)
+          .acceptsCell(cells.get(layout.filterColumns()[index]).toString())) {
+        filteredRowCount++;
+        return false;
+      }
+    }
     int[] itemColumns = layout.itemColumns();
     int extraCount = openEnded ? Math.max(0, cells.size() - fileHeader.size()) : 0;
     boolean started = false;
@@ -122,8 +172,10 @@ final class TableReader {
       Object cell = column < cells.size() ? cells.get(column) : "";
       if (!cell.equals("") && !cell.equals(settings.nullValue())) {
         if (!started) {
-          unusedColumnCheck.addRow(
-              grouped ? selectBasket(cells) : Long.valueOf(rowCount), cell, cells);
+          unusedColumnCheck.addRow(grouped ? selectBasket(cells) : null, cell, cells);
+          if (layout.quantityColumn() >= 0) {
+            quantity = CellValues.parseQuantity(cells.get(layout.quantityColumn()).toString());
+          }
         }
         started = true;
         addItems(cell, column);
@@ -132,7 +184,21 @@ final class TableReader {
     emptyRowCount += started ? 0 : 1;
     if (!grouped) {
       output.endBasket();
+    } else if (!started && hasCompleteKey(cells)) {
+      selectBasket(cells);
     }
+    return true;
+  }
+
+  /** A row without an item states a receipt only if it has an id, and its site and date. */
+  private boolean hasCompleteKey(List<?> cells) {
+    return layout.basketColumns().length > 0
+        && IntStream.concat(
+                IntStream.of(layout.basketColumns()),
+                IntStream.of(layout.siteColumn(), layout.dateColumn()))
+            .noneMatch(column ->
+                column >= 0
+                    && CellValues.MISSING_VALUE.matcher(cells.get(column).toString()).matches());
   }
 
   /** Checks the evidence of all rows, and describes the reading. */
@@ -143,12 +209,19 @@ final class TableReader {
               .formatted(layout.header().get(layout.itemColumns()[0])));
     }
     keyCheck.checkExponents();
-    unusedColumnCheck.checkColumns(
-        String.join(
-            ",", IntStream.of(layout.basketColumns()).mapToObj(layout.header()::get).toList()));
+    for (int column : layout.itemColumns()) {
+      if (purchaseCounts[column]
+              >= Math.max(MIN_MATRIX_ROW_COUNT, rowCount - filteredRowCount - emptyRowCount)
+          && !settings.columns().containsKey(ColumnRole.ITEM)) {
+        throw new InputException(
+            "the column '%s' is positive in every row, like an id or a total; pass --ignore-column '%1$s', or list the items with --item-column"
+                .formatted(layout.header().get(column)));
+      }
+    }
     return "; rows: "
         + rowCount
         + layout.describeColumns()
+        + (settings.rowFilter().isEmpty() ? "" : "; rows that --where skipped: " + filteredRowCount)
         + (emptyRowCount == 0 ? "" : "; rows without an item skipped: " + emptyRowCount);
   }
 
@@ -162,14 +235,30 @@ final class TableReader {
   }
 
   private void addItems(Object cell, int column) {
-    if (settings.oneHot()) {
+    if (settings.matrix() == InputSettings.Matrix.QUANTITIES) {
+      if (!CellValues.isQuantity(cell.toString())) {
+        throw new InputException(
+            "the column '%s' has %s, which is no quantity; pass --ignore-column '%1$s' if it is no item"
+                .formatted(layout.header().get(column), CellValues.quoteValue(cell.toString())));
+      }
+      quantity = CellValues.parseQuantity(cell.toString());
+      purchaseCounts[column] += quantity > 0 ? 1 : 0;
+      if (quantity != 0) {
+        addItem(layout.header().get(column));
+      }
+    } else if (settings.matrix() != null) {
       String name = layout.header().get(column);
       if (CellValues.isTrue(cell.toString())) {
         addItem(name);
       } else if (!CellValues.isFlag(cell.toString())) {
         throw new InputException(
-            "the one-hot column '%s' has '%s', which is neither true nor false; pass --ignore-column '%1$s' if it is no item"
-                .formatted(name, cell));
+            "the one-hot column '%s' has '%s', which is neither true nor false; pass %s--ignore-column '%1$s' if it is no item"
+                .formatted(
+                    name,
+                    cell,
+                    CellValues.isQuantity(cell.toString())
+                        ? "--quantity-matrix in place of --one-hot if it is a quantity, or "
+                        : ""));
       }
     } else if (cell instanceof List<?> items) {
       items.forEach(item -> addItem(item.toString()));
@@ -189,10 +278,7 @@ final class TableReader {
       }
       items.forEach(this::addItem);
     } else if (settings.itemSeparator() != null) {
-      var tokens = new StringTokenizer(cell, settings.itemSeparator().toString());
-      while (tokens.hasMoreTokens()) {
-        addItem(tokens.nextToken().trim());
-      }
+      CellValues.splitCell(cell, settings.itemSeparator()).forEach(this::addItem);
     } else if (expectsLists) {
       throw new InputException(
           "pass --item-separator if a cell of column '%s' has several items, or else --item-column"
@@ -200,6 +286,7 @@ final class TableReader {
     } else if (layout.basketColumns().length == 0 && layout.itemColumns().length == 1) {
       throw TableLayout.createMissingColumnError(layout.header(), ColumnRole.BASKET);
     } else {
+      hasPlainCells = layout.itemColumns().length == 1;
       addItem(cell);
     }
   }
@@ -208,13 +295,9 @@ final class TableReader {
     if (item.isEmpty() || item.equals(settings.nullValue())) {
       return;
     }
-    if (item.contains("E+")) {
-      // Fails here, where the line is known.
-      keyCheck.addCode(item);
-    }
     if (grouped) {
       grouper.addItem(item);
-      if (layout.quantityColumn() >= 0) {
+      if (layout.quantityColumn() >= 0 || settings.matrix() == InputSettings.Matrix.QUANTITIES) {
         grouper.addQuantity(quantity);
       }
     } else {
@@ -232,9 +315,6 @@ final class TableReader {
     if (!nextDateText.equals(dateText)) {
       dateText = nextDateText;
       dateCode = grouper.getDateParser().parseDate(dateText);
-    }
-    if (layout.quantityColumn() >= 0) {
-      quantity = CellValues.parseQuantity(cells.get(layout.quantityColumn()).toString());
     }
     return grouper.selectBasket(
         dateCode, readKey(cells, layout.siteColumn(), ColumnRole.SITE), basketId);
@@ -259,15 +339,9 @@ final class TableReader {
                   layout.header().get(column),
                   role == ColumnRole.BASKET ? "" : ", or " + role.getOption() + " none"));
     }
-    if (role != ColumnRole.DATE
-        && previous != null
-        && previous.endsWith(".0") != value.endsWith(".0")
-        && HeaderCheck.isNumber((previous + value).replace(".0", ""))) {
-      throw new InputException(
-          "the %s column has both '%s' and '%s'; export codes as text"
-              .formatted(role.getLabel(), previous, value));
+    if (role != ColumnRole.DATE) {
+      keyCheck.addCode(value);
     }
-    keyCheck.addCode(value);
     checkSpelling(value, role);
     keyValues[column] = value;
     return value;

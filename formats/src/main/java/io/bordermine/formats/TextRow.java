@@ -30,4 +30,30 @@ record TextRow(long lineNumber, List<String> cells) {
                       : "; a cell that contains the separator needs quotes"));
     }
   }
+
+  boolean isNumeric() {
+    for (String cell : cells) {
+      if (!CellValues.isNumber(cell)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Rejects a quote that a later row closes by chance: the cell then has the separators of whole
+   * rows.
+   */
+  void checkQuotes(char separator, int width, String alternative) {
+    for (String cell : cells) {
+      if ((cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
+          && cell.chars().filter(character -> character == separator).count()
+              >= (cell.lines().filter(line -> !line.isBlank()).count() - 1) * (width - 1)) {
+        throw new InputException(
+            lineNumber,
+            "a quote is not closed in this line, so one cell has several rows; close it"
+                + alternative);
+      }
+    }
+  }
 }

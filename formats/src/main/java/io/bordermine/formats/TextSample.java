@@ -17,19 +17,17 @@ final class TextSample {
   static final int MAX_HEADER_ROWS = 20;
 
   private static final String SEPARATORS = ",;\t|";
-  private static final int MAX_LINE_COUNT = 400;
+  static final int MAX_LINE_COUNT = 400;
 
   private final List<String> lines;
 
   TextSample(InputFile file) {
     String bytes = new String(file.getHead(), ISO_8859_1);
-    if (bytes.startsWith("PK\3\4") || bytes.startsWith("\u00D0\u00CF\u0011\u00E0")) {
-      throw new InputException(
-          "the file is an Excel workbook (xlsx, xls) or a ZIP archive; save the sheet as CSV, or extract the archive");
-    }
     if (bytes.indexOf(0) >= 0) {
       throw new InputException(
-          "the text has NUL bytes; if it is UTF-16, pass --encoding UTF-16LE or --encoding UTF-16BE");
+          bytes.contains("\n\0") || bytes.contains("\0\n") || bytes.indexOf(0) < 2
+              ? "the file has NUL bytes; if it is UTF-16 text, pass --encoding UTF-16LE or --encoding UTF-16BE"
+              : "the file is binary, in an unknown format; convert it to CSV or Parquet");
     }
     ByteBuffer head = ByteBuffer.wrap(file.getHead());
     boolean complete = head.limit() < InputFile.HEAD_BYTES;
@@ -95,25 +93,16 @@ final class TextSample {
     return (double) matchCount / Math.max(1, lineCount);
   }
 
-  /** Returns the number of the first line that contains {@code character}, or 0. */
-  int findLine(char character) {
-    for (int index = 0; index < lines.size(); index++) {
-      if (lines.get(index).indexOf(character) >= 0) {
-        return index + 1;
-      }
-    }
-    return 0;
-  }
-
   List<TextRow> splitCsv(char separator) {
     return CsvRows.parseSample(String.join("\n", lines), separator);
   }
 
-  List<TextRow> splitWords() {
+  List<TextRow> splitWords(String separators) {
     List<TextRow> rows = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
       List<String> words = new ArrayList<>();
-      for (var tokens = new StringTokenizer(lines.get(index), " \t"); tokens.hasMoreTokens(); ) {
+      for (var tokens = new StringTokenizer(lines.get(index), separators);
+          tokens.hasMoreTokens(); ) {
         words.add(tokens.nextToken());
       }
       if (!words.isEmpty()) {

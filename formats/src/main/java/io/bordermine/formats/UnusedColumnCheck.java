@@ -1,10 +1,13 @@
 package io.bordermine.formats;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects a table in which a column without a role appears to change the meaning of the rows. */
@@ -15,11 +18,21 @@ final class UnusedColumnCheck {
   private static final Pattern TILL_NAME =
       Pattern.compile(
           "(till|register|lane|terminal|pos|checkout)(id|no|nr|number)|till|register|lane|terminal");
-  private static final Pattern QUANTITY_NAME = Pattern.compile("quantity|qty");
+  private static final Pattern TYPE_NAME =
+      Pattern.compile(
+          "(transaction|trans|txn|line|record|sales?|order|receipt|doc|document|invoice)?(type|status|kind|flag)");
+  private static final Pattern REVERSAL_WORD =
+      Pattern.compile(
+          "(?i)return(?!able|ing)|refund|\\bvoid|^isvoid|cancel|revers(al|ed)|storn|retour");
+
+  /** A column with more distinct values is no flag. */
+  private static final int MAX_FLAG_VALUE_COUNT = 8;
 
   private final List<Column> columns = new ArrayList<>();
   private final Map<Object, int[]> valuesByBasket = new HashMap<>();
   private final Map<Object, int[]> valuesByItem = new HashMap<>();
+  private final TableLayout layout;
+  private long rowCount;
   private final boolean dateMissing;
   private final boolean datesUsed;
   private final boolean quantityMissing;
@@ -47,6 +60,12 @@ final class UnusedColumnCheck {
     long negativeCount;
     long positiveCount;
 
+    /** The row count of each value, until there are too many values. */
+    final Map<String, long[]> valueCounts = new HashMap<>();
+
+    long zeroCount;
+    long oneCount;
+
     Column(int index, String name) {
       this.index = index;
       this.name = name;
@@ -57,18 +76,23 @@ final class UnusedColumnCheck {
     for (int index : layout.unusedColumns()) {
       columns.add(new Column(index, layout.header().get(index)));
     }
+    this.layout = layout;
     this.datesUsed = datesUsed;
     dateMissing = layout.dateColumn() < 0 && !settings.columns().containsKey(ColumnRole.DATE);
-    quantityMissing = !settings.columns().containsKey(ColumnRole.QUANTITY);
+    quantityMissing =
+        layout.quantityColumn() < 0 && !settings.columns().containsKey(ColumnRole.QUANTITY);
   }
 
-  void addRow(Object basketKey, Object item, List<?> cells) {
+  /** Takes null for {@code basketKey} if the row is a whole basket. */
+  void addRow(@Nullable Object basketKey, Object item, List<?> cells) {
     if (columns.isEmpty()) {
       return;
     }
     int[] values = new int[columns.size()];
-    boolean sameBasket = basketKey.equals(currentKey);
-    int[] resumedValues = sameBasket ? null : retainValues(valuesByBasket, basketKey, values);
+    rowCount++;
+    boolean sameBasket = basketKey != null && basketKey.equals(currentKey);
+    int[] resumedValues =
+        sameBasket || basketKey == null ? null : retainValues(valuesByBasket, basketKey, values);
     int[] itemValues = item instanceof String ? retainValues(valuesByItem, item, values) : null;
     for (int index = 0; index < values.length; index++) {
       Column column = columns.get(index);
@@ -81,6 +105,12 @@ final class UnusedColumnCheck {
         column.negativeCount++;
       } else if (isPositive(cell)) {
         column.positiveCount++;
+        column.oneCount += cell.equals("1") || cell.equals("1.0") ? 1 : 0;
+      } else if (cell.startsWith("0")) {
+        column.zeroCount++;
+      }
+      if (column.valueCounts.size() <= MAX_FLAG_VALUE_COUNT) {
+        column.valueCounts.computeIfAbsent(cell, _ -> new long[1])[0]++;
       }
       if (sameBasket && value == previousValues[index]) {
         column.equalPairCount++;
@@ -106,20 +136,28 @@ final class UnusedColumnCheck {
     previousValues = values;
   }
 
-  void checkColumns(String basketColumnNames) {
+  void checkColumns(Consumer<String> warningConsumer) {
+    String basketColumnNames = layout.formatBasketColumns();
     for (Column column : columns) {
       String name = ColumnRole.normalizeName(column.name);
       boolean varies = column.differentPairCount + column.differentResumptionCount > 0;
       if (column.hasDates && (datesUsed || varies)) {
         throw createError(column, "has dates", "--date-column '" + column.name + "'");
       }
-      if (quantityMissing
-          && column.negativeCount > 0
-          && (column.positiveCount >= column.negativeCount || QUANTITY_NAME.matcher(name).find())) {
+      boolean hasReturns = column.negativeCount > 0 && column.positiveCount >= column.negativeCount;
+      boolean hasZeroQuantities =
+          column.zeroCount > 0
+              && column.oneCount > column.zeroCount
+              && 4 * column.oneCount >= rowCount;
+      if (quantityMissing && (hasReturns || hasZeroQuantities)) {
         throw new InputException(
-            ("the column '%s' has negative numbers, which may be returns; pass --quantity-column '%1$s'"
+            ("the column '%s' has %s; pass --quantity-column '%1$s'"
                     + " to count only items with a positive sum in their basket, or --quantity-column none")
-                .formatted(column.name));
+                .formatted(
+                    column.name,
+                    hasReturns
+                        ? "negative numbers, which may be returns"
+                        : "zeros among what may be quantities"));
       }
       if (varies && (TILL_NAME.matcher(name).matches() || isKey(column))) {
         throw createError(
@@ -131,7 +169,43 @@ final class UnusedColumnCheck {
                 + basketColumnNames
                 + "' if they are different baskets");
       }
+      if (column.valueCounts.size() <= MAX_FLAG_VALUE_COUNT
+          && !column.valueCounts.isEmpty()
+          && IntStream.of(layout.filterColumns()).noneMatch(index -> index == column.index)) {
+        checkFlag(column, name, warningConsumer);
+      }
     }
+  }
+
+  /**
+   * Rejects a column with few values that appears to tell sales from returns, and warns of one that
+   * may.
+   */
+  private void checkFlag(Column column, String name, Consumer<String> warningConsumer) {
+    List<String> values = new ArrayList<>(column.valueCounts.keySet());
+    Collections.sort(values);
+    values.sort(
+        (first, second) -> Long.compare(getRowCount(column, second), getRowCount(column, first)));
+    String evidence = "has the values " + CellValues.formatValues(values);
+    String option = "--where '" + column.name + "=VALUES' with the values of sales";
+    boolean independentOfItem =
+        values.size() > 1 && (column.differentItemCount > 0 || column.equalItemCount == 0);
+    if (values.stream().anyMatch(value -> REVERSAL_WORD.matcher(value).find())
+        || (values.size() > 1 && REVERSAL_WORD.matcher(name).find())
+        || (column.differentItemCount > 0 && TYPE_NAME.matcher(name).matches())) {
+      throw createError(column, evidence + ", which may mark returns", option);
+    }
+    if (independentOfItem
+        && values.size() <= 3
+        && getRowCount(column, values.getFirst()) >= 0.75 * rowCount) {
+      warningConsumer.accept(
+          "the column '%s' %s, and all count as sales; pass %s, or --ignore-column '%1$s'"
+              .formatted(column.name, evidence, option));
+    }
+  }
+
+  private static long getRowCount(Column column, String value) {
+    return column.valueCounts.getOrDefault(value, new long[1])[0];
   }
 
   /** A part of the key is constant in runs of rows, and is no attribute of the item. */

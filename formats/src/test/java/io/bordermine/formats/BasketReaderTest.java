@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.analysis.ItemCatalog;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,8 +84,9 @@ final class BasketReaderTest {
         Arguments.of("a.csv", "Kiosk\nStand:,2.3.2024\nTea,Jam\nOil\nTea\n", "--header-rows 2"),
         Arguments.of("a.dat", "Corner shop\ntea jam\noil\nrye tea\n", "--header-rows 1"),
         Arguments.of("a.dat", "corner shop\n\ntea jam\noil\nrye tea\n", "--header-rows 1"),
-        Arguments.of("a.dat", "# till 1\n# march\ntea jam\ntea\n", "--header-rows 2"),
-        Arguments.of("a.dat", "tea\ntea\u00A0jam\n", "line 2: a no-break space"),
+        Arguments.of(
+            "a.dat", "# till 1\n# march\ntea jam\ntea\n", "line 1: '#' starts like a comment"),
+        Arguments.of("a.dat", "tea\ntea\u00A0jam\n", "line 2: 'tea jam' has a no-break space"),
         Arguments.of("a.csv", "0,1,2\n1,2,\n2,,\n0,7,1\n", "--header-rows 1"),
         Arguments.of("a.dat", "@CONVERTED\n@ITEM=1=tea\n1 2\n2\n1 3\n", "--header-rows 2"),
         Arguments.of("a.txt", "basket item\n1 tea\n1 jam\n", "--header-rows 1"),
@@ -103,11 +106,59 @@ final class BasketReaderTest {
         Arguments.of("a.csv", "tid,item,date\n1,tea,01/02/2024\n", "--date-order"),
         Arguments.of("a.csv", "tid,item,date\n1,tea,13/02/2024\n2,tea,02/13/2024\n", "line 3"),
         Arguments.of("a.jsonl", "[\"tea\"]\n[\"jam\"\n[\"rye\"]\n", "line 2"),
-        Arguments.of("a.jsonl", "{\"items\":[\"tea\"]}\n{\"Items\":[\"jam\"]}\n", "line 2"),
+        Arguments.of(
+            "a.jsonl", "{\"items\":[\"tea\"]}\n{\"Items\":[\"jam\"]}\n", "any of [items, Items]"),
+        Arguments.of("a.jsonl", "{\"items\":[\"tea\"]}\n{}\n", "line 2"),
+        Arguments.of(
+            "a.jsonl",
+            "{\"items\":[\"tea\"]}\n".repeat(9000) + "{\"items\":[],\"void\":true}",
+            "line 9001: the field 'void'"),
+        Arguments.of("a.jsonl", "[0,1,1]\n[1,0,0]\n", "matrix"),
+        Arguments.of("a.dat", "0 1 1 0\n1 0 0 0\n", "matrix"),
+        Arguments.of("a.txt", "5 6:9:4 5\n6:5:5\n", "line 1: '6:9:4' has a colon"),
+        Arguments.of("a.txt", "tea:2 jam:1\ntea:1\n", "has a colon"),
+        Arguments.of(
+            "a.txt",
+            "7 7 2 5 6\n7 8 1 5\n9 9 3 4 5 6\n",
+            "value 3 of each line is the number of values"),
+        Arguments.of("a.txt", "1 2 3\n2 3\n3 1 2\n4 1\n5 2 4\n", "basket id"),
+        Arguments.of(
+            "a.txt", "R90 tea jam\nR17 tea\nR52 jam rye\nR31 tea rye\nR64 jam\n", "basket id"),
+        Arguments.of("a.txt", "tea jam 1\ntea 2\njam rye 3\n", "the last value"),
+        Arguments.of("a.txt", "5 -1 6 -1 -2\n6 -1 -2\n", "'-1'"),
+        Arguments.of("a.txt", "tea jam 4.99\ntea 1.50\n", "'4.99'"),
+        Arguments.of("a.txt", "2025-06-01 tea jam\n2025-06-01 tea\n", "'2025-06-01'"),
+        Arguments.of(
+            "a.dat",
+            "5 6\n6\n".repeat(90_000) + "till two\n5\n",
+            "line 180001: 'till' is not an integer"),
+        Arguments.of(
+            "a.dat",
+            "tea jam\ntea\n".repeat(90_000) + "// till\ntea\n",
+            "line 180001: '//' starts like a comment"),
+        Arguments.of("a.dat", "tea jam\ntea\n".repeat(90_000) + "End of file\n", "--footer-rows"),
+        Arguments.of(
+            "a.csv", "tea,jam\ntea\n".repeat(90_000) + "tea;jam\n", "line 180001: 'tea;jam'"),
+        Arguments.of(
+            "a.csv",
+            "tea,jam,,a\ntea,,,a\njam,rye,tea,b\n",
+            "line 1: a value follows an empty cell"),
+        Arguments.of("a.csv", "tea,jam\ntea,\"rye\njam\npie 9\"\ntea\n", "line break"),
+        Arguments.of("a.csv", "member,promo,size\nyes,no,big\nno,no,small\n", "['size']"),
+        Arguments.of(
+            "a.csv",
+            "tid,item,note\n1,tea,\"big\n2,jam,x\n3,rye,9\"\n",
+            "line 2: a quote is not closed"),
+        Arguments.of("a.csv", "7,rye\ntid,item\n1,tea\n", "line 1: the row is above the header"),
+        Arguments.of("a.csv", "tid,item\n1,tea\nnext till,open\n2,jam\n", "line 3: the id is text"),
+        Arguments.of("a.csv", "tid,item\n1,True\n1,False\n", "Boolean"),
         Arguments.of("a.csv", "tea,4.01E+12\ntea\n", "exponent notation"),
-        Arguments.of("a.csv", "4011,4046.0\n4046,\n", "'4046' and '4046.0'"),
+        Arguments.of(
+            "a.csv", "4011,4046.0\n4046,\n", "line 1: '4046.0' is a code that was converted"),
         Arguments.of("a.csv", "tid,item\n1,\n2,\n", "no values"),
-        Arguments.of("a.jsonl", "{\"tid\":NaN,\"item\":1}", "line 1: the line is not valid JSON"),
+        Arguments.of(
+            "a.jsonl", "{\"tid\":NaN,\"item\":1}", "line 1: the basket column 'tid' has no value"),
+        Arguments.of("a.jsonl", "{\"tid\":one,\"item\":1}", "line 1: the line is not valid JSON"),
         Arguments.of("a.json", "[[\"tea\"],[\"jam\"]]", "nested"));
   }
 
@@ -166,7 +217,7 @@ final class BasketReaderTest {
         "tea\njam\nrye\noil\n",
         "Tea\ntea\njam\ntea jam\n",
         "Oil\nTea Jam\nTea\nRye\n",
-        "age:30\na b\na\nb\n"
+        "age=30\na b\na\nb\n"
       })
   void rareFirstBasketIsNoTitle(String text) throws IOException {
     assertEquals(4, readBaskets(writeFile("a.dat", text), InputSettings.DEFAULT).size());
@@ -305,6 +356,44 @@ final class BasketReaderTest {
   }
 
   @Test
+  void rejectsDamagedCatalog() {
+    Map.of(
+            "code,name\n", "no items",
+            "code,name\n5.0,Tea\n", "line 2: '5.0'",
+            "code,category\n5,NULL\n", "--null-value",
+            "code,name,aisle\n5,Tea,NA\n", "--null-value",
+            "code,name\nnumber,text\n5,Tea\n6,Jam\n", "--header-rows 2",
+            "code,name\n5,Tea\n6,Jam\nTotal,2\n", "--footer-rows 1",
+            "code,name\n5,\"Tea\n6,Pie 9\"\n", "line 2: a quote")
+        .forEach((text, message) ->
+            assertRejected(message, () -> readCatalog(writeFile("a.csv", text))));
+  }
+
+  @Test
+  void catalogNullValueIsNoCategory() throws IOException {
+    var settings = InputSettings.createForCatalog(null, null, null, "NA", false);
+    assertEquals(
+        List.of(new ItemCatalog.Item("5", null, null)),
+        new CatalogReader(Map.of(), List.of(), settings)
+            .readItems(writeFile("a.csv", "code,category\n5,NA\n")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zstd", "bzip2"})
+  void readsAllFramesAndRejectsTruncation(String codec) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    for (String text : List.of("tea,jam\ntea\n", "jam,rye,tea\n")) {
+      try (var output = new CompressorStreamFactory().createCompressorOutputStream(codec, bytes)) {
+        output.write(text.getBytes(UTF_8));
+      }
+    }
+    Path file = Files.write(directory.resolve("a.csv.zst"), bytes.toByteArray());
+    assertEquals(EXPECTED, readBaskets(file, InputSettings.DEFAULT).toString());
+    Files.write(file, Arrays.copyOf(bytes.toByteArray(), bytes.size() - 5));
+    assertRejected("a.csv.zst", () -> readBaskets(file, InputSettings.DEFAULT));
+  }
+
+  @Test
   void rejectsGzipFileTruncatedWithinAnyMember() throws IOException {
     for (String text : List.of("tea jam\n", "tid,item\n1,tea\n", "[\"tea\"]\n")) {
       String member = new String(compressBytes(text.repeat(10_000).getBytes(UTF_8)), ISO_8859_1);
@@ -318,7 +407,7 @@ final class BasketReaderTest {
   }
 
   private static List<ItemCatalog.Item> readCatalog(Path file) {
-    return new CatalogReader(Map.of(), List.of(), null, false).readItems(file);
+    return new CatalogReader(Map.of(), List.of(), InputSettings.DEFAULT).readItems(file);
   }
 
   private Path writeFile(String name, String text) throws IOException {

@@ -47,7 +47,9 @@ final class TestFiles {
         null,
         columns.entrySet().stream()
             .collect(Collectors.toMap(Map.Entry::getKey, entry -> List.of(entry.getValue()))),
-        false,
+        List.of(),
+        null,
+        null,
         itemSeparator,
         null,
         false,

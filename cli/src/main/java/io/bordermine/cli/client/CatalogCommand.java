@@ -5,6 +5,7 @@ import io.bordermine.client.ApiRequest;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.formats.CatalogReader;
+import io.bordermine.formats.InputSettings;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,8 +51,28 @@ public final class CatalogCommand implements Runnable {
   @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.")
   private @Nullable Charset encoding;
 
-  @Option(names = "--allow-exponents", description = "Take codes such as 4.01E+12 as text.")
+  @Option(
+      names = {"--allow-float-codes", "--allow-exponents"},
+      description = "Take codes such as 4011.0 and 4.01E+12 as text.")
   private boolean exponentsAllowed;
+
+  @Option(
+      names = "--null-value",
+      paramLabel = "TEXT",
+      description = "Text of a missing value, such as NA.")
+  private @Nullable String nullValue;
+
+  @Option(
+      names = "--header-rows",
+      paramLabel = "N",
+      description = "Number of lines above the data.")
+  private @Nullable Integer headerRows;
+
+  @Option(
+      names = "--footer-rows",
+      paramLabel = "N",
+      description = "Number of non-empty lines below the data.")
+  private @Nullable Integer footerRows;
 
   @Mixin private ConnectionOptions connection;
 
@@ -61,7 +82,12 @@ public final class CatalogCommand implements Runnable {
     columns.put(CatalogReader.Field.NAME, nameColumn);
     columns.put(CatalogReader.Field.CATEGORY, categoryColumn);
     columns.values().removeIf(Objects::isNull);
-    var reader = new CatalogReader(columns, ignoredColumns, encoding, exponentsAllowed);
+    var reader =
+        new CatalogReader(
+            columns,
+            ignoredColumns,
+            InputSettings.createForCatalog(
+                encoding, headerRows, footerRows, nullValue, exponentsAllowed));
     List<ItemCatalog.Item> items = reader.readItems(path);
     System.err.println(reader.getReport());
     return items;

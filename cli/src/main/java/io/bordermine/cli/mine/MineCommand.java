@@ -2,6 +2,7 @@ package io.bordermine.cli.mine;
 
 import static io.bordermine.core.Validation.checkRange;
 
+import io.bordermine.cli.options.CatalogCoverage;
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.cli.options.OutputOptions;
@@ -26,6 +27,7 @@ import io.bordermine.export.ResultColumns;
 import io.bordermine.formats.CatalogReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -139,7 +141,21 @@ public final class MineCommand implements Runnable {
     RuleQuery ruleQuery = rules ? ruleOptions.toQuery(limit).checkNames(catalog) : null;
     long startTime = System.nanoTime();
     LocalMiner miner = new LocalMiner(maxItemsets, scope.getBaskets(), catalog, context);
-    scope.readBaskets(inputOptions.createReaders(files, context), miner::addBatch);
+    CatalogCoverage coverage = new CatalogCoverage(items.getItems());
+    scope.readBaskets(
+        inputOptions.createReaders(files, context),
+        batch -> {
+          miner.addBatch(batch);
+          if (catalogFile != null) {
+            coverage.addItems(Arrays.asList(batch.itemNames()));
+          }
+        });
+    coverage
+        .findProblem()
+        .ifPresent(problem -> {
+          Validation.checkArgument(coverage.hasMatch() || scopeOptions.getLevel() == null, problem);
+          System.err.println("warning: " + problem);
+        });
     long readTime = System.nanoTime();
     ItemsetSelection selection = selectItemsets(miner, threshold, filter);
     FrequentItemsets source = selection.getSource();

@@ -8,10 +8,12 @@ import io.bordermine.formats.CatalogReader;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputFormat;
 import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.RowCondition;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,14 +71,14 @@ public final class InputOptions {
   @Option(
       names = "--item-separator",
       paramLabel = "CHAR",
-      description = "Separates several items in one cell of the item column.")
-  private @Nullable Character itemSeparator;
+      description = "Separates several items in one cell; or 'tab', 'space' or 'none'.")
+  private @Nullable String itemSeparator;
 
   @Option(
       names = "--quantity-column",
       paramLabel = "NAME",
       description =
-          "Count an item only if its sum of this column in the basket is positive; or 'none'.")
+          "Count an item only if its sum of this column in the basket is positive; or 'none'. Default: quantity or qty.")
   private @Nullable String quantityColumn;
 
   @Option(
@@ -91,6 +93,23 @@ public final class InputOptions {
   private boolean oneHot;
 
   @Option(
+      names = "--quantity-matrix",
+      description = "The table has a column of quantities for each item.")
+  private boolean quantityMatrix;
+
+  @Option(
+      names = "--where",
+      paramLabel = "CONDITION",
+      description = "Read only the rows with COLUMN=A,B or COLUMN!=A,B. Repeatable.")
+  private List<String> conditions = new ArrayList<>();
+
+  @Option(
+      names = "--comment-prefix",
+      paramLabel = "TEXT",
+      description = "Skip the lines that start with it, such as '#'.")
+  private @Nullable String commentPrefix;
+
+  @Option(
       names = "--footer-rows",
       paramLabel = "N",
       description = "Number of non-empty lines below the data.")
@@ -102,7 +121,9 @@ public final class InputOptions {
       description = "Text that is no item, such as NA.")
   private @Nullable String nullValue;
 
-  @Option(names = "--allow-exponents", description = "Take codes such as 4.01E+12 as text.")
+  @Option(
+      names = {"--allow-float-codes", "--allow-exponents"},
+      description = "Take codes such as 4011.0 and 4.01E+12 as text.")
   private boolean exponentsAllowed;
 
   @Option(
@@ -151,10 +172,15 @@ public final class InputOptions {
   }
 
   public CatalogReader createCatalogReader() {
-    return new CatalogReader(Map.of(), List.of(), encoding, exponentsAllowed);
+    return new CatalogReader(
+        Map.of(),
+        List.of(),
+        InputSettings.createForCatalog(encoding, null, null, nullValue, exponentsAllowed));
   }
 
   private InputSettings toSettings() {
+    Validation.checkArgument(
+        !oneHot || !quantityMatrix, "pass only one of --one-hot and --quantity-matrix");
     Map<ColumnRole, List<String>> columns = new HashMap<>();
     columns.put(ColumnRole.BASKET, basketColumns);
     columns.put(ColumnRole.ITEM, itemColumns);
@@ -166,18 +192,24 @@ public final class InputOptions {
     return new InputSettings(
         format,
         encoding,
-        parseSeparator(),
+        parseSeparator("--separator", separator),
         headerRows,
         footerRows,
         columns,
-        oneHot,
-        itemSeparator,
+        conditions.stream().map(RowCondition::parseCondition).toList(),
+        commentPrefix,
+        oneHot
+            ? InputSettings.Matrix.ONE_HOT
+            : quantityMatrix ? InputSettings.Matrix.QUANTITIES : null,
+        "none".equals(itemSeparator)
+            ? Character.valueOf(InputSettings.NO_SEPARATOR)
+            : parseSeparator("--item-separator", itemSeparator),
         nullValue,
         exponentsAllowed,
         new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart));
   }
 
-  private @Nullable Character parseSeparator() {
+  private static @Nullable Character parseSeparator(String option, @Nullable String separator) {
     if (separator == null) {
       return null;
     }
@@ -189,7 +221,7 @@ public final class InputOptions {
     }
     if (separator.length() != 1) {
       throw Validation.createError(
-          "--separator must be one character or 'tab', but is '" + separator + "'");
+          option + " must be one character or 'tab', but is '" + separator + "'");
     }
     return separator.charAt(0);
   }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
@@ -68,6 +69,16 @@ final class InputOptionsTest {
           1\tegg~1\tham~2\tfig~2\tnut | --separator tab --header-rows 0 --basket-column 1 --item-column 2 |
           T1 egg ham~T2 fig~T3 nut | --basket-column 1 --header-rows 0 --separator space | egg ham + fig + nut
           7.6E+12\t5~5 | --allow-exponents | 5 7.6E+12 + 5
+          egg ham~# lane 2~fig nut | --comment-prefix # |
+          "egg,ham"~"fig,nut" | --item-separator , |
+          Bill,SKU~1,egg;ham~2,fig;nut | --item-separator ; |
+          Bill,SKU~1,egg ham~2,fig nut~3,egg | --item-separator space | egg ham + fig nut + egg
+          Bill,SKU~1,egg;ham~2,fig;nut | --item-separator none | egg;ham + fig;nut
+          Bill,SKU~Number,Code~1,egg~1,ham~2,fig~2,nut | --header-rows 2 |
+          egg,ham,fig,nut~2,3,0,0~0,0,1,0.5 | --quantity-matrix |
+          Bill,egg,ham,fig,nut~1,2,3,0,0~2,0,0,2,2~3,0,0,-1,0 | --quantity-matrix |
+          [" egg","ham\u00A0",null]~["fig","nut",""] | |
+          {"items":["egg","ham",null],"price":NaN}~{"items":null}~{"items":["fig","nut"]} | |
           Bill,SKU~1,7.6e+12 | --allow-exponents | 7.6e+12
           Bill,SKU~2e+05,7e+05~200001,700001 | | 7e+05 + 700001
           """)
@@ -101,6 +112,10 @@ final class InputOptionsTest {
   @Test
   void namesUnsupportedFormats() throws IOException {
     assertRefused("workbook", writeFile("export", "PK\3\4"));
+    assertRefused("ORC", writeFile("export", "ORC\n\3\0"));
+    assertRefused("Feather", writeFile("export", "ARROW1\0\0"));
+    assertRefused("unknown format", writeFile("export", "abc\0def"));
+    assertEquals("ORCHID", readBaskets(null, writeFile("export", "ORCHID")));
     assertRefused("ARFF", writeFile("export", "% sales~@RELATION r~@ATTRIBUTE egg {t}~@DATA~t"));
   }
 
@@ -109,8 +124,95 @@ final class InputOptionsTest {
     Path[] files = {writeFile("a", "Bill,SKU~1,egg~2,fig"), writeFile("b", "SKU,Bill~ham,1~nut,2")};
     assertRefused("--one-table", files);
     assertEquals(BASKETS, readBaskets("--one-table", files));
-    assertEquals(BASKETS, readBaskets(null, directory));
+    assertRefused("--one-table", directory);
+    assertEquals(BASKETS, readBaskets("--one-table", directory));
+    assertEquals("egg + fig + ham + nut", readBaskets("--separate-tables", directory));
     assertEquals("egg + fig + ham + nut", readBaskets("--separate-tables", files));
+  }
+
+  @Test
+  void filesOfOneJobAreOneTable() throws IOException {
+    writeFile("part-0.csv", "Bill,SKU~1,egg~2,fig");
+    writeFile("part-1.csv", "SKU,Bill~ham,1~nut,2");
+    assertEquals(BASKETS, readBaskets(null, directory));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          kasse=1 | kasse=2 | --basket-column kasse,Bill | egg ham + fig nut
+          dt=2025-06-01 | dt=2025-06-02 | --date-column dt | 2025-06-01 egg ham + 2025-06-02 fig nut
+          aisle=1 | aisle=2 | --ignore-column aisle | egg fig ham nut
+          east | west | --separate-tables | egg ham + fig nut
+          """)
+  void basketIdInTwoDirectoriesNeedsAnOption(
+      String first, String second, String options, String expected) throws IOException {
+    writeFile(first + "/part-0.csv", "Bill,SKU~1,egg~1,ham");
+    writeFile(second + "/part-0.csv", "Bill,SKU~1,fig~1,nut");
+    assertRefused(options.split(" ", -1)[0], directory);
+    assertEquals(expected, readBaskets(options, directory));
+  }
+
+  @Test
+  void tillThatIsConstantInEachFileNeedsAnOption() throws IOException {
+    writeFile("part-0.csv", "Till,Bill,SKU~1,1,egg~1,1,ham");
+    writeFile("part-1.csv", "Till,Bill,SKU~2,1,fig~2,1,nut");
+    assertRefused("--basket-column 'Till,Bill'", directory);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/0.json,Delta",
+    ".hoodie/a,Hudi",
+    "metadata/v1.metadata.json,Iceberg",
+    "day=1/_temporary/0,_temporary"
+  })
+  void rejectsPartOfVersionedOrUnfinishedTable(String marker, String expectedText)
+      throws IOException {
+    writeFile(marker, "");
+    assertRefused(expectedText, writeFile("day=1/part-0.csv", "Bill,SKU~1,egg").resolveSibling(""));
+  }
+
+  @Test
+  void advisedOptionLeadsToTheNextRefusal() throws IOException {
+    assertRefused(
+        "--header-rows 1",
+        "equal lengths",
+        writeFile("a.csv", "age,spend~low,high~high,low~low,low"));
+    assertRefused(
+        "--header-rows 1", "--quantity-matrix", writeFile("a.csv", "egg,ham~2,3~0,1~2,0"));
+    assertRefused("--one-hot", "--quantity-matrix", writeFile("a.csv", "Bill,egg,ham~1,2,1~2,0,1"));
+    assertRefused(
+        "--quantity-matrix", "'Kunde' is positive", writeFile("a.csv", "Kunde,egg~7,2~8,0~9,1"));
+    assertRefused(
+        "--header-rows 0 --basket-column 1 --item-column 2",
+        "--item-separator ','",
+        writeFile("a.tsv", "1\tegg,ham~2\tfig"));
+  }
+
+  @Test
+  void warnsOfSimilarItemsAndRareValues() throws IOException {
+    readBaskets(null, writeFile("a", "Bill,SKU,Art~1,egg,V~1,ham,V~2,Egg,V~3,ham,R"));
+    assertTrue(report.toString().contains("warning: 'egg' and 'Egg'"), report.toString());
+    assertTrue(report.toString().contains("warning: the column 'Art'"), report.toString());
+  }
+
+  /** The Python client's tests read the same cases. */
+  @ParameterizedTest
+  @CsvFileSource(
+      files = "../formats/src/test/resources/receipt-cases.txt",
+      delimiter = '|',
+      quoteCharacter = '`')
+  void readsReceiptsLikePython(String lines, @Nullable String options, String expected)
+      throws IOException {
+    Path file = writeFile("export", lines);
+    if (expected.startsWith("refused: ")) {
+      assertRefused(options, expected.substring("refused: ".length()), file);
+    } else {
+      assertEquals(expected, readBaskets(options, file));
+    }
   }
 
   @Test
@@ -120,7 +222,8 @@ final class InputOptionsTest {
     assertEquals(
         List.of(
             file
-                + ": receipt-csv; rows: 2; basket: Bill; item: SKU; ignored: Price; rows without an item skipped: 1; repeated headers skipped: 1; total rows skipped: 1; header lines: 1"),
+                + ": receipt-csv; rows: 2; basket: Bill; item: SKU; ignored: Price; rows without an item skipped: 1; repeated headers skipped: 1; total rows skipped: 1; header lines: 1",
+            file + ": first baskets: ['egg']"),
         report);
   }
 
@@ -157,13 +260,19 @@ final class InputOptionsTest {
   }
 
   private Path writeFile(String name, String lines) throws IOException {
+    Files.createDirectories(directory.resolve(name).resolveSibling(""));
     return Files.writeString(directory.resolve(name), lines.replace('~', '\n'));
   }
 
   private void assertRefused(String expectedText, Path... paths) {
+    assertRefused(null, expectedText, paths);
+  }
+
+  private void assertRefused(@Nullable String options, String expectedText, Path... paths) {
     String message =
         String.valueOf(
-            assertThrows(BordermineException.class, () -> readBaskets(null, paths)).getMessage());
+            assertThrows(BordermineException.class, () -> readBaskets(options, paths))
+                .getMessage());
     assertTrue(message.contains(expectedText), message);
   }
 

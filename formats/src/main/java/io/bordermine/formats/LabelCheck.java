@@ -1,0 +1,131 @@
+package io.bordermine.formats;
+
+import io.bordermine.counting.BasketBatch;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rejects a title, header or footer among rows that are baskets. It fits the grammar of a basket,
+ * so the evidence is statistical; journal/input-detection.md has the error rates.
+ */
+final class LabelCheck {
+  private static final int SIGNIFICANT_ROW_COUNT = 20;
+  private static final int MIN_ROW_COUNT = 3;
+  private static final Pattern LABEL_WORD =
+      Pattern.compile(
+          "(?i)\\b(report|export|exported|generated|summary|sales|baskets|transactions|receipts|orders|purchases|dataset|total|rows)\\b");
+
+  /** A letter, a number, a capital initial and a space. */
+  private static final List<Pattern> FEATURES =
+      List.of(
+          Pattern.compile("\\p{L}"),
+          Pattern.compile("(^| )\\d[\\d./-]*( |$)|:"),
+          Pattern.compile("^\\p{Lu}\\p{Ll}"),
+          Pattern.compile(" "));
+
+  private LabelCheck() {}
+
+  /** Takes true for {@code headerUnlikely} to require more rows as evidence. */
+  static void checkHeader(List<TextRow> rows, boolean headerUnlikely) {
+    int leadingCount = 0;
+    while (leadingCount < Math.min(rows.size() - 1, TextSample.MAX_HEADER_ROWS)
+        && isIsolatedText(rows, leadingCount)) {
+      leadingCount++;
+    }
+    for (int index = Math.min(rows.size(), TextSample.MAX_HEADER_ROWS) - 1; index >= 0; index--) {
+      TextRow row = rows.get(index);
+      List<TextRow> rowsBelow = rows.subList(index + 1, rows.size());
+      String evidence = index < leadingCount ? findContrast(row, rowsBelow) : null;
+      if (index == leadingCount - 1 && evidence == null) {
+        evidence = findRarity(row, rowsBelow, headerUnlikely);
+      }
+      if (evidence == null && hasLabelWords(row) && isIsolatedText(rows, index)) {
+        evidence = "it is worded like one";
+      }
+      if (evidence != null) {
+        throw new InputException(
+            ("line %d, %s, may be a header or a title, because %s and its values do not recur; pass"
+                    + " --header-rows %1$d if no line up to it is a basket, --header-rows 0 if it is a"
+                    + " basket, or --basket-column and --item-column for a file with one item a row")
+                .formatted(row.lineNumber(), CellValues.formatValues(row.getValues()), evidence));
+      }
+    }
+  }
+
+  static void checkFooter(BasketBatch lastBatch) {
+    List<TextRow> rows =
+        IntStream.range(
+                Math.max(0, lastBatch.getBasketCount() - TextSample.MAX_LINE_COUNT),
+                lastBatch.getBasketCount())
+            .mapToObj(basket -> new TextRow(basket, Preview.decodeItems(lastBatch, basket)))
+            .toList();
+    TextRow row = rows.getLast();
+    if (rows.size() > MIN_ROW_COUNT
+        && isIsolatedText(rows, rows.size() - 1)
+        && (hasLabelWords(row)
+            || (String.join(" ", row.getValues()).contains(" ")
+                && findContrast(row, rows.subList(0, rows.size() - 1)) != null))) {
+      throw new InputException(
+          "the last line, %s, may be a footer; pass --footer-rows N to skip the last N lines, or --footer-rows 0 if it is a basket"
+              .formatted(CellValues.formatValues(row.getValues())));
+    }
+  }
+
+  private static boolean hasLabelWords(TextRow row) {
+    List<String> words =
+        row.getValues().stream().filter(value -> !CellValues.isNumber(value)).toList();
+    return !words.isEmpty()
+        && (2 * words.stream().filter(TableLayout::isColumnName).count() >= row.getValues().size()
+            || LABEL_WORD.matcher(String.join(" ", words)).find());
+  }
+
+  private static @Nullable String findContrast(TextRow row, List<TextRow> others) {
+    List<String> items = others.stream().flatMap(other -> other.getValues().stream()).toList();
+    if (others.size() < MIN_ROW_COUNT
+        || items.stream().anyMatch(row.getValues().getFirst()::equalsIgnoreCase)) {
+      return null;
+    }
+    long nextLineNumber = others.getFirst().lineNumber();
+    if (nextLineNumber > row.lineNumber() + 1 && others.get(1).lineNumber() == nextLineNumber + 1) {
+      return "an empty line follows";
+    }
+    for (Pattern feature : FEATURES) {
+      if (row.getValues().stream().anyMatch(feature.asPredicate())
+          && items.stream().filter(feature.asPredicate()).count() <= items.size() / 50) {
+        return "it is written unlike the other lines";
+      }
+    }
+    return null;
+  }
+
+  /** A header is at least as wide as most rows, and wide baskets are rarely isolated. */
+  private static @Nullable String findRarity(
+      TextRow row, List<TextRow> others, boolean headerUnlikely) {
+    int width = Math.min(2, row.getValues().size());
+    boolean isPhrase = width == 1 && row.getValues().getFirst().contains(" ");
+    long isolatedCount =
+        IntStream.range(0, others.size())
+            .filter(index ->
+                others.get(index).getValues().size() >= width && isIsolatedText(others, index))
+            .count();
+    return others.stream().map(TextRow::cells).distinct().count()
+                >= (headerUnlikely ? SIGNIFICANT_ROW_COUNT : MIN_ROW_COUNT)
+            && isolatedCount <= (others.size() + 1) / (isPhrase ? 2 : 50)
+        ? "the other lines have items in common"
+        : null;
+  }
+
+  /** Returns whether a row has text, and none of its values occurs in another row. */
+  private static boolean isIsolatedText(List<TextRow> rows, int index) {
+    if (rows.get(index).isNumeric()) {
+      return false;
+    }
+    Set<String> values = Set.copyOf(rows.get(index).getValues());
+    return IntStream.range(0, rows.size())
+        .allMatch(other -> other == index || Collections.disjoint(values, rows.get(other).cells()));
+  }
+}
