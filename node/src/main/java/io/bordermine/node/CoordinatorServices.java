@@ -1,9 +1,9 @@
 package io.bordermine.node;
 
+import io.bordermine.coordinator.engine.MiningEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
-import io.bordermine.coordinator.engine.context.EngineSettings;
-import io.bordermine.coordinator.engine.MiningEngine;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.SiteNodes;
@@ -23,7 +23,9 @@ public record CoordinatorServices(
     NodeRuntime runtime = context.platform().createRuntime("engine");
     EngineSettings settings = context.tuning().engine();
     var log = new ReplyLog(runtime, settings.tuning().logSegmentBytes(), context.metrics());
-    var replicator = new LogReplicator(runtime, log, context.processId(), listPeers(context), store::getLeaderId);
+    var replicator =
+        new LogReplicator(
+            runtime, log, context.processId(), listPeers(context), store::getLeaderId);
     var engine = new MiningEngine(runtime, settings, store, replicator, context.metrics());
     engine.start();
     new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();

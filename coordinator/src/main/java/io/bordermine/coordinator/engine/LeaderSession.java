@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine;
 
-import io.bordermine.coordinator.engine.storage.LogReplicator;
-import io.bordermine.coordinator.engine.tiers.StandbyTiers;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -20,7 +18,9 @@ import io.bordermine.coordinator.engine.sites.Prober;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.coordinator.engine.tiers.StandbyTiers;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierManager;
 import io.bordermine.coordinator.routing.ChildLink;

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine;
 
-import io.bordermine.coordinator.engine.storage.LogReplicator;
-import io.bordermine.coordinator.engine.tiers.StandbyTiers;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
@@ -15,6 +13,8 @@ import io.bordermine.coordinator.engine.queries.QuerySources;
 import io.bordermine.coordinator.engine.queries.ThresholdWatch;
 import io.bordermine.coordinator.engine.sites.EpochVerifier;
 import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.storage.LogReplicator;
+import io.bordermine.coordinator.engine.tiers.StandbyTiers;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
@@ -31,7 +31,10 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers queries while this coordinator leads. A follower keeps its children connected and its tiers current. */
+/**
+ * Answers queries while this coordinator leads. A follower keeps its children connected and its
+ * tiers current.
+ */
 public final class MiningEngine implements QueryEngine {
   private final NodeRuntime runtime;
   private final EngineSettings settings;
@@ -82,7 +85,9 @@ public final class MiningEngine implements QueryEngine {
             epochs.updateMembership(state);
             if (session == null) {
               term = state.term();
-              session = new LeaderSession(runtime, settings, metrics, children, epochs, store, replicator);
+              session =
+                  new LeaderSession(
+                      runtime, settings, metrics, children, epochs, store, replicator);
               session.start(standby, state);
             } else {
               session.updateMembership(state);
@@ -114,7 +119,8 @@ public final class MiningEngine implements QueryEngine {
         .filter(sites -> !sites.isEmpty())
         .map(sites ->
             "waiting for every site to confirm the published cut, such as %s. %s"
-                .formatted(sites.getFirst(), ClusterStateStore.UNCERTAIN_SITE_REMEDY)).or(replicator::findProblem);
+                .formatted(sites.getFirst(), ClusterStateStore.UNCERTAIN_SITE_REMEDY))
+        .or(replicator::findProblem);
   }
 
   private static BordermineException createNotLeadingError() {

@@ -1,9 +1,9 @@
 package io.bordermine.coordinator.state;
 
-import java.util.Arrays;
 import io.bordermine.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 

@@ -14,7 +14,8 @@ public final class SerialQueue {
   }
 
   /** Starts {@code operation} on the executor when all earlier ones have succeeded or failed. */
-  public synchronized <T> CompletableFuture<T> submitOperation(Supplier<CompletableFuture<T>> operation) {
+  public synchronized <T> CompletableFuture<T> submitOperation(
+      Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<T> result = last.thenComposeAsync(_ -> operation.get(), executor);
     last = result.handle((_, _) -> true);
     return result.copy();

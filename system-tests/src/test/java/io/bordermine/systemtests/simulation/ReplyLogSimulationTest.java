@@ -7,16 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.engine.context.EngineSettings;
-import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
-import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,7 +48,8 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
   /** Site 0 commits nothing, so that it can be absent. */
   private void commitBatches(int batchCount) {
     for (int batch = 0; batch < batchCount; batch++) {
-      client.insertBatch(1 + batch % (SITE_COUNT - 1), "4x tea jam / 3x tea rye / 2x a b c d e f g");
+      client.insertBatch(
+          1 + batch % (SITE_COUNT - 1), "4x tea jam / 3x tea rye / 2x a b c d e f g");
       if (batch % 10 == 9) {
         client.runQuery("10%", AllowLag.UNREACHABLE);
         runSeconds(1);
@@ -118,7 +116,8 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
       cluster.simulation.waitUntil(coordinator::isReady, Duration.ofSeconds(60));
     }
     runSeconds(3);
-    cluster.simulation.waitFor(cluster.getLeader().getMembership().confirmCut(), SimulatedCluster.TIMEOUT);
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().confirmCut(), SimulatedCluster.TIMEOUT);
     assertEquals(expected, client.runQuery("10%", AllowLag.UNREACHABLE).getCounts());
     assertFirstSiteCanBeSubtracted();
   }
@@ -220,8 +219,11 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
 
   private void dropLogMessagesTo(Coordinator coordinator) {
     String host = coordinator.machine.getHost();
-    cluster.simulation.getNetwork().setDropFilter(
-        message -> message.service().equals("coordinator-replies") && message.target().equals(host));
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.service().equals("coordinator-replies") && message.target().equals(host));
   }
 
   private void stopFirstSite() {

@@ -21,7 +21,20 @@ final class SimulatedTuning {
   }
 
   static EngineTuning createEngineTuning(int largePlanSize, int logSegmentBytes) {
-    return new EngineTuning(1L << 30, largePlanSize, 5, 1000, 1024, 32, 20_000, 12, Duration.ofMinutes(2), Duration.ofHours(2), Duration.ofSeconds(3), Duration.ofSeconds(10), logSegmentBytes);
+    return new EngineTuning(
+        1L << 30,
+        largePlanSize,
+        5,
+        1000,
+        1024,
+        32,
+        20_000,
+        12,
+        Duration.ofMinutes(2),
+        Duration.ofHours(2),
+        Duration.ofSeconds(3),
+        Duration.ofSeconds(10),
+        logSegmentBytes);
   }
 
   /** Draws thresholds that a few hundred baskets and a few minutes reach. */
@@ -61,6 +74,6 @@ final class SimulatedTuning {
                 /* unusedTierLifetime= */ Duration.ofSeconds(4L << random.nextInt(8)),
                 /* minStepTimeout= */ Duration.ofMillis(1L << random.nextInt(13)),
                 /* checkpointInterval= */ Duration.ofMillis(250L << random.nextInt(7)),
- /* logSegmentBytes= */ 1 << random.nextInt(9, 17)));
+                /* logSegmentBytes= */ 1 << random.nextInt(9, 17)));
   }
 }

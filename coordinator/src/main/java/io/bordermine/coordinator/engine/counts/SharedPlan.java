@@ -29,8 +29,8 @@ public final class SharedPlan {
   }
 
   /**
-   * Applies the deltas of {@code suffix} from this version on, and passes each new version to {@code
-   * onVersion}.
+   * Applies the deltas of {@code suffix} from this version on, and passes each new version to
+   * {@code onVersion}.
    */
   public SharedPlan extend(PlanChain suffix, Consumer<PlanVersion> onVersion) {
     Plan extended = plan;

@@ -94,7 +94,9 @@ public final class LogReplicator {
 
   /** Returns why this copy has not been complete since the start. Any thread may call it. */
   public Optional<String> findProblem() {
-    return caughtUp ? Optional.empty() : Optional.of("copying the sites' counts from the other coordinators");
+    return caughtUp
+        ? Optional.empty()
+        : Optional.of("copying the sites' counts from the other coordinators");
   }
 
   CompletableFuture<Void> flushRecords() {
@@ -109,7 +111,8 @@ public final class LogReplicator {
       long started = ++generation;
       peers.stream()
           .filter(peer -> peer.getId().equals(id))
-          .forEach(peer -> loop.whenComplete(log.syncWrites(), _ -> followPeer(peer, started), _ -> {}));
+          .forEach(
+              peer -> loop.whenComplete(log.syncWrites(), _ -> followPeer(peer, started), _ -> {}));
     }
   }
 
@@ -133,7 +136,8 @@ public final class LogReplicator {
           if (current && listener != null) {
             listener.onRecords();
           }
-          loop.schedule(isComplete ? FETCH_INTERVAL : Duration.ZERO, () -> followPeer(peer, started));
+          loop.schedule(
+              isComplete ? FETCH_INTERVAL : Duration.ZERO, () -> followPeer(peer, started));
         },
         _ -> loop.schedule(LEADER_CHECK_INTERVAL, () -> followPeer(peer, started)));
   }
@@ -143,7 +147,8 @@ public final class LogReplicator {
   }
 
   /** Copies the next bytes, and returns whether this copy then has all that {@code peer} had. */
-  private CompletableFuture<Boolean> fetchRecords(LogPeer peer, LogRequest.Kind kind, long started) {
+  private CompletableFuture<Boolean> fetchRecords(
+      LogPeer peer, LogRequest.Kind kind, long started) {
     return peer.sendRequest(
             createRequest(kind).addAllSegments(log.files.getSegments().list()), FETCH_TIMEOUT)
         .thenCompose(reply ->
@@ -165,20 +170,22 @@ public final class LogReplicator {
       Optional.ofNullable(listener).ifPresent(Listener::onRewind);
     }
     // The records that replace those of a deleted segment must be here before it is deleted.
-    long deletionOffset = own.getEnd() >= deletionBasis.getEnd() && !rewinds ? deletionBasis.getStart() : 0;
+    long deletionOffset =
+        own.getEnd() >= deletionBasis.getEnd() && !rewinds ? deletionBasis.getStart() : 0;
     if (own.getEnd() >= deletionBasis.getEnd()) {
       deletionBasis = source;
     }
-    return log.submitWrite(() -> {
-          for (LogSegment segment : divergent.reversed()) {
-            log.files.truncateSegment(segment, source.getCopiedEnd(segment));
-          }
-          if (deletionOffset > own.getStart()) {
-            log.files.syncFiles();
-            log.files.deleteBefore(Math.min(deletionOffset, source.getStart()));
-          }
-          writeContent(source, reply);
-        })
+    return log.submitWrite(
+            () -> {
+              for (LogSegment segment : divergent.reversed()) {
+                log.files.truncateSegment(segment, source.getCopiedEnd(segment));
+              }
+              if (deletionOffset > own.getStart()) {
+                log.files.syncFiles();
+                log.files.deleteBefore(Math.min(deletionOffset, source.getStart()));
+              }
+              writeContent(source, reply);
+            })
         .handleAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -190,7 +197,9 @@ public final class LogReplicator {
             loop);
   }
 
-  /** Returns the segments with bytes that {@code source} lacks, except those that it has deleted. */
+  /**
+   * Returns the segments with bytes that {@code source} lacks, except those that it has deleted.
+   */
   private static List<LogSegment> listDivergentSegments(Segments own, Segments source) {
     boolean continuesOwn =
         !source.list().isEmpty()
@@ -256,7 +265,8 @@ public final class LogReplicator {
     return described.thenCompose(_ ->
         copies.stream()
             .max(Map.Entry.comparingByValue(Segments.AGE_ORDER))
-            .filter(best -> Segments.AGE_ORDER.compare(best.getValue(), log.files.getSegments()) > 0)
+            .filter(
+                best -> Segments.AGE_ORDER.compare(best.getValue(), log.files.getSegments()) > 0)
             .map(best -> fetchAllRecords(best.getKey(), started))
             .orElseGet(() -> CompletableFuture.completedFuture(null)));
   }
@@ -284,7 +294,8 @@ public final class LogReplicator {
                 loop.schedule(
                     LEADER_CHECK_INTERVAL,
                     () -> {
-                      var _ = fetchFromBestPeer(started).whenComplete((_, _) -> result.complete(null));
+                      var _ =
+                          fetchFromBestPeer(started).whenComplete((_, _) -> result.complete(null));
                     });
               }
             });

@@ -97,7 +97,8 @@ final class LogServer {
     }
     reply.setOffset(range.get().getStart());
     var _ =
-        log.submitRead(() -> reply.setContent(log.files.readBytes(range.get())).build().toByteArray())
+        log.submitRead(
+                () -> reply.setContent(log.files.readBytes(range.get())).build().toByteArray())
             .exceptionally(_ -> reply.setRefused(true).build().toByteArray())
             .thenAccept(call.connection()::sendBulk);
   }

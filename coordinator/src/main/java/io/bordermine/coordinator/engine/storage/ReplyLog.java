@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.storage;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -13,6 +11,8 @@ import io.bordermine.coordinator.state.Tasks;
 import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.runtime.NodeRuntime;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -91,7 +91,8 @@ public final class ReplyLog {
   }
 
   /** Opens the log on the disk of {@code runtime}, blocking the caller. */
-  public ReplyLog(NodeRuntime runtime, long segmentBytes, MeterRegistry registry) throws IOException {
+  public ReplyLog(NodeRuntime runtime, long segmentBytes, MeterRegistry registry)
+      throws IOException {
     this.runtime = runtime;
     this.segmentBytes = segmentBytes;
     files = new SegmentFiles(runtime.disk());
@@ -300,7 +301,8 @@ public final class ReplyLog {
     return Futures.runForEach(
             vector.chunks(),
             1,
-            chunk -> readPayload(chunk, Reply.parser(), executor).thenAcceptAsync(sum::add, executor))
+            chunk ->
+                readPayload(chunk, Reply.parser(), executor).thenAcceptAsync(sum::add, executor))
         .thenComposeAsync(_ -> sum.computeSum(), executor);
   }
 }

@@ -67,8 +67,7 @@ public final class VectorStore {
       long tierId, StoredAdvance.Builder advance, Reply reply, SiteVector forecast) {
     unflushedSites.add(advance.getTarget().getSite());
     SiteVector chunk =
-        saveRecord(
-            createHeader(tierId).setAdvance(advance.setForecast(forecast.encode())), reply);
+        saveRecord(createHeader(tierId).setAdvance(advance.setForecast(forecast.encode())), reply);
     SiteVector replayed = chunk.append(forecast);
     backlogsByTier.merge(
         tierId, new Backlog(replayed.countBytes(), replayed.oldestOffset()), Backlog::add);
@@ -128,7 +127,9 @@ public final class VectorStore {
     return forecast;
   }
 
-  /** Returns the last forecast of {@code site}, which may be obsolete; empty if it is unreadable. */
+  /**
+   * Returns the last forecast of {@code site}, which may be obsolete; empty if it is unreadable.
+   */
   public Optional<StoredForecast> findForecast(long tierId, Site site) {
     return Optional.ofNullable(forecastsByTier.getOrDefault(tierId, Map.of()).get(site.getName()))
         .filter(forecast ->
@@ -212,7 +213,9 @@ public final class VectorStore {
     return sites.stream().anyMatch(unflushedSites::contains) ? flushRecords() : lastFlush;
   }
 
-  /** Completes when the disk has all records, and the followers have them or have had their time. */
+  /**
+   * Completes when the disk has all records, and the followers have them or have had their time.
+   */
   public CompletableFuture<Void> flushRecords() {
     unflushedSites.clear();
     lastFlush = replicator.flushRecords();

@@ -2,13 +2,12 @@ package io.bordermine.coordinator.engine.tiers;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
-import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.ForecastTask;
@@ -39,7 +38,8 @@ final class ExpiryForecasts implements Call.Handler {
 
   private final Map<Site, Call> requests = new LinkedHashMap<>();
 
-  ExpiryForecasts(EngineContext context, RequestDispatcher dispatcher, VectorStore vectors, long tierId) {
+  ExpiryForecasts(
+      EngineContext context, RequestDispatcher dispatcher, VectorStore vectors, long tierId) {
     this.tierId = tierId;
     this.context = context;
     this.dispatcher = dispatcher;
@@ -104,7 +104,10 @@ final class ExpiryForecasts implements Call.Handler {
       return;
     }
     cancelRequests(site::equals);
-    vectors.saveForecast(tierId, site, range.getForecastId(),
+    vectors.saveForecast(
+        tierId,
+        site,
+        range.getForecastId(),
         range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount()),
         Reply.newBuilder().setCounts(reply.getCounts()).build());
   }
@@ -116,6 +119,8 @@ final class ExpiryForecasts implements Call.Handler {
 
   private void recordDecline(Site site) {
     cancelRequests(site::equals);
-    declines.put(site, site.getVerified().getPosition().expiredBaskets() + context.tuning().bulkChangeCount());
+    declines.put(
+        site,
+        site.getVerified().getPosition().expiredBaskets() + context.tuning().bulkChangeCount());
   }
 }

@@ -4,7 +4,6 @@ import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.SiteVector;
-import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.protocol.wire.Reply;
 import java.time.Duration;
@@ -28,7 +27,9 @@ final class LogCleaner {
    */
   private static final int REWRITE_RATIO = 2;
 
-  /** Above this multiple of the live bytes, as after a tier's eviction, rounds follow each other. */
+  /**
+   * Above this multiple of the live bytes, as after a tier's eviction, rounds follow each other.
+   */
   private static final double MAX_SIZE_RATIO = 1.6;
 
   /** Above this multiple, refreshes have to wait. */
@@ -79,7 +80,8 @@ final class LogCleaner {
     if (running) {
       vectors.setCleaningOverdue(
           !vectors.hasFailedRecently() && vectors.getLogBytes() > computeLimit(OVERDUE_SIZE_RATIO));
-    } else if (!closed && context.nanoTime() >= nextRoundNanos
+    } else if (!closed
+        && context.nanoTime() >= nextRoundNanos
         && (vectors.getEndOffset() >= dueEndOffset
             || vectors.getReplyCount() >= dueReplyCount
             || vectors.getLossRevision() != knownLossRevision)) {

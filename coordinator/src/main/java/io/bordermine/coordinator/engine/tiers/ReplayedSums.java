@@ -137,7 +137,8 @@ final class ReplayedSums {
     return Futures.runForEach(
             unread.chunks(),
             1,
-            chunk -> log.readPayload(chunk, PlanChain.parser(), workers).thenAccept(suffix::mergeFrom))
+            chunk ->
+                log.readPayload(chunk, PlanChain.parser(), workers).thenAccept(suffix::mergeFrom))
         .thenRunAsync(
             () -> {
               extendPlan(suffix.build(), usedIds);
@@ -248,8 +249,7 @@ final class ReplayedSums {
   }
 
   private CompletableFuture<Void> useReply(Chunk chunk, Consumer<Reply> action) {
-    return log.readPayload(chunk, Reply.parser(), workers)
-        .thenAcceptAsync(action, workers);
+    return log.readPayload(chunk, Reply.parser(), workers).thenAcceptAsync(action, workers);
   }
 
   private <T> CompletableFuture<Void> runInParallel(

@@ -2,7 +2,6 @@ package io.bordermine.coordinator.engine.tiers;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SiteState;
@@ -11,9 +10,9 @@ import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.VerifiedPosition;
 import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.core.SitePosition;
-import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
@@ -177,7 +176,8 @@ final class SiteAdvancer {
         sites.remove();
       }
     }
-    boolean isThrottled = vectors.isBacklogged() && counts.getSettled().size() > context.tuning().largePlanSize();
+    boolean isThrottled =
+        vectors.isBacklogged() && counts.getSettled().size() > context.tuning().largePlanSize();
     if (refreshes && !holdsCut && !isThrottled) {
       changedSites.removeIf(site -> addAdvance(site, true, calls));
     }
@@ -230,8 +230,7 @@ final class SiteAdvancer {
         site,
         from.position(),
         to.getPosition(),
-        SiteRange.newBuilder()
-            .setForecastId(forecast.map(StoredForecast::getId).orElse(0L)));
+        SiteRange.newBuilder().setForecastId(forecast.map(StoredForecast::getId).orElse(0L)));
     long expectedBytes = (long) REPLY_BYTES_PER_ITEMSET * (newest.size() - from.version().size());
     pendingBytes += expectedBytes;
     advances.put(
@@ -311,7 +310,9 @@ final class SiteAdvancer {
       SiteVector chunk =
           vectors.saveReply(
               tierId,
-StoredForms.encodeAdvance(site, from, target, advance.position()), reply, forecast);
+              StoredForms.encodeAdvance(site, from, target, advance.position()),
+              reply,
+              forecast);
       unappliedSites.add(site);
       context.continueWith(
           counts.applyAdvance(site, target, advance.position(), reply, chunk, forecast),

@@ -110,7 +110,8 @@ final class StandbyTier {
                 other.isSummed() && other.addsSameAs(getContribution(other.stored().getSite())))
             .count();
     return sums != null
-        && 2 * equalCount > getContributions().stream().filter(LoggedContribution::isSummed).count();
+        && 2 * equalCount
+            > getContributions().stream().filter(LoggedContribution::isSummed).count();
   }
 
   /** Starts as a copy of {@code parent}, which the first manifest then corrects. */

@@ -2,7 +2,6 @@ package io.bordermine.coordinator.engine.tiers;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bordermine.coordinator.engine.storage.Chunk;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.AbsentBounds;
 import io.bordermine.coordinator.engine.counts.CountSums;
@@ -16,6 +15,7 @@ import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.sites.VerifiedPosition;
+import io.bordermine.coordinator.engine.storage.Chunk;
 import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.coordinator.routing.CountChanges;
@@ -278,8 +278,7 @@ public final class TierCounts {
           forecast,
           queue.submit(
               SumsQueue.Mode.ADD,
-              sums ->
-                  vectors.loadReply(part).thenAcceptAsync(sums::addEncoded, executor)));
+              sums -> vectors.loadReply(part).thenAcceptAsync(sums::addEncoded, executor)));
     }
     return queue.submit(
         SumsQueue.Mode.ADD,

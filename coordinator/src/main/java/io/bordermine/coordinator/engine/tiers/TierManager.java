@@ -2,7 +2,6 @@ package io.bordermine.coordinator.engine.tiers;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.Floor;
@@ -92,7 +91,10 @@ public final class TierManager {
     context
         .loop()
         .whenComplete(
-            storage.restoreTiers(standby, term, (description, counts) -> {
+            storage.restoreTiers(
+                standby,
+                term,
+                (description, counts) -> {
                   if (!closed) {
                     LOGGER.info(
                         "Restored a tier with support {} and {} itemsets",

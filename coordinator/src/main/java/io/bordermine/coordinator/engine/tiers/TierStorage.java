@@ -77,7 +77,8 @@ final class TierStorage {
                 TierCounts counts = createCounts(tier, sums);
                 tier.getForecasts().forEach(vectors::restoreForecast);
                 restoredCheckpoints.put(tier.getId(), tier.describeCheckpoint());
-                receiver.accept(StoredForms.decodeDescription(tier.getId(), tier.getStored()), counts);
+                receiver.accept(
+                    StoredForms.decodeDescription(tier.getId(), tier.getStored()), counts);
               }
             },
             context.loop())
