@@ -35,7 +35,7 @@ final class LogCleaner {
   /** Above this multiple, refreshes have to wait. */
   private static final double OVERDUE_SIZE_RATIO = 1.7;
 
-  private static final int MIN_SEGMENT_COUNT = 4;
+  private static final long MIN_SEGMENT_COUNT = 4;
 
   /** A round writes about this fraction of the live bytes, which are stored twice until it ends. */
   private static final int ROUNDS_PER_CYCLE = 32;

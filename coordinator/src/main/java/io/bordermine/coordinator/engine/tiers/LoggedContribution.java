@@ -20,7 +20,7 @@ record LoggedContribution(StoredContribution stored, SiteVector vector) {
 
   /** A report is a function of the site, the plan version and the position. */
   boolean addsSameAs(LoggedContribution other) {
-    return isSummed() && other.isSummed()
+    return (isSummed() && other.isSummed())
         ? stored.getJoinedVersion() == other.stored.getJoinedVersion()
             && stored.getPlanVersion() == other.stored.getPlanVersion()
             && stored.getPosition().equals(other.stored.getPosition())

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -266,7 +267,7 @@ final class StandbyTier {
               replayed
                   .addReplies(SiteVector.decode(start.getParts()))
                   .thenCompose(_ -> replayed.applyChanges(changes)),
-          _ -> checkpoint = start.equals(checkpoint) ? null : checkpoint);
+          _ -> checkpoint = Objects.equals(start, checkpoint) ? null : checkpoint);
     }
   }
 

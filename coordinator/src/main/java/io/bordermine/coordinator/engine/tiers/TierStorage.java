@@ -178,7 +178,9 @@ final class TierStorage {
         && context.hasElapsed(lastRecoveryNanos, FAILURE_BACKOFF)) {
       knownFailureCount = vectors.getWriteFailureCount();
       lastRecoveryNanos = context.nanoTime();
-      writers.values().forEach(CheckpointWriter::saveAgain);
+      for (CheckpointWriter writer : writers.values()) {
+        var _ = writer.saveAgain();
+      }
       saveTierIds();
     }
     cleaner.startRoundIfDue();
