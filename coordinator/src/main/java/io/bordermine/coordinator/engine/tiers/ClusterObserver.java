@@ -1,19 +1,20 @@
 package io.bordermine.coordinator.engine.tiers;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SizeCurve;
+import io.bordermine.coordinator.engine.policy.BuildHistory;
 import io.bordermine.coordinator.engine.policy.ClusterView;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.core.SitePosition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Derives the policy's view of the cluster from the heartbeats. */
 final class ClusterObserver {
   private static final Duration LOAD_OBSERVATION_PERIOD = Duration.ofSeconds(3);
-
-  /** After a tier has proved too large, count-ahead stays above its support by this factor. */
-  private static final double BACKOFF_SUPPORT_RATIO = 1.5;
 
   private final EngineContext context;
   private final SiteDirectory directory;
@@ -21,14 +22,11 @@ final class ClusterObserver {
   private long observedChanges;
   private long observationNanos;
   private long siteCapacity = Long.MAX_VALUE;
-  private double minCountAheadSupport;
-  private long limitEndNanos;
 
   ClusterObserver(EngineContext context, SiteDirectory directory) {
     this.context = context;
     this.directory = directory;
     observationNanos = context.nanoTime();
-    limitEndNanos = observationNanos;
   }
 
   void observeSites() {
@@ -54,22 +52,26 @@ final class ClusterObserver {
             .filter(capacity -> capacity > 0)
             .min()
             .orElse(Long.MAX_VALUE);
-    if (observationNanos > limitEndNanos) {
-      minCountAheadSupport = 0;
-    }
   }
 
-  void limitCountAhead(double failedSupport, Duration duration) {
-    minCountAheadSupport = Math.max(minCountAheadSupport, BACKOFF_SUPPORT_RATIO * failedSupport);
-    limitEndNanos = context.nanoTime() + duration.toNanos();
+  long getSiteCapacity() {
+    return siteCapacity;
   }
 
-  ClusterView getView() {
+  /** Returns the baskets that the sites of {@code space} have ever expired. */
+  long countExpiredBaskets(SearchSpace space) {
+    return directory.selectSites(space.sites()).stream()
+        .mapToLong(site -> site.getVerified().getPosition().expiredBaskets())
+        .sum();
+  }
+
+  ClusterView createView(BuildHistory history, Map<SearchSpace, SizeCurve> restrictedCurves) {
     return new ClusterView(
         directory.getSites().size(),
         space -> SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())),
         loading,
         siteCapacity,
-        minCountAheadSupport);
+        history,
+        restrictedCurves);
   }
 }
