@@ -25,7 +25,7 @@ final class CandidateSearch {
   private long cutoff;
 
   /** Receives a join with its bound. */
-  private interface JoinVisitor {
+  interface JoinVisitor {
     void accept(int parent, int item, long bound);
   }
 
@@ -88,7 +88,7 @@ final class CandidateSearch {
                 : counts[index];
       }
     }
-    visitNamedJoins(1, (_, _, bound) -> cutoff = bound);
+    visitNamedJoins((_, _, bound) -> cutoff = bound);
     return Math.min(cutoff, layout.basketCount());
   }
 
@@ -107,13 +107,31 @@ final class CandidateSearch {
   }
 
   /** Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum. */
-  SparseVector selectJoins(int firstParent, long minBound) {
+  SparseVector selectJoins(long minBound) {
     Long2LongOpenHashMap bounds = new Long2LongOpenHashMap();
     cutoff = minBound - 1;
-    visitNamedJoins(
-        firstParent, (parent, item, bound) -> bounds.put(Plan.createKey(parent, item), bound));
+    visitNamedJoins((parent, item, bound) -> bounds.put(Plan.createKey(parent, item), bound));
     return CountSums.createVector(
         new LongArrayList(bounds.keySet()), new LongArrayList(bounds.values()));
+  }
+
+  /**
+   * Visits the joins of {@code parent} that sites in the sums name, if they reach {@code minBound}.
+   */
+  void visitJoins(int parent, long minBound, JoinVisitor visitor) {
+    cutoff = minBound - 1;
+    visitRow(parent, visitor);
+  }
+
+  private void visitRow(int parent, JoinVisitor visitor) {
+    if (quotaSum + maxSurplus + sums.excesses.getRowBound(parent) > cutoff
+        && counts[parent] > cutoff
+        && settled.isExpanded(parent)) {
+      sums.excesses.visitRow(
+          parent,
+          Math.max(1, cutoff + 1 - quotaSum - maxSurplus),
+          (item, sum) -> visitJoin(parent, item, sum, visitor));
+    }
   }
 
   boolean isLeaf(int index) {
@@ -121,17 +139,9 @@ final class CandidateSearch {
   }
 
   /** Visits the joins above the cutoff. One may come twice, the second time with its full bound. */
-  private void visitNamedJoins(int firstParent, JoinVisitor visitor) {
-    for (int index = firstParent; index < settled.size(); index++) {
-      if (quotaSum + maxSurplus + sums.excesses.getRowBound(index) > cutoff
-          && counts[index] > cutoff
-          && settled.isExpanded(index)) {
-        int parent = index;
-        sums.excesses.visitRow(
-            parent,
-            Math.max(1, cutoff + 1 - quotaSum - maxSurplus),
-            (item, sum) -> visitJoin(parent, item, sum, visitor));
-      }
+  private void visitNamedJoins(JoinVisitor visitor) {
+    for (int index = 1; index < settled.size(); index++) {
+      visitRow(index, visitor);
     }
     SparseVector borrowed = layout.absent().getExcesses();
     for (int offset = 0; offset < borrowed.size(); offset++) {

@@ -1,60 +1,143 @@
 package io.bordermine.coordinator.engine.counts;
 
+import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * The single items, and the joins of items that are new to a tier, that have barely passed the
- * quotas. A launch crosses the whole margin before an ordinary step ends, while a step for new
- * items reads only the newest batches.
+ * What will reach a tier's threshold soon, at the rate at which its rarest item rises. A launch
+ * crosses the whole margin before an ordinary step ends, while a step for new items reads only the
+ * newest batches. See journal/polling-by-rate.md.
  */
 final class EarlyPolls {
-  /** Fractions of the distance from the quota sum to the threshold. */
-  private static final double TARGET = 0.1;
+  /** A step is due when something will reach the threshold within this many seconds. */
+  private static final double TRIGGER_SECONDS = 20;
 
-  private static final double TRIGGER = 0.2;
+  /** It polls all that will do so within this many, so that steps are rare. */
+  private static final double TARGET_SECONDS = 120;
 
-  /** More joins than this come from dense data, where polling early would multiply the plan. */
-  private static final int MAX_JOIN_COUNT = 20_000;
+  /**
+   * However fast an item rises, its bounds must have come these fractions of the way from the quota
+   * sum to the threshold. Just above the quota sum, a bound says little about the count.
+   */
+  private static final double MIN_TRIGGER = 0.25;
 
-  private static final double MAX_PLAN_GROWTH = 1.25;
+  private static final double MIN_TARGET = 0.01;
 
-  private final int firstNewIndex;
-  private final long minBound;
-  private final SparseVector joins;
-  private final boolean enabled;
-  private final boolean due;
+  /** Slower items are left to the margin. */
+  private static final double MIN_RATE = 0.05 / TRIGGER_SECONDS;
 
-  /** There are no early polls if {@code firstNewIndex} is above the plan's size. */
-  EarlyPolls(CountSums sums, TierSnapshot snapshot, long minCount, int firstNewIndex) {
-    this.firstNewIndex = firstNewIndex;
+  /** More itemsets than this come from dense data, where polling early would multiply the plan. */
+  private static final int MAX_ITEMSET_COUNT = 50_000;
+
+  private final long minCount;
+  private final long quotaSum;
+
+  /** By plan index, for the itemsets whose rarest item rises: the bound from which to poll. */
+  private final Int2LongMap minBounds = new Int2LongOpenHashMap();
+
+  private final Map<String, Long> minItemCaps = new HashMap<>();
+  private final LongArrayList joinKeys = new LongArrayList();
+  private final LongArrayList joinBounds = new LongArrayList();
+  private boolean due;
+
+  EarlyPolls(CountSums sums, TierSnapshot snapshot, long minCount, ItemTrend trend) {
     TierLayout layout = snapshot.getLayout();
-    long quotaSum = layout.getPresentQuotaSum();
-    long slack = Math.max(0, minCount - quotaSum);
+    this.minCount = minCount;
+    quotaSum = layout.getPresentQuotaSum();
+    minBounds.defaultReturnValue(Long.MAX_VALUE);
+    if (trend.getItemCount() == 0 || minCount <= quotaSum) {
+      return;
+    }
     CandidateSearch search =
         CandidateSearch.createWithoutWidths(sums, layout, snapshot.lowerBounds);
-    minBound = quotaSum + 1 + (long) (TARGET * slack);
-    joins = search.selectJoins(firstNewIndex, minBound);
-    long trigger = quotaSum + 1 + (long) (TRIGGER * slack);
-    enabled =
-        firstNewIndex <= layout.settled().size()
-            && joins.size() <= MAX_JOIN_COUNT
-            && layout.settled().size() < MAX_PLAN_GROWTH * firstNewIndex;
-    due =
-        enabled
-            && (Arrays.stream(joins.values()).anyMatch(bound -> bound >= trigger)
-                || search.sumItemCaps().values().stream().anyMatch(cap -> cap >= trigger));
+    search
+        .sumItemCaps()
+        .forEach((name, cap) -> {
+          double rate = trend.computeRate(name);
+          if (rate >= MIN_RATE) {
+            minItemCaps.put(name, computeTarget(rate));
+            due |= cap >= computeTrigger(rate);
+          }
+        });
+    for (int item = 0; item < trend.getItemCount(); item++) {
+      double rate = trend.computeRate(item, layout.plan().getItemNames().get(item));
+      if (rate >= MIN_RATE) {
+        addSubtree(snapshot, search, layout.plan().findChild(Plan.ROOT, item), rate);
+      }
+    }
+    if (isTooLarge()) {
+      minBounds.clear();
+      minItemCaps.clear();
+      joinKeys.clear();
+      joinBounds.clear();
+      due = false;
+    }
+  }
+
+  private boolean isTooLarge() {
+    return minBounds.size() + joinKeys.size() > MAX_ITEMSET_COUNT;
+  }
+
+  private long computeTrigger(double rate) {
+    return computeBound(rate * TRIGGER_SECONDS, MIN_TRIGGER);
+  }
+
+  private long computeTarget(double rate) {
+    return computeBound(rate * TARGET_SECONDS, MIN_TARGET);
   }
 
   /**
-   * Returns the bound from which a step polls or expands the itemset at plan index {@code index}.
+   * Returns the bound that reaches the threshold when it rises by the fraction {@code increase}.
    */
-  long lowerBound(int index, long ordinaryBound) {
-    return enabled && index >= firstNewIndex ? Math.min(minBound, ordinaryBound) : ordinaryBound;
+  private long computeBound(double increase, double minFraction) {
+    return Math.max(
+        (long) (minCount / (1 + increase)),
+        quotaSum + 1 + (long) (minFraction * (minCount - quotaSum)));
+  }
+
+  private void addSubtree(TierSnapshot snapshot, CandidateSearch search, int index, double rate) {
+    PlanVersion settled = snapshot.getLayout().settled();
+    long target = computeTarget(rate);
+    if (index >= settled.size() || snapshot.getLowerBound(index) < target || isTooLarge()) {
+      return;
+    }
+    long trigger = computeTrigger(rate);
+    minBounds.put(index, target);
+    if (!settled.isExpanded(index)) {
+      due |= snapshot.getLowerBound(index) >= trigger && !search.isLeaf(index);
+      return;
+    }
+    search.visitJoins(
+        index,
+        target,
+        (parent, item, bound) -> {
+          joinKeys.add(Plan.createKey(parent, item));
+          joinBounds.add(bound);
+          due |= bound >= trigger;
+        });
+    Plan plan = snapshot.getLayout().plan();
+    for (int offset = plan.getChildStart(index); offset < plan.getChildEnd(index); offset++) {
+      addSubtree(snapshot, search, plan.getChild(offset), rate);
+    }
+  }
+
+  /** Returns the count from which a step expands the itemset at plan index {@code index}. */
+  long selectMinCount(int index, long ordinaryBound) {
+    return minBounds.isEmpty() ? ordinaryBound : Math.min(minBounds.get(index), ordinaryBound);
+  }
+
+  /** Returns the cap from which a step polls the untracked item {@code name}. */
+  long selectMinCap(String name, long ordinaryBound) {
+    return Math.min(minItemCaps.getOrDefault(name, Long.MAX_VALUE), ordinaryBound);
   }
 
   SparseVector addJoins(SparseVector polled) {
-    return enabled ? polled.add(joins.removeKeys(polled.keys())) : polled;
+    return polled.add(CountSums.createVector(joinKeys, joinBounds).removeKeys(polled.keys()));
   }
 
   boolean areDue() {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -37,6 +38,8 @@ public final class ExcessTable {
   /** For each parent, a value that none of its sums exceeds. It saturates. */
   private int[] rowBounds = {};
 
+  private final LongAdder slotCount = new LongAdder();
+
   /** Receives one candidate of a row. */
   interface Visitor {
     void accept(int item, long sum);
@@ -49,6 +52,7 @@ public final class ExcessTable {
     pages = Arrays.copyOf(pages, (rowBounds.length >> ROW_BITS) + 1);
     usedSlots = Arrays.copyOf(usedSlots, pages.length);
     Arrays.fill(pages, pageCount, pages.length, EMPTY_PAGE);
+    slotCount.add(pages.length - pageCount);
   }
 
   ExcessTable copy() {
@@ -59,6 +63,7 @@ public final class ExcessTable {
     copy.pages = pages.clone();
     copy.usedSlots = usedSlots.clone();
     copy.rowBounds = rowBounds.clone();
+    copy.slotCount.add(slotCount.sum());
     return copy;
   }
 
@@ -106,6 +111,7 @@ public final class ExcessTable {
         slots[findSlot(slots, (int) entry & KEY_MASK)] = entry;
       }
     }
+    slotCount.add(slots.length - pages[page].length);
     pages[page] = slots;
     usedSlots[page] = count;
   }
@@ -148,12 +154,15 @@ public final class ExcessTable {
   }
 
   public long countEntries() {
-    return Arrays.stream(usedSlots).mapToLong(used -> used & Integer.MAX_VALUE).sum();
+    long count = 0;
+    for (int used : usedSlots) {
+      count += used & Integer.MAX_VALUE;
+    }
+    return count;
   }
 
   long getByteSize() {
-    return Arrays.stream(pages).mapToLong(page -> 24 + 8L * page.length).sum()
-        + 4L * rowBounds.length;
+    return 24L * pages.length + 8 * slotCount.sum() + 4L * rowBounds.length;
   }
 
   /** Passes all sums to {@code sink}, as vectors of about {@code partSize} entries. */

@@ -63,8 +63,7 @@ public final class StepPlanner {
    *     large
    * @param widening the changes of the absent sites that the tier has not counted
    * @param windowSizes the baskets of each site
-   * @param firstNewIndex items from this plan index on are polled early; above the plan's size for
-   *     none
+   * @param maxMarginPolls the most joins that one step polls only for the margin, the highest first
    * @param maxExpansions the most itemsets that one step expands
    * @param siteCapacity the plan size up to which the sites have memory for a margin
    * @param itemRanks the order of the items that another tier of the same scope tracks
@@ -77,7 +76,7 @@ public final class StepPlanner {
       double targetSupport,
       CutChanges widening,
       long[] windowSizes,
-      int firstNewIndex,
+      int maxMarginPolls,
       int maxExpansions,
       long siteCapacity,
       Map<String, Integer> itemRanks) {}
@@ -137,7 +136,8 @@ public final class StepPlanner {
     return sums.excesses.getByteSize() + BYTES_PER_ITEMSET * planSize;
   }
 
-  public Decision planStep() {
+  /** A step also polls what will reach the tier's support soon, at the rates of {@code trend}. */
+  public Decision planStep(ItemTrend trend) {
     if (layout.settled().isEmpty()) {
       return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())));
     }
@@ -154,8 +154,7 @@ public final class StepPlanner {
             requiredBound,
             Math.max(target, layout.getPresentQuotaSum() + 1 + (minCount - reservedCount) / 2));
     EarlyPolls early =
-        new EarlyPolls(
-            sums, snapshot, Floor.toCount(goal.support(), basketCount), goal.firstNewIndex());
+        new EarlyPolls(sums, snapshot, Floor.toCount(goal.support(), basketCount), trend);
     if (snapshot.getPollableBound()
         < Math.max((double) target, goal.triggerFactor() * requiredBound)) {
 
@@ -223,7 +222,7 @@ public final class StepPlanner {
 
   /** Both bounds leave out the absent sites' widths. */
   private Decision planPolls(long marginBound, long requiredBound, EarlyPolls early) {
-    SparseVector joins = search.selectJoins(1, marginBound);
+    SparseVector joins = search.selectJoins(marginBound);
     // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
     long frequentCount =
         countAtLeast(snapshot.lowerBounds, minCount)
@@ -252,7 +251,22 @@ public final class StepPlanner {
             || plan.size() + joins.size()
                 > Math.min(0.9 * computeMaxPlanSize(settings), (double) goal.siteCapacity())
             || goal.maxExpansions() == 0;
-    return createStep(joins, marginOmitted ? requiredBound : marginBound, requiredBound, early);
+    long minBound =
+        marginOmitted ? requiredBound : Math.min(requiredBound, limitMargin(joins, marginBound));
+    return createStep(joins, minBound, requiredBound, early);
+  }
+
+  /**
+   * Raises {@code marginBound} until few enough joins reach it, because a short step delays no
+   * other.
+   */
+  private long limitMargin(SparseVector joins, long marginBound) {
+    if (joins.size() <= goal.maxMarginPolls()) {
+      return marginBound;
+    }
+    long[] bounds = joins.values().clone();
+    Arrays.sort(bounds);
+    return bounds[bounds.length - goal.maxMarginPolls()];
   }
 
   private Decision createStep(
@@ -261,7 +275,7 @@ public final class StepPlanner {
 
     List<String> items =
         itemCaps.entrySet().stream()
-            .filter(entry -> entry.getValue() >= early.lowerBound(plan.size(), minBound))
+            .filter(entry -> entry.getValue() >= early.selectMinCap(entry.getKey(), minBound))
             .sorted(
                 Comparator.<Map.Entry<String, Long>>comparingInt(
                         entry -> goal.itemRanks().getOrDefault(entry.getKey(), Integer.MAX_VALUE))
@@ -320,7 +334,7 @@ public final class StepPlanner {
     IntPredicate isSelected =
         index -> {
           if (index < plan.size()) {
-            return snapshot.lowerBounds[index] >= early.lowerBound(index, minBound)
+            return snapshot.lowerBounds[index] >= early.selectMinCount(index, minBound)
                 && !plan.isExpanded(index)
                 && !search.isLeaf(index);
           }

@@ -10,16 +10,13 @@ public record TierStatistics(
     SizeCurve curve,
     double pollableSupport,
     double lowestSupport,
+    ItemTrend trend,
     boolean hasEarlyPolls,
     int planSize,
     long candidateCount,
     long byteSize) {
   public static TierStatistics compute(
-      CountSums sums,
-      TierSnapshot snapshot,
-      double support,
-      CutChanges widening,
-      int firstNewIndex) {
+      CountSums sums, TierSnapshot snapshot, double support, CutChanges widening, ItemTrend trend) {
     TierLayout layout = snapshot.getLayout();
     long bound =
         snapshot.getPollableBound()
@@ -30,7 +27,8 @@ public record TierStatistics(
         (layout.getPresentQuotaSum() + bound - snapshot.getPollableBound())
             / StepPlanner.MAX_QUOTA_FRACTION
             / Math.max(1, layout.basketCount()),
-        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), firstNewIndex)
+        trend,
+        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), trend)
             .areDue(),
         layout.settled().size(),
         sums.excesses.countEntries(),

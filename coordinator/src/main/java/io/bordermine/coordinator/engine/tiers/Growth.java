@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.tiers;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.ItemTrend;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
@@ -132,15 +133,16 @@ final class Growth {
    * Plans a step toward {@code goal} and takes it. With {@code predicts}, a new quota comes with a
    * predicted plan.
    */
-  void startStep(StepPlanner.Goal goal, boolean predicts) {
+  void startStep(StepPlanner.Goal goal, ItemTrend earlierTrend, boolean predicts) {
     phase = new Planning();
     continueWith(
-        counts.inspect((sums, snapshot) ->
-            new Outcome(
-                snapshot,
-                new StepPlanner(sums, snapshot, goal, context.settings()).planStep(),
-                TierStatistics.compute(
-                    sums, snapshot, goal.support(), goal.widening(), goal.firstNewIndex()))),
+        counts.inspect((sums, snapshot) -> {
+          ItemTrend trend = earlierTrend.addSample(sums, snapshot, context.nanoTime());
+          return new Outcome(
+              snapshot,
+              new StepPlanner(sums, snapshot, goal, context.settings()).planStep(trend),
+              TierStatistics.compute(sums, snapshot, goal.support(), goal.widening(), trend));
+        }),
         outcome -> {
           listener.onDecision(outcome.decision(), outcome.statistics());
           if (!(outcome.decision() instanceof StepPlanner.Step step)) {

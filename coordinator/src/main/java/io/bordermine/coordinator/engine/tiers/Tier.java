@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.ItemTrend;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
@@ -19,6 +20,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,12 @@ public final class Tier {
 
   private static final int MAX_REPEATED_LEVELS = 2;
 
+  /**
+   * A step of this size costs a site little more than one read of its window. Each further one
+   * doubles.
+   */
+  private static final int FIRST_MARGIN_POLLS = 1000;
+
   /** A tier with this multiple of the large plan size is refreshed after the others. */
   private static final int DEEP_SIZE_RATIO = 20;
 
@@ -69,7 +77,8 @@ public final class Tier {
   private @Nullable Attempt lastAttempt;
   private OptionalLong growthStartNanos = OptionalLong.empty();
   private boolean marginPending;
-  private int freshSize;
+  private boolean awaited;
+  private int maxMarginPolls = FIRST_MARGIN_POLLS;
   private int lastLevel;
   private int repeatedLevelCount;
   private long statisticsRevision = -1;
@@ -113,7 +122,7 @@ public final class Tier {
     advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts);
     growth = new Growth(context, dispatcher, counts, advancer, new GrowthListener());
     firstOrdinal = counts.getPlan().getVersion().ordinal();
-    freshSize = counts.getPlan().getVersion().size();
+
     lastUseNanos = context.nanoTime();
     nextStatisticsNanos = lastUseNanos;
     backoffEndNanos = lastUseNanos;
@@ -224,6 +233,7 @@ public final class Tier {
    */
   void startDecision() {
     limitFailure = null;
+    awaited = false;
     growth.setPriority(Priority.BACKGROUND);
   }
 
@@ -232,10 +242,15 @@ public final class Tier {
     boolean background = purpose != Purpose.QUERY;
     if (!background) {
       markUsed();
+      awaited = true;
       growth.setPriority(
           isServing() && counts.getSpace().equals(SearchSpace.DEFAULT)
               ? Priority.WARM
               : Priority.COLD);
+    } else if (isServing()
+        && (!marginPending || (statistics != null && statistics.hasEarlyPolls()))) {
+      // Behind long background scans, a short step would end after the queries need it.
+      growth.setPriority(Priority.COLD);
     }
     Attempt attempt = new Attempt(threshold, purpose, counts.getRevision());
     if (!growth.isIdle() || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt))) {
@@ -259,28 +274,32 @@ public final class Tier {
             withMargin ? Floor.below(support) : support,
             computeAbsentChanges(inputs.getPublishedCut()),
             windowSizes,
-            getFirstNewIndex(),
+            isServing() && !marginPending ? maxMarginPolls : Integer.MAX_VALUE,
             growth.getMaxExpansions(),
             inputs.getSiteCapacity(this),
             isServing() ? Map.of() : inputs.getItemRanks(this)),
+        getTrend(),
         !isServing() && inputs.allowsPrediction(this));
   }
 
-  /** The next deeper tier answers while a small one grows, so only large ones poll early. */
-  private int getFirstNewIndex() {
-    return isServing() && freshSize > context.tuning().largePlanSize()
-        ? freshSize
-        : Integer.MAX_VALUE;
+  /** A tier that is being built polls nothing early. */
+  private ItemTrend getTrend() {
+    return isServing() && statistics != null ? statistics.trend() : ItemTrend.UNKNOWN;
   }
 
   /** A tier that is being built, or that new baskets keep from converging, grows at a fixed cut. */
   void advanceSites(boolean refreshes) {
     boolean holdsCut =
         isServing()
-            ? repeatedLevelCount >= MAX_REPEATED_LEVELS
-                && growth.getPriority() != Priority.BACKGROUND
+            ? repeatedLevelCount >= MAX_REPEATED_LEVELS && awaited
             : counts.getSettled().ordinal() > firstOrdinal;
-    advancer.advanceSites(refreshes, holdsCut, growth.getPriority(), selectRefreshPriority());
+    Priority refreshPriority = selectRefreshPriority();
+    // A site's refreshes wait for its step.
+    Priority stepPriority =
+        isServing()
+            ? Collections.min(List.of(growth.getPriority(), refreshPriority))
+            : growth.getPriority();
+    advancer.advanceSites(refreshes, holdsCut, stepPriority, refreshPriority);
   }
 
   /** After an expiry, a deep tier's refresh takes a site's core and uplink for many seconds. */
@@ -324,10 +343,15 @@ public final class Tier {
       long startNanos = context.nanoTime();
       CutChanges widening = computeAbsentChanges(published);
       double currentSupport = support;
-      int firstNewIndex = getFirstNewIndex();
+      ItemTrend trend = getTrend();
       context.continueWith(
           counts.inspect((sums, snapshot) ->
-              TierStatistics.compute(sums, snapshot, currentSupport, widening, firstNewIndex)),
+              TierStatistics.compute(
+                  sums,
+                  snapshot,
+                  currentSupport,
+                  widening,
+                  trend.addSample(sums, snapshot, context.nanoTime()))),
           computed -> {
             statistics = computed;
             if (freshSizeRatio == 0) {
@@ -360,11 +384,13 @@ public final class Tier {
       if (!(decision instanceof StepPlanner.Step)) {
         lastLevel = 0;
         repeatedLevelCount = 0;
+        maxMarginPolls = FIRST_MARGIN_POLLS;
       }
       switch (decision) {
         case StepPlanner.Step step -> {
           if (requireNonNull(lastAttempt).purpose() != Purpose.NEW_ITEMS) {
             growthStartNanos = OptionalLong.of(growthStartNanos.orElse(context.nanoTime()));
+            maxMarginPolls = Math.clamp(2L * maxMarginPolls, 0, Integer.MAX_VALUE);
           }
           if (step.level() > 0) {
             repeatedLevelCount += step.level() <= lastLevel ? 1 : 0;
@@ -403,7 +429,7 @@ public final class Tier {
         || lowered
         || (marginPending && lastAttempt.purpose() == Purpose.MARGIN)) {
       marginPending = !isServing() || lowered;
-      freshSize = current.planSize();
+
       freshSizeRatio = current.computeSizeRatio(support);
     }
     long durationNanos = context.nanoTime() - growthStartNanos.orElse(context.nanoTime());

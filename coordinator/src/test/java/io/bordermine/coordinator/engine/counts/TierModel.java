@@ -276,7 +276,7 @@ final class TierModel {
             1000,
             Long.MAX_VALUE,
             itemRanks);
-    if (new StepPlanner(sums, takeSnapshot(), goal, SETTINGS).planStep()
+    if (new StepPlanner(sums, takeSnapshot(), goal, SETTINGS).planStep(ItemTrend.UNKNOWN)
         instanceof StepPlanner.Step step) {
       startVersion(step.delta());
       return true;

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.ItemTrend;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SizeCurve;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
@@ -51,6 +52,7 @@ class TierPolicyTest {
             curve,
             Floor.below(support),
             0.7 * support,
+            ItemTrend.UNKNOWN,
             false,
             counts.length,
             0,
