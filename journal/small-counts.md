@@ -26,8 +26,9 @@ of each masked count in every group. That is the view of a reader who knows the 
 
 A support becomes a count only with the basket count. A denial based on heartbeats would refuse a valid query for two
 seconds after a load, and a denial at the answer comes after the sites have mined. So the heartbeats can only admit a
-request; a denial first takes a fresh cut with a query at 100%. Each answer is checked again.
+request; a denial first probes the sites. (It first ran a query at 100%, which mines every subset of a one-basket scope.) Each answer is checked again.
 
 ## What remains visible
 
-Differences between itemsets, scopes and cuts. Hiding those needs noise, which exact answers rule out.
+Differences between itemsets and cuts. Hiding those needs noise, which exact answers rule out. This entry first listed
+scopes too, which was wrong: see scope-subtraction.md.

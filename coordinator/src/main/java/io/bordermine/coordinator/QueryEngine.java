@@ -51,6 +51,15 @@ public interface QueryEngine {
     return countItemsets(new CountRequest(itemsets, AllowLag.NONE, timeout, Scope.ALL, null));
   }
 
+  /**
+   * Returns the window of every member, without a scan. It waits only for the sites of {@code
+   * scope} that are neither slow nor unreachable, and asks for their dates if it limits dates.
+   *
+   * @param known an earlier result, whose dates need not be sent again
+   */
+  CompletableFuture<Map<String, SiteWindow>> describeWindows(
+      Scope scope, Map<String, SiteWindow> known, Duration timeout);
+
   CompletableFuture<EngineStatus> getStatus();
 
   /** Receives answers on the engine's event loop, so it must not block. */

@@ -105,7 +105,9 @@ final class SecurityTest {
     String oldToken = readToken("analyst");
     List<String> processIds = cluster.openCluster().listLocalProcessIds();
     try (BordermineClient client = createAdministratorClient(directory)) {
+      // The analyst's watch needs at least 5 baskets.
       LocalClusterTest.insertAndQuery(client, 1);
+      LocalClusterTest.insertAndQuery(client, 2);
       runCredentialCommand("issue-token", List.of("analyst", "--role=analyst"));
       runCredentialCommand("renew-certificate", processIds);
       for (String id : processIds) {
@@ -136,7 +138,7 @@ final class SecurityTest {
       }
       // Connections with a revoked certificate close within two seconds.
       Thread.sleep(2500);
-      LocalClusterTest.insertAndQuery(client, 2);
+      LocalClusterTest.insertAndQuery(client, 3);
     }
     for (String id : processIds) {
       var process = cluster.openCluster().findProcess(id).orElseThrow();
@@ -216,13 +218,17 @@ final class SecurityTest {
   }
 
   static BordermineClient createAdministratorClient(Path deployment) throws IOException {
+    return createClient(deployment, "administrator");
+  }
+
+  static BordermineClient createClient(Path deployment, String tokenName) throws IOException {
     var settings =
         ClientSettings.fromClusterFile(ClusterFile.read(deployment.resolve("cluster.json")));
     return new BordermineClient(
         new ClientSettings(
             settings.queryUrls(),
             settings.siteUrls(),
-            Files.readString(deployment.resolve("tokens/administrator.token")).strip(),
+            Files.readString(deployment.resolve("tokens/" + tokenName + ".token")).strip(),
             settings.caFile(),
             settings.retryTimeout()));
   }

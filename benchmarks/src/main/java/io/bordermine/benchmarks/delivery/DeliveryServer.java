@@ -49,7 +49,7 @@ public final class DeliveryServer {
             engine,
             new InMemoryDocumentStore(),
             new LeaderRouter(ID, Map.of(), () -> Optional.of(ID)),
-            directory.resolve("results"),
+            directory,
             QueryApi.Limits.createDefault(),
             metrics);
     var server =

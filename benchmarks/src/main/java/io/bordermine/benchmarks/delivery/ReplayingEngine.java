@@ -3,6 +3,7 @@ package io.bordermine.benchmarks.delivery;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Membership;
@@ -16,9 +17,11 @@ import io.bordermine.runtime.Cancellable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -147,7 +150,25 @@ final class ReplayingEngine implements QueryEngine {
   }
 
   @Override
-  public CompletableFuture<EngineStatus> getStatus() {
+  public CompletableFuture<Map<String, SiteWindow>> describeWindows(
+      Scope scope, Map<String, SiteWindow> known, Duration timeout) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<EngineStatus> getStatus() {
+    List<EngineStatus.SiteStatus> sites =
+        cut.positions().entrySet().stream()
+            .map(site ->
+                new EngineStatus.SiteStatus(
+                    site.getKey(),
+                    EngineStatus.SiteHealth.HEALTHY,
+                    site.getValue(),
+                    "",
+                    true,
+                    List.of()))
+            .toList();
+    return CompletableFuture.completedFuture(
+        new EngineStatus(membership, cut, 0, 0, List.of(), List.of(), sites));
   }
 }

@@ -4,6 +4,8 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.javalin.http.Context;
+import java.io.IOException;
 
 /** What the endpoints of one coordinator share. */
 record ApiServices(
@@ -11,7 +13,15 @@ record ApiServices(
     ResultStore results,
     ResultWorkspace workspace,
     DisclosurePolicy disclosure,
-    ScopeResolver scopes) {
+    ScopeResolver scopes,
+    AuditLog audit) {
+  /** Reads the body of a request for counts, and records it before it is checked. */
+  RequestParameters readAuditedBody(Context context) throws IOException {
+    RequestParameters parameters = RequestParameters.readBody(context);
+    audit.recordRequest(context, parameters.getFields());
+    return parameters;
+  }
+
   /** Leases a result that the current request has just stored. */
   ResultStore.Lease leaseNewResult(String resultId) {
     ResultStore.Lease lease = results.findResult(resultId);

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.server.ErrorResponses;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -136,6 +137,18 @@ final class ClientConnection {
       }
     } finally {
       future.cancel(false);
+    }
+  }
+
+  /** Does the same, and throws the failure of {@code future} in the form that clients get. */
+  <T> T awaitEngine(CompletableFuture<T> future, Runnable onIdle) {
+    try {
+      return awaitResult(future, onIdle);
+    } catch (ExecutionException e) {
+      throw ErrorResponses.toPublicError(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new BordermineException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
     }
   }
 }

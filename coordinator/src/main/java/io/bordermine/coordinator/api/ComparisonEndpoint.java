@@ -27,7 +27,7 @@ import java.util.concurrent.ExecutionException;
 record ComparisonEndpoint(ApiServices services, String coordinatorId) {
   void handleComparison(Context context)
       throws IOException, InterruptedException, ExecutionException {
-    var execution = new Execution(context, ComparisonRequest.readBody(context, services.scopes()));
+    var execution = new Execution(context, ComparisonRequest.readBody(context, services));
     try {
       execution.writeComparison(execution.storeComparison());
     } catch (RuntimeException e) {
@@ -57,14 +57,10 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     }
 
     /** Returns the fields of both answers, without their snapshots. */
-    Map<String, Object> storeComparison() throws InterruptedException, ExecutionException {
+    Map<String, Object> storeComparison() {
       services.results().checkCapacity(view);
-      for (ResolvedScope scope : List.of(request.scope(), request.baseScope())) {
-        services
-            .disclosure()
-            .checkRequest(
-                context, request.threshold(), scope.engineScope(), request.timeout(), stream);
-      }
+      DisclosurePolicy.Permit permit = checkRequest(request.scope());
+      DisclosurePolicy.Permit basePermit = checkRequest(request.baseScope());
       AnswerQueue answers = new AnswerQueue();
       AnswerQueue baseAnswers = new AnswerQueue();
       Cancellable query =
@@ -72,11 +68,26 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       Cancellable baseQuery =
           services.engine().submitQuery(request.toEngineQuery(request.baseScope()), baseAnswers);
       try {
-        return joinAnswers(answers.awaitAnswer(stream), baseAnswers.awaitAnswer(stream));
+        Answer answer = answers.awaitAnswer(stream);
+        Answer base = baseAnswers.awaitAnswer(stream);
+        permit.renewIfReturned(answer.unreachableSites());
+        basePermit.renewIfReturned(base.unreachableSites());
+        return joinAnswers(answer, base);
       } finally {
         query.cancel();
         baseQuery.cancel();
       }
+    }
+
+    private DisclosurePolicy.Permit checkRequest(ResolvedScope scope) {
+      return services
+          .disclosure()
+          .checkRequest(
+              context,
+              request.threshold(),
+              scope.engineScope(),
+              request.timeout(),
+              stream::keepAlive);
     }
 
     private Map<String, Object> joinAnswers(Answer answer, Answer base) {

@@ -28,9 +28,10 @@ record ComparisonRequest(
     Duration timeout,
     QueryEngine.AllowLag allowLag,
     boolean heartbeats) {
-  static ComparisonRequest readBody(Context context, ScopeResolver scopes)
+  static ComparisonRequest readBody(Context context, ApiServices services)
       throws IOException, InterruptedException, ExecutionException {
-    RequestParameters parameters = RequestParameters.readBody(context);
+    RequestParameters parameters = services.readAuditedBody(context);
+    ScopeResolver scopes = services.scopes();
     ResolvedScope scope = scopes.readScope(context, parameters, "scope");
     ResolvedScope baseScope = scopes.readScope(context, parameters, "baseScope");
     var threshold = QueryParameters.readThreshold(parameters);

@@ -24,7 +24,7 @@ record CountEndpoint(ApiServices services) {
   private static final int MAX_ITEMSET_LENGTH = 1000;
 
   void handleCounts(Context context) throws IOException, InterruptedException, ExecutionException {
-    RequestParameters parameters = RequestParameters.readBody(context);
+    RequestParameters parameters = services.readAuditedBody(context);
     List<List<String>> itemsets = readItemsets(parameters.getRequiredArray("itemsets"));
     Duration timeout = QueryParameters.readTimeout(parameters);
     var allowLag = parameters.getEnum("allowLag", QueryEngine.AllowLag.NONE);
@@ -32,15 +32,20 @@ record CountEndpoint(ApiServices services) {
     ItemCatalog nameCatalog = parameters.getBoolean("names") ? scope.catalog() : null;
     parameters.rejectUnknownNames();
     itemsets.forEach(items -> scope.catalog().checkItems("an itemset", items));
+    ClientConnection connection = ClientConnection.of(context);
+    DisclosurePolicy.Permit permit =
+        services
+            .disclosure()
+            .checkRequest(context, null, scope.engineScope(), timeout, connection::checkConnected);
     long startMillis = System.currentTimeMillis();
     QueryEngine.ItemsetCounts counts =
-        ClientConnection.of(context)
-            .awaitResult(
-                services
-                    .engine()
-                    .countItemsets(
-                        new QueryEngine.CountRequest(
-                            itemsets, allowLag, timeout, scope.engineScope(), null)));
+        connection.awaitResult(
+            services
+                .engine()
+                .countItemsets(
+                    new QueryEngine.CountRequest(
+                        itemsets, allowLag, timeout, scope.engineScope(), null)));
+    permit.renewIfReturned(counts.unreachableSites());
 
     Map<String, Long> siteBasketCounts = new TreeMap<>();
     counts
@@ -48,9 +53,10 @@ record CountEndpoint(ApiServices services) {
         .forEach((site, values) -> siteBasketCounts.put(site, values.basketCount()));
     List<String> sites = List.copyOf(siteBasketCounts.keySet());
     var mask =
-        new SiteCountMask(
+        new PooledCountMask(
             services.disclosure().getDisclosure(context),
-            siteBasketCounts.values().stream().mapToLong(Long::longValue).toArray());
+            siteBasketCounts,
+            permit.getPooledSites());
     Map<String, Object> reply =
         ReplyFields.describeCut(
             counts.cut(),

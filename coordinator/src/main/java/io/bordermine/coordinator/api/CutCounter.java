@@ -1,13 +1,9 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
-import io.bordermine.server.ErrorResponses;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 
 /**
@@ -38,7 +34,8 @@ record CutCounter(
       List<List<String>> chunk =
           itemsets.subList(start, Math.min(itemsets.size(), start + chunkSize));
       var request = new QueryEngine.CountRequest(chunk, allowLag, timeout.get(), scope, cut);
-      for (QueryEngine.SiteCounts site : fetchCounts(request).countsBySite().values()) {
+      for (QueryEngine.SiteCounts site :
+          connection.awaitEngine(engine.countItemsets(request), onIdle).countsBySite().values()) {
         for (int index = 0; index < chunk.size(); index++) {
           lower[start + index] += site.lower()[index];
           upper[start + index] += site.upper()[index];
@@ -46,16 +43,5 @@ record CutCounter(
       }
     }
     return new ItemsetTable.Bounds(lower, upper);
-  }
-
-  private QueryEngine.ItemsetCounts fetchCounts(QueryEngine.CountRequest request) {
-    try {
-      return connection.awaitResult(engine.countItemsets(request), onIdle);
-    } catch (ExecutionException e) {
-      throw ErrorResponses.toPublicError(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new BordermineException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
-    }
   }
 }

@@ -1,29 +1,30 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
-import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
-import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Restricts analyst tokens to counts of at least {@code minDisclosedCount}. */
+/** Restricts analyst tokens to counts and scopes of at least {@code minDisclosedCount} baskets. */
 final class DisclosurePolicy {
-  private static final Threshold HIGHEST_THRESHOLD = new Threshold.MinSupport(BigDecimal.ONE);
-  private static final int SLOT_COUNT = 4093;
+  private static final Duration MAX_CHAIN_SIZE_AGE = Duration.ofSeconds(1);
 
   private final QueryEngine engine;
   private final Disclosure restricted;
+  private volatile Map<String, SiteWindow> lastWindows = Map.of();
+  private volatile @Nullable ChainSize lastChainSize;
 
-  /** By the hash of a scope. A collision only defers a denial to the answer. */
-  private final AtomicLongArray lastBasketCounts = new AtomicLongArray(SLOT_COUNT);
+  private record ChainSize(long basketCount, long timeNanos) {}
 
   DisclosurePolicy(QueryEngine engine, int minDisclosedCount) {
     this.engine = engine;
@@ -39,57 +40,140 @@ final class DisclosurePolicy {
   }
 
   /**
-   * Refuses a forbidden threshold before the sites work on it. Each answer needs its own check too,
-   * because the basket count changes.
+   * Refuses a forbidden scope or threshold from basket counts alone, before any itemset is counted.
+   *
+   * @param threshold null if the request has none
+   * @param onIdle runs while the sites answer, and may throw to cancel
    */
-  void checkRequest(
+  Permit checkRequest(
       Context context,
-      Threshold threshold,
+      @Nullable Threshold threshold,
       QueryEngine.Scope scope,
       Duration timeout,
-      JsonLineStream stream)
-      throws InterruptedException, ExecutionException {
-    Disclosure disclosure = getDisclosure(context);
-    if (threshold instanceof Threshold.MinCount(long minCount)) {
-      disclosure.checkMinCount(minCount);
-    }
-    int slot = Math.floorMod(scope.hashCode(), SLOT_COUNT);
-    BooleanSupplier isForbidden =
-        () -> threshold.getMinCount(lastBasketCounts.get(slot)) < disclosure.minDisclosedCount();
-    if (isForbidden.getAsBoolean() && !scope.baskets().limitsDates()) {
-      EngineStatus status = ClientConnection.of(context).awaitResult(engine.getStatus());
-      lastBasketCounts.set(
-          slot,
-          status.sites().stream()
-              .filter(site -> scope.sites().isEmpty() || scope.sites().contains(site.site()))
-              .mapToLong(site -> StatusEndpoint.countLatestBaskets(site, status.published()))
-              .sum());
-    }
-    // The status can lack the writes of the last seconds, so a denial needs a fresh cut.
-    if (isForbidden.getAsBoolean()) {
-      long basketCount = fetchBasketCount(scope, stream, timeout);
-      lastBasketCounts.set(slot, basketCount);
-      disclosure.checkThreshold(threshold.getMinCount(basketCount), basketCount);
-    }
+      Runnable onIdle) {
+    Permit permit = new Permit(context, threshold, scope, timeout, onIdle);
+    permit.renew();
+    return permit;
   }
 
-  private long fetchBasketCount(QueryEngine.Scope scope, JsonLineStream stream, Duration timeout) {
-    AnswerQueue answers = new AnswerQueue();
-    Cancellable query =
-        engine.submitQuery(
-            new QueryEngine.Query(
-                HIGHEST_THRESHOLD,
-                QueryEngine.AllowLag.UNREACHABLE,
-                timeout,
-                true,
-                true,
-                scope,
-                QueryEngine.Restriction.NONE),
-            answers);
-    try {
-      return answers.awaitAnswer(stream).basketCount();
-    } finally {
-      query.cancel();
+  /** The outcome of the check of one request. */
+  final class Permit {
+    private final Disclosure disclosure;
+    private final ClientConnection connection;
+    private final @Nullable Threshold threshold;
+    private final QueryEngine.Scope scope;
+    private final Duration timeout;
+    private final Runnable onIdle;
+    private long basketCount = Long.MAX_VALUE;
+    private Set<String> pooledSites = Set.of();
+    private List<String> outdatedSites = List.of();
+
+    private Permit(
+        Context context,
+        @Nullable Threshold threshold,
+        QueryEngine.Scope scope,
+        Duration timeout,
+        Runnable onIdle) {
+      this.disclosure = getDisclosure(context);
+      this.connection = ClientConnection.of(context);
+      this.threshold = threshold;
+      this.scope = scope;
+      this.timeout = timeout;
+      this.onIdle = onIdle;
+    }
+
+    /** Returns {@code searched}, or the lowest permitted threshold if that is higher. */
+    Threshold raiseThreshold(Threshold searched) {
+      return searched.getMinCount(basketCount) < disclosure.minDisclosedCount()
+          ? new Threshold.MinCount(disclosure.minDisclosedCount())
+          : searched;
+    }
+
+    /** Returns the sites whose counts may be shown only as a sum. */
+    Set<String> getPooledSites() {
+      return pooledSites;
+    }
+
+    /** Repeats the check if a site that was missing from it has returned for an answer. */
+    void renewIfReturned(List<String> unreachableSites) {
+      if (!Set.copyOf(unreachableSites).containsAll(outdatedSites)) {
+        renew();
+      }
+    }
+
+    /** Repeats the check at the current basket counts. */
+    void renew() {
+      if (disclosure.equals(Disclosure.UNRESTRICTED)) {
+        return;
+      }
+      if (threshold instanceof Threshold.MinCount(long minCount)) {
+        disclosure.checkMinCount(minCount);
+      }
+      boolean isChain = scope.sites().isEmpty() && !scope.baskets().limitsDates();
+      if (isChain) {
+        basketCount = getChainSize();
+        long minCount = threshold == null ? basketCount : threshold.getMinCount(basketCount);
+        // Heartbeats can lack the latest writes, so they may admit a request but not deny it.
+        if (Math.min(minCount, basketCount) >= disclosure.minDisclosedCount()) {
+          return;
+        }
+      }
+      ScopeIsolation isolation = fetchWindows(scope);
+      basketCount = isolation.countBaskets();
+      outdatedSites = isolation.listOutdatedSites();
+      if (basketCount < disclosure.minDisclosedCount() && !(isChain && basketCount == 0)) {
+        throw createSmallScopeError();
+      }
+      if (scope.baskets().limitsDates()
+          && !scope.sites().isEmpty()
+          && !isolation.selectPooledSites().isEmpty()) {
+        // Only such a scope depends on the dates at the other sites.
+        isolation = fetchWindows(new QueryEngine.Scope(Set.of(), scope.baskets()));
+      }
+      isolation.checkScope();
+      pooledSites = isChain ? Set.of() : isolation.selectPooledSites();
+      if (threshold != null) {
+        disclosure.checkThreshold(threshold.getMinCount(basketCount), basketCount);
+      }
+    }
+
+    private BordermineException createSmallScopeError() {
+      String message =
+          "the scope has %s, but an analyst token needs at least %d"
+              .formatted(
+                  basketCount == 0 ? "no baskets" : "too few baskets",
+                  disclosure.minDisclosedCount());
+      return outdatedSites.isEmpty() || !scope.baskets().limitsDates()
+          ? new BordermineException(ErrorCode.PERMISSION_DENIED, message)
+          : new BordermineException(
+              ErrorCode.PERMISSION_DENIED,
+              message
+                  + "; the dates at "
+                  + outdatedSites.getFirst()
+                  + " are unknown, because it does not answer",
+              outdatedSites);
+    }
+
+    private long getChainSize() {
+      ChainSize size = lastChainSize;
+      if (size == null || System.nanoTime() - size.timeNanos() > MAX_CHAIN_SIZE_AGE.toNanos()) {
+        size =
+            new ChainSize(
+                StatusEndpoint.countLatestBaskets(
+                    connection.awaitEngine(engine.getStatus(), onIdle)),
+                System.nanoTime());
+        lastChainSize = size;
+      }
+      return size.basketCount();
+    }
+
+    private ScopeIsolation fetchWindows(QueryEngine.Scope askedScope) {
+      Map<String, SiteWindow> windows =
+          connection.awaitEngine(engine.describeWindows(askedScope, lastWindows, timeout), onIdle);
+      if (askedScope.baskets().limitsDates()) {
+        lastWindows = windows;
+      }
+      return new ScopeIsolation(scope, windows, disclosure.minDisclosedCount());
     }
   }
 }

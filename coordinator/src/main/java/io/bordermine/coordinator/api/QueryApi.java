@@ -23,6 +23,7 @@ public final class QueryApi implements AutoCloseable {
   private final LeaderRouter router;
   private final Limits limits;
   private final MeterRegistry metrics;
+  private final AuditLog audit;
   private final ResultStore results;
   private final ResultWorkspace workspace;
   private final ScheduledExecutorService reclaimer =
@@ -58,12 +59,12 @@ public final class QueryApi implements AutoCloseable {
     }
   }
 
-  /** {@code spillDirectory} receives retained results that do not fit in memory. */
+  /** {@code dataDirectory} receives the audit log, and results that do not fit in memory. */
   public QueryApi(
       QueryEngine engine,
       DocumentStore documents,
       LeaderRouter router,
-      Path spillDirectory,
+      Path dataDirectory,
       Limits limits,
       MeterRegistry metrics)
       throws IOException {
@@ -72,7 +73,10 @@ public final class QueryApi implements AutoCloseable {
     this.router = router;
     this.limits = limits;
     this.metrics = metrics;
-    results = new ResultStore(spillDirectory, limits.resultMemoryBytes(), limits.resultRetention());
+    audit = new AuditLog(dataDirectory.resolve("audit.log"));
+    results =
+        new ResultStore(
+            dataDirectory.resolve("results"), limits.resultMemoryBytes(), limits.resultRetention());
     workspace = new ResultWorkspace(limits.workingMemoryBytes());
     metrics.gauge("bordermine.result.memory.bytes", results, ResultStore::getResidentBytes);
     var _ =
@@ -91,7 +95,7 @@ public final class QueryApi implements AutoCloseable {
     var scopes =
         new ScopeResolver(
             new CatalogEndpoints(documents), new SiteGroupEndpoints(documents, engine));
-    var services = new ApiServices(engine, results, workspace, disclosure, scopes);
+    var services = new ApiServices(engine, results, workspace, disclosure, scopes, audit);
     var query = new QueryEndpoint(services, router.localId(), metrics);
     var watch = new WatchEndpoint(services);
     var counts = new CountEndpoint(services);

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
@@ -53,27 +55,14 @@ final class QueryEndpoint {
   }
 
   void handleQuery(Context context) throws IOException, InterruptedException, ExecutionException {
-    RequestParameters parameters = RequestParameters.readBody(context);
+    RequestParameters parameters = services.readAuditedBody(context);
     var request =
         QueryRequest.readParameters(
             parameters, services.scopes().readScope(context, parameters, "scope"));
     Execution execution = new Execution(context, request);
     try {
       services.results().checkCapacity(request.view());
-      if (request.threshold().isPresent()) {
-        Threshold threshold = request.threshold().get();
-        services
-            .disclosure()
-            .checkRequest(
-                context,
-                threshold,
-                request.scope().engineScope(),
-                request.timeout(),
-                execution.stream);
-        execution.writeAnswer(execution.awaitLastAnswer(threshold, _ -> false));
-      } else {
-        execution.searchTopK();
-      }
+      execution.runQuery();
     } catch (RuntimeException e) {
       BordermineException error = ErrorResponses.toPublicError(e);
       boolean cancelled = e instanceof ClientConnection.DisconnectedException;
@@ -95,21 +84,42 @@ final class QueryEndpoint {
   /** One query. */
   private final class Execution {
     private final long startNanos = System.nanoTime();
+    private final Context context;
     private final ClientConnection connection;
     private final JsonLineStream stream;
     private final QueryRequest request;
     private final Disclosure disclosure;
+    private DisclosurePolicy.@Nullable Permit permit;
     private @Nullable Cancellable lastQuery;
     private boolean answered;
 
     Execution(Context context, QueryRequest request) {
+      this.context = context;
       this.request = request;
       connection = ClientConnection.of(context);
       stream = new JsonLineStream(context, request.heartbeats() ? HEARTBEAT_INTERVAL : null);
       disclosure = services.disclosure().getDisclosure(context);
     }
 
-    void searchTopK() throws InterruptedException, ExecutionException {
+    void runQuery() {
+      Threshold threshold = request.threshold().orElse(null);
+      permit =
+          services
+              .disclosure()
+              .checkRequest(
+                  context,
+                  threshold,
+                  request.scope().engineScope(),
+                  request.timeout(),
+                  stream::keepAlive);
+      if (threshold == null) {
+        searchTopK();
+      } else {
+        writeAnswer(awaitLastAnswer(threshold, _ -> false));
+      }
+    }
+
+    private void searchTopK() {
       int topK = request.view().topK();
       long lowestMinCount = disclosure.minDisclosedCount();
       // While a site is unreachable, the search goes on from each converged answer.
@@ -121,10 +131,12 @@ final class QueryEndpoint {
       AtomicReference<StoredAnswer> lastAnswer = new AtomicReference<>();
       TopKSearch.findMinCount(
           topK,
-          INITIAL_TOP_K_SUPPORT * fetchIncludedSupport(),
+          INITIAL_TOP_K_SUPPORT * Math.min(1, fetchIncludedSupport()),
           lowestMinCount,
           threshold -> {
-            StoredAnswer answer = awaitLastAnswer(threshold, needsLowerThreshold);
+            StoredAnswer answer =
+                awaitLastAnswer(
+                    requireNonNull(permit).raiseThreshold(threshold), needsLowerThreshold);
             if (answer.minCount() < lowestMinCount) {
               answer = awaitLastAnswer(new Threshold.MinCount(lowestMinCount), needsLowerThreshold);
             }
@@ -142,7 +154,7 @@ final class QueryEndpoint {
     }
 
     /** Returns the support of the included items, which no match exceeds. It is above 0. */
-    private double fetchIncludedSupport() throws InterruptedException, ExecutionException {
+    private double fetchIncludedSupport() {
       List<String> include = request.view().filter().include().stream().distinct().toList();
       if (include.isEmpty()) {
         return 1;
@@ -156,10 +168,14 @@ final class QueryEndpoint {
               null);
       Collection<QueryEngine.SiteCounts> sites =
           connection
-              .awaitResult(services.engine().countItemsets(countRequest), stream::keepAlive)
+              .awaitEngine(services.engine().countItemsets(countRequest), stream::keepAlive)
               .countsBySite()
               .values();
-      return Math.max(1.0, (double) sites.stream().mapToLong(site -> site.lower()[0]).sum())
+      // The search must not depend on a masked count.
+      return (double)
+              Math.max(
+                  disclosure.minDisclosedCount(),
+                  sites.stream().mapToLong(site -> site.lower()[0]).sum())
           / Math.max(1, sites.stream().mapToLong(QueryEngine.SiteCounts::basketCount).sum());
     }
 
@@ -195,6 +211,7 @@ final class QueryEndpoint {
     }
 
     private StoredAnswer storeAnswer(QueryEngine.Query query, Answer answer) {
+      requireNonNull(permit).renewIfReturned(answer.unreachableSites());
       String resultId = ResultEndpoints.createResultId(coordinatorId);
       Map<String, Object> fields = ReplyFields.describeAnswer(answer, request.scope());
       String description =

@@ -79,6 +79,10 @@ final class RequestParameters {
     return new RequestParameters("the URL", fields);
   }
 
+  JsonNode getFields() {
+    return fields;
+  }
+
   /** Fails if the request has a parameter that no getter has asked for. */
   void rejectUnknownNames() {
     for (String name : fields.propertyNames()) {

@@ -26,7 +26,7 @@ import java.util.concurrent.ExecutionException;
 record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
   void handleSubstitutes(Context context)
       throws IOException, InterruptedException, ExecutionException {
-    RequestParameters parameters = RequestParameters.readBody(context);
+    RequestParameters parameters = services.readAuditedBody(context);
     var execution =
         new Execution(
             context,
@@ -74,20 +74,23 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
       disclosure = services.disclosure().getDisclosure(context);
     }
 
-    Answer queryItems() throws InterruptedException, ExecutionException {
+    Answer queryItems() {
       services.results().checkCapacity(request.view());
-      services
-          .disclosure()
-          .checkRequest(
-              context,
-              request.threshold(),
-              request.scope().engineScope(),
-              request.timeout(),
-              stream);
+      DisclosurePolicy.Permit permit =
+          services
+              .disclosure()
+              .checkRequest(
+                  context,
+                  request.threshold(),
+                  request.scope().engineScope(),
+                  request.timeout(),
+                  stream::keepAlive);
       AnswerQueue answers = new AnswerQueue();
       Cancellable query = services.engine().submitQuery(request.toEngineQuery(), answers);
       try {
-        return answers.awaitAnswer(stream);
+        Answer answer = answers.awaitAnswer(stream);
+        permit.renewIfReturned(answer.unreachableSites());
+        return answer;
       } finally {
         query.cancel();
       }

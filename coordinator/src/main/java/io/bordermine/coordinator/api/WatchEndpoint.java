@@ -31,22 +31,23 @@ record WatchEndpoint(ApiServices services) {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
 
   void handleWatch(Context context) throws IOException, InterruptedException, ExecutionException {
-    RequestParameters parameters = RequestParameters.readBody(context);
+    RequestParameters parameters = services.readAuditedBody(context);
     ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
     var request = WatchRequest.readParameters(parameters, scope.catalog());
     services.results().checkCapacity(scope.createView(request.filter(), ResultView.NO_TOP_K));
     JsonLineStream stream = new JsonLineStream(context, HEARTBEAT_INTERVAL);
     try (var subscription = new Subscription(context, request, stream)) {
       while (true) {
-        services
-            .disclosure()
-            .checkRequest(
-                context,
-                request.threshold(),
-                scope.engineScope(),
-                QueryParameters.DEFAULT_TIMEOUT,
-                stream);
-        subscription.streamChanges(scope);
+        DisclosurePolicy.Permit permit =
+            services
+                .disclosure()
+                .checkRequest(
+                    context,
+                    request.threshold(),
+                    scope.engineScope(),
+                    QueryParameters.DEFAULT_TIMEOUT,
+                    stream::keepAlive);
+        subscription.streamChanges(scope, permit);
         scope = services.scopes().resolveScope(ClientConnection.of(context), scope.request());
         request.filter().checkNames(scope.catalog());
       }
@@ -93,7 +94,7 @@ record WatchEndpoint(ApiServices services) {
      * Returns when the catalog or the site group of {@code scope} changes, or the next line needs
      * the exact counts with which each watch of the engine starts.
      */
-    void streamChanges(ResolvedScope scope) {
+    void streamChanges(ResolvedScope scope, DisclosurePolicy.Permit permit) {
       needsExactAnswer = false;
       // Whether an itemset is closed depends on the counts, not only on the set.
       AnswerQueue answers = new AnswerQueue(request.filter().kind() != ItemsetKind.CLOSED);
@@ -106,7 +107,7 @@ record WatchEndpoint(ApiServices services) {
       try {
         while (!needsExactAnswer && !isOutdated.getAsBoolean()) {
           try (var session = services.workspace().openSession(connection)) {
-            prepareOutput(answers.awaitAnswer(stream, isOutdated), scope, session).run();
+            prepareOutput(answers.awaitAnswer(stream, isOutdated), scope, permit, session).run();
           }
         }
       } finally {
@@ -116,7 +117,10 @@ record WatchEndpoint(ApiServices services) {
 
     /** Returns the writes for {@code answer}. They may block, so they do not refer to it. */
     private Runnable prepareOutput(
-        @Nullable Answer answer, ResolvedScope scope, ResultWorkspace.Session session) {
+        @Nullable Answer answer,
+        ResolvedScope scope,
+        DisclosurePolicy.Permit permit,
+        ResultWorkspace.Session session) {
       if (answer == null) {
         return () -> {};
       }
@@ -145,6 +149,11 @@ record WatchEndpoint(ApiServices services) {
                 new ItemsetTable(
                     added.itemNames(), added.offsets(), added.items(), added.counts(), null),
                 difference.removed());
+      }
+      if (lastUnreachableSites == null) {
+        permit.renewIfReturned(unreachableSites);
+      } else {
+        permit.renew();
       }
       Map<String, Object> line =
           ReplyFields.createLine(difference != null && clientSet == null ? "snapshot" : "change");

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.queries.ClientRequest;
@@ -11,6 +12,7 @@ import io.bordermine.coordinator.engine.queries.LookupExecution;
 import io.bordermine.coordinator.engine.queries.QueryExecution;
 import io.bordermine.coordinator.engine.queries.QuerySources;
 import io.bordermine.coordinator.engine.queries.ThresholdWatch;
+import io.bordermine.coordinator.engine.queries.WindowExecution;
 import io.bordermine.coordinator.engine.sites.EpochVerifier;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.routing.ChildRegistry;
@@ -23,6 +25,7 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -153,13 +156,31 @@ public final class MiningEngine implements QueryEngine {
   @Override
   public CompletableFuture<ItemsetCounts> countItemsets(CountRequest countRequest) {
     CompletableFuture<ItemsetCounts> future = new CompletableFuture<>();
-    Cancellable lookup =
-        submit(
-            countRequest.timeout(),
-            future::completeExceptionally,
-            (sources, request) ->
-                new LookupExecution(sources, request, countRequest, future::complete));
-    runtime.loop().whenComplete(future, _ -> {}, _ -> lookup.cancel());
+    return submitFor(
+        future,
+        countRequest.timeout(),
+        (sources, request) ->
+            new LookupExecution(sources, request, countRequest, future::complete));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, SiteWindow>> describeWindows(
+      Scope scope, Map<String, SiteWindow> known, Duration timeout) {
+    CompletableFuture<Map<String, SiteWindow>> future = new CompletableFuture<>();
+    return submitFor(
+        future,
+        timeout,
+        (sources, request) ->
+            new WindowExecution(sources, request, scope, known, future::complete));
+  }
+
+  /** Submits a request that completes {@code future}, and that ends if that is cancelled. */
+  private <T> CompletableFuture<T> submitFor(
+      CompletableFuture<T> future,
+      Duration timeout,
+      BiFunction<QuerySources, ClientRequest, Execution> executionFactory) {
+    Cancellable request = submit(timeout, future::completeExceptionally, executionFactory);
+    runtime.loop().whenComplete(future, _ -> {}, _ -> request.cancel());
     return future;
   }
 

@@ -1,11 +1,13 @@
 package io.bordermine.coordinator.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.state.InMemoryDocumentStore;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
@@ -43,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -75,6 +78,9 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
 
   /** The basket count of the site's last heartbeat. No cut is published. */
   volatile long reportedBasketCount;
+
+  /** For each site, the baskets of each epoch day. */
+  volatile Map<String, Map<Integer, Long>> countsByDay = Map.of("site-000", Map.of(0, 30L));
 
   /** The role of the following requests to a secured server. */
   volatile Token.Role role = Token.Role.ANALYST;
@@ -119,11 +125,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
     authority.issueCertificate(
         directory, "leader", "127.0.0.1", new NodeIdentity("coordinator", Set.of()));
     var fixture =
-        new ApiFixture(
-            directory.resolve("results"),
-            limits,
-            SOLE_LEADER,
-            new Credentials(directory, "leader"));
+        new ApiFixture(directory, limits, SOLE_LEADER, new Credentials(directory, "leader"));
     for (Token.Role role : List.of(Token.Role.ANALYST, Token.Role.ADMINISTRATOR)) {
       fixture.tokens.put(role, authority.issueToken(role.toString(), role, ""));
     }
@@ -257,6 +259,28 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   @Override
   public CompletableFuture<ItemsetCounts> countItemsets(CountRequest request) {
     return CompletableFuture.completedFuture(onCount.apply(request));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, SiteWindow>> describeWindows(
+      Scope scope, Map<String, SiteWindow> known, Duration timeout) {
+    return CompletableFuture.completedFuture(createWindows(countsByDay));
+  }
+
+  static Map<String, SiteWindow> createWindows(Map<String, Map<Integer, Long>> countsByDay) {
+    Map<String, SiteWindow> windows = new TreeMap<>();
+    countsByDay.forEach((site, counts) ->
+        windows.put(
+            site,
+            new SiteWindow(
+                counts.values().stream().mapToLong(Long::longValue).sum(),
+                new SiteWindow.DateCounts(SitePosition.ORIGIN, counts),
+                true)));
+    return windows;
+  }
+
+  String getToken() {
+    return requireNonNull(tokens.get(role));
   }
 
   @Override

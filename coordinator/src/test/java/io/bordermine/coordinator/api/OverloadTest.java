@@ -37,7 +37,7 @@ class OverloadTest {
 
   private ApiFixture startServer(int maxConcurrentRequests, Duration retention) throws Exception {
     return new ApiFixture(
-        directory.resolve("results"),
+        directory,
         new QueryApi.Limits(maxConcurrentRequests, MEMORY_BYTES, 32L * MEMORY_BYTES, retention, 5));
   }
 

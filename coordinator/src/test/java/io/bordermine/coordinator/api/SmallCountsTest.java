@@ -57,9 +57,7 @@ class SmallCountsTest {
       assertEquals(403, response.statusCode());
       assertTrue(response.body().contains("is minCount 5"), response.body());
     }
-    assertEquals(
-        List.of(30L),
-        api.queries.stream().map(query -> query.threshold().getMinCount(BASKET_COUNT)).toList());
+    assertEquals(List.of(), api.queries);
   }
 
   @Test
@@ -80,9 +78,12 @@ class SmallCountsTest {
   @ValueSource(longs = {30, 10_000})
   void topKStopsAtTheMinimum(long basketCount) throws Exception {
     api.onSubmit = listener -> listener.onAnswer(createExactAnswer(basketCount));
+    api.reportedBasketCount = basketCount;
     assertJson(
         "[{'items': ['i000000'], 'count': 20}, {'items': ['i000001'], 'count': 5}]",
         runQuery("{'topK': 10}").get("itemsets"));
+    assertTrue(
+        api.queries.stream().allMatch(query -> query.threshold().getMinCount(basketCount) >= 5));
     api.role = Token.Role.ADMINISTRATOR;
     assertEquals(4, runQuery("{'topK': 10}").get("itemsetCount").asInt());
   }
@@ -104,7 +105,7 @@ class SmallCountsTest {
     api.reportedBasketCount = 1000;
     JsonNode reply = runQuery("{'minSupport': 0.1, 'scope': {'toDate': '2026-03-02'}}");
     assertTrue(reply.at("/error/message").asString().contains("of 30 baskets"), reply.toString());
-    assertEquals(30, api.queries.getLast().threshold().getMinCount(BASKET_COUNT));
+    assertEquals(List.of(), api.queries);
   }
 
   @Test

@@ -41,7 +41,7 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
             services.engine(),
             services.store().getDocuments(),
             router,
-            dataDirectory.resolve("results"),
+            dataDirectory,
             QueryApi.Limits.createDefault()
                 .withMinDisclosedCount(
                     Objects.requireNonNullElse(

@@ -71,6 +71,15 @@ final class TaskRunner {
               .thenApply(counts ->
                   Reply.newBuilder()
                       .addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts))));
+      case DATE_COUNT ->
+          job.submitUpdate(
+              0,
+              context ->
+                  Reply.newBuilder()
+                      .addRanges(
+                          range.toBuilder()
+                              .putAllCountsByDay(
+                                  window.countBasketsByDay(range.getTo().getSequence(), context))));
       case SAMPLE -> new Sampler(window, filters, request.getSample(), range).submitTo(job);
       default ->
           CompletableFuture.failedFuture(

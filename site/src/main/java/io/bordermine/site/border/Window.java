@@ -9,7 +9,9 @@ import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.CommittedLog;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -162,6 +164,22 @@ final class Window {
     }
     return cache.readBatches(
         keys.toArray(), context, segments -> filter.readFiltered(segments, context, reader));
+  }
+
+  /** Returns the baskets at {@code sequence} of each epoch day that has any. */
+  Map<Integer, Long> countBasketsByDay(long sequence, ScanContext context) {
+    Map<Integer, Long> counts = new TreeMap<>();
+    for (long key : listBatches(sequence).streamKeys().toArray()) {
+      CommittedLog.Operation insert = getInsert(key);
+      long count =
+          CommittedLog.getRevisionCount(key) == 0
+              ? insert.basketCount()
+              : cache.readBatches(new long[] {key}, context, Segment::countBaskets);
+      if (count > 0) {
+        counts.merge(insert.epochDay(), count, Long::sum);
+      }
+    }
+    return counts;
   }
 
   /** Frees the expired batches. Returns those that {@link #loadBatches} should read. */

@@ -1,18 +1,22 @@
 package io.bordermine.systemtests.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +100,35 @@ class ScopeResolutionTest extends SimulatedClusterTest {
     Answer answer = queryUntilConverged(new Threshold.MinCount(10), QueryEngine.Scope.ALL);
     assertEquals(List.of("milk"), listItems(answer));
     assertEquals(11, answer.unlistedUpperBound());
+  }
+
+  @Test
+  void windowsHaveFreshDatesAndKeepThoseOfAnUnreachableSite() {
+    startCluster(2);
+    insertAtEverySite("7x milk");
+    Map<String, SiteWindow> known = describeWindows(Map.of());
+    stopSecondSite();
+    String batchId =
+        client.createBatch(cluster.sites.getFirst(), RecordingClient.parseBaskets("2x jam"));
+    client.history.datesByBatchId.put(batchId, SimulatedHistory.START_DATE.minusDays(3));
+    cluster.simulation.waitFor(
+        client.sendWrite(cluster.sites.getFirst(), batchId, true), SimulatedCluster.TIMEOUT);
+
+    List<SiteWindow> windows = List.copyOf(describeWindows(known).values());
+    int today = (int) SimulatedHistory.START_DATE.toEpochDay();
+    assertEquals(
+        List.of(Map.of(today, 7L, today - 3, 2L), Map.of(today, 7L)),
+        windows.stream().map(window -> requireNonNull(window.dates()).countsByDay()).toList());
+    assertEquals(List.of(true, false), windows.stream().map(SiteWindow::current).toList());
+  }
+
+  private Map<String, SiteWindow> describeWindows(Map<String, SiteWindow> known) {
+    var scope =
+        new QueryEngine.Scope(
+            Set.of(), new PlanScope(LocalDate.EPOCH, LocalDate.MAX, null, List.of()));
+    return cluster.simulation.waitFor(
+        cluster.getLeader().getEngine().describeWindows(scope, known, SimulatedCluster.TIMEOUT),
+        Duration.ofSeconds(1));
   }
 
   private AnswerStream startWatch(Threshold threshold, QueryEngine.Scope scope) {

@@ -1,0 +1,126 @@
+package io.bordermine.coordinator.engine.queries;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteWindow;
+import io.bordermine.coordinator.engine.sites.Call;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.DateCountTask;
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Finds the size of each site's window, in total and by date. It publishes no cut. */
+public final class WindowExecution extends Execution {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private final boolean needsDates;
+  private final Consumer<Map<String, SiteWindow>> onResult;
+  private final Map<String, SiteWindow.DateCounts> datesBySite = new HashMap<>();
+
+  /** The position at which each site was first seen to have answered the probe. */
+  private final Map<Site, SitePosition> probedPositions = new HashMap<>();
+
+  private final Map<Site, SitePosition> askedPositions = new HashMap<>();
+  private final List<Call> calls = new ArrayList<>();
+
+  public WindowExecution(
+      QuerySources sources,
+      ClientRequest request,
+      QueryEngine.Scope scope,
+      Map<String, SiteWindow> known,
+      Consumer<Map<String, SiteWindow>> onResult) {
+    super(sources, request, resolveSites(sources, request, scope));
+    this.needsDates = scope.baskets().limitsDates();
+    this.onResult = onResult;
+    known.forEach((site, window) ->
+        Optional.ofNullable(window.dates()).ifPresent(dates -> datesBySite.put(site, dates)));
+  }
+
+  @Override
+  public boolean isInteractive() {
+    return false;
+  }
+
+  @Override
+  boolean isWaitingForCounts(Site site) {
+    SitePosition probed = probedPositions.get(site);
+    return probed == null || (needsDates && !hasDatesAt(site, probed));
+  }
+
+  private boolean hasDatesAt(Site site, SitePosition position) {
+    SiteWindow.DateCounts dates = datesBySite.get(site.getName());
+    return dates != null && dates.position().equals(position);
+  }
+
+  @Override
+  public void advance() {
+    sites.stream()
+        .filter(this::hasAnsweredProbe)
+        .forEach(site -> probedPositions.putIfAbsent(site, site.getVerified().getPosition()));
+    if (needsDates) {
+      askForDates();
+    }
+    if (isPastSlowSiteDelay()
+        || sites.stream().allMatch(site -> site.isUnreachable() || !isWaitingForCounts(site))) {
+      Map<String, SiteWindow> windows = new TreeMap<>();
+      for (Site site : sources.directory().getSites()) {
+        windows.put(
+            site.getName(),
+            new SiteWindow(
+                site.getLatestPosition().getBasketCount(),
+                datesBySite.get(site.getName()),
+                !isWaitingForCounts(site)));
+      }
+      request.finish();
+      onResult.accept(windows);
+    }
+  }
+
+  /** Asks during the probe already, and again only if that finds a later position. */
+  private void askForDates() {
+    Map<Site, SitePosition> due = new LinkedHashMap<>();
+    for (Site site : sites) {
+      SitePosition position =
+          probedPositions.getOrDefault(
+              site, askedPositions.getOrDefault(site, site.getVerified().getPosition()));
+      if (!hasDatesAt(site, position) && !position.equals(askedPositions.put(site, position))) {
+        calls.forEach(call -> call.removeSite(site));
+        due.put(site, position);
+      }
+    }
+    if (!due.isEmpty()) {
+      Call call =
+          sources
+              .dispatcher()
+              .createCall(
+                  Request.newBuilder().setDateCount(DateCountTask.getDefaultInstance()),
+                  new Call.Routing(new HashMap<>(), RETRY_DELAY, true),
+                  (reply, _) -> reply.getRangesList().forEach(this::recordDates));
+      due.forEach((site, position) -> call.addSite(site, SitePosition.ORIGIN, position));
+      calls.add(call);
+      call.start();
+    }
+  }
+
+  private void recordDates(SiteRange range) {
+    datesBySite.put(
+        range.getSite(),
+        new SiteWindow.DateCounts(Positions.decode(range.getTo()), range.getCountsByDayMap()));
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    calls.forEach(Call::cancel);
+  }
+}

@@ -1,0 +1,182 @@
+package io.bordermine.coordinator.api;
+
+import static io.bordermine.coordinator.api.ApiFixture.assertJson;
+import static io.bordermine.coordinator.api.ApiFixture.parseLines;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.Cut;
+import io.bordermine.core.Membership;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.runtime.security.Token;
+import java.math.BigInteger;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What an analyst token may ask about small sites and days, and the audit log. */
+@Timeout(120)
+class ScopeDisclosureTest {
+  private static final List<String> PATHS =
+      List.of("/v1/queries", "/v1/watch", "/v1/counts", "/v1/comparisons");
+
+  private final Path directory;
+  @AutoClose private final ApiFixture api;
+
+  ScopeDisclosureTest(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    api = ApiFixture.startSecured(directory, QueryApi.Limits.createDefault());
+    api.countsByDay =
+        Map.of(
+            "a",
+            Map.of(0, 50L, 1, 50L, 2, 50L, 3, 50L),
+            "b",
+            Map.of(0, 20L, 1, 1L, 2, 20L, 3, 20L));
+    api.reportedBasketCount = 261;
+    var counts = new CountSnapshot(ApiFixture.createPlan(1), new long[] {261, 20});
+    api.onSubmit =
+        listener ->
+            listener.onAnswer(
+                ApiFixture.createAnswer(ItemsetListing.ofExact(counts, 5), 261, false));
+  }
+
+  private HttpResponse<String> sendRequest(String path, String scope) throws Exception {
+    String selection = path.equals("/v1/counts") ? "'itemsets': [['x']]" : "'minCount': 5";
+    return api.sendRequest("POST", path, "{%s, 'scope': %s}".formatted(selection, scope));
+  }
+
+  private void assertDenied(String scope, String expectedText) throws Exception {
+    for (String path : PATHS) {
+      HttpResponse<String> response = sendRequest(path, scope);
+      assertEquals(403, response.statusCode(), path);
+      assertTrue(response.body().contains(expectedText), response.body());
+    }
+    assertEquals(List.of(), api.queries);
+    assertEquals(List.of(), api.listeners);
+  }
+
+  @Test
+  void deniesASmallScopeBeforeCounting() throws Exception {
+    assertDenied(
+        "{'sites': ['b'], 'fromDate': '1970-01-02', 'toDate': '1970-01-02'}", "too few baskets");
+    assertDenied("{'fromDate': '1971-01-01'}", "the scope has no baskets");
+  }
+
+  @Test
+  void deniesAScopeThatDividesAPeriodAndNamesTheNearestDates() throws Exception {
+    assertDenied("{'sites': ['b'], 'toDate': '1970-01-02'}", "dates are 1970-01-01 and 1970-01-03");
+    // The chain without site a would be site b.
+    assertDenied("{'fromDate': '1970-01-03'}", "dates are 1970-01-02 and 1970-01-04");
+    for (String scope :
+        List.of(
+            "{'sites': ['b'], 'toDate': '1970-01-03'}",
+            "{'sites': ['a'], 'toDate': '1970-01-02'}")) {
+      assertEquals(200, sendRequest("/v1/queries", scope).statusCode());
+    }
+    api.role = Token.Role.ADMINISTRATOR;
+    assertEquals(200, sendRequest("/v1/queries", "{'fromDate': '1970-01-03'}").statusCode());
+  }
+
+  @Test
+  void deniesAScopeThatSeparatesASmallSite() throws Exception {
+    api.countsByDay = Map.of("a", Map.of(0, 50L), "b", Map.of(0, 1L), "c", Map.of(0, 90L));
+    assertDenied("{'sites': ['a', 'c']}", "[a, b]");
+    assertDenied("{'sites': ['b', 'c']}", "[a, b]");
+    assertEquals(200, sendRequest("/v1/queries", "{'sites': ['c']}").statusCode());
+  }
+
+  @Test
+  void countsShowOnlyTheSumOfDividedSites() throws Exception {
+    Map<Integer, Long> days = Map.of(0, 3L, 1, 30L);
+    api.countsByDay = Map.of("a", days, "b", days, "c", Map.of(0, 50L, 1, 50L));
+    var divided = new QueryEngine.SiteCounts(new long[] {12}, new long[] {12}, 30);
+    var counts =
+        Map.of(
+            "a",
+            divided,
+            "b",
+            divided,
+            "c",
+            new QueryEngine.SiteCounts(new long[] {20}, new long[] {20}, 50));
+    api.onCount =
+        _ ->
+            new QueryEngine.ItemsetCounts(
+                Cut.EMPTY, Membership.createInitial(counts.keySet()), counts, List.of(), List.of());
+    assertJson(
+        """
+        {'items': ['x'], 'count': 44, 'siteCounts':
+          {'a': {'lowerBound': 0, 'upperBound': 24}, 'b': {'lowerBound': 0, 'upperBound': 24}, 'c': 20}}
+        """,
+        parseLines(sendRequest("/v1/counts", "{'fromDate': '1970-01-02'}"))
+            .getFirst()
+            .at("/itemsets/0"));
+  }
+
+  @Test
+  void topKSearchDoesNotDependOnAMaskedCount() throws Exception {
+    List<List<Threshold>> searches = new ArrayList<>();
+    for (long count : List.of(0L, 1L, 4L)) {
+      var counts =
+          Map.of("a", new QueryEngine.SiteCounts(new long[] {count}, new long[] {count}, 261));
+      api.onCount =
+          _ ->
+              new QueryEngine.ItemsetCounts(
+                  Cut.EMPTY,
+                  Membership.createInitial(counts.keySet()),
+                  counts,
+                  List.of(),
+                  List.of());
+      api.queries.clear();
+      api.sendRequest("POST", "/v1/queries", "{'topK': 3, 'include': 'x'}");
+      searches.add(api.queries.stream().map(QueryEngine.Query::threshold).toList());
+    }
+    assertEquals(Collections.nCopies(3, List.of(new Threshold.MinCount(5))), searches);
+  }
+
+  @Test
+  void auditLogHasEveryRequestWithItsSerial() throws Exception {
+    assertDenied("{'fromDate': '1971-01-01'}", "no baskets");
+    sendRequest("/v1/queries", "{}");
+    List<JsonNode> lines =
+        Files.readAllLines(directory.resolve("audit.log")).stream()
+            .map(JsonMapper.shared()::readTree)
+            .toList();
+    assertEquals(
+        Stream.concat(PATHS.stream(), Stream.of("/v1/queries")).toList(),
+        lines.stream().map(line -> line.get("path").asString()).toList());
+    for (JsonNode line : lines) {
+      assertEquals(api.getToken().split("\\.", -1)[3], line.get("serial").asString());
+    }
+    assertJson(
+        "{'scope': {'fromDate': '1971-01-01'}, 'minCount': 5}", lines.getFirst().get("request"));
+  }
+
+  @Test
+  void auditLogIsBoundedAndRefusesRequestsThatItCannotRecord() throws Exception {
+    var token = new Token(Token.Role.ANALYST, "", BigInteger.TEN);
+    JsonNode body = JsonMapper.shared().createObjectNode().put("search", "x".repeat(1 << 20));
+    Path logDirectory = Files.createDirectory(directory.resolve("rotated"));
+    var log = new AuditLog(logDirectory.resolve("audit.log"), 1);
+    IntStream.range(0, 20).forEach(_ -> log.recordRequest(token, "127.0.0.1", "/v1/queries", body));
+    try (Stream<Path> files = Files.list(logDirectory)) {
+      assertEquals(16, files.filter(file -> file.toFile().length() < 10_000).count());
+    }
+    Files.createDirectory(directory.resolve("audit.log"));
+    assertEquals(503, sendRequest("/v1/queries", "{}").statusCode());
+  }
+}

@@ -1,0 +1,133 @@
+package io.bordermine.coordinator.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.plan.PlanScope;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks by linear algebra that the permitted scopes of small random chains isolate nothing. */
+class ScopeIsolationTest {
+  private static final int MIN_COUNT = 3;
+  private static final int SITE_COUNT = 3;
+  private static final int DAY_COUNT = 4;
+  private static final long[] DAY_SIZES = {0, 0, 1, 1, 2, 2, 3, 9};
+
+  @Test
+  void noCombinationOfPermittedScopesCoversFewerThanTheMinimum() {
+    var random = new SplittableRandom(1);
+    for (int chain = 0; chain < 1000; chain++) {
+      long[] sizes =
+          random
+              .ints(SITE_COUNT * DAY_COUNT, 0, DAY_SIZES.length)
+              .mapToLong(index -> DAY_SIZES[index])
+              .toArray();
+      List<long[]> scopes = listPermittedScopes(sizes);
+      int rank = computeRank(scopes, 0);
+      for (int cells = 1; cells < 1 << sizes.length; cells++) {
+        int mask = cells;
+        int[] selected =
+            IntStream.range(0, sizes.length).filter(cell -> (mask >> cell & 1) == 1).toArray();
+        // The rank falls without some cells exactly if a combination is 0 outside them.
+        if (IntStream.of(selected).allMatch(cell -> sizes[cell] > 0)
+            && IntStream.of(selected).mapToLong(cell -> sizes[cell]).sum() < MIN_COUNT) {
+          assertEquals(
+              rank,
+              computeRank(scopes, cells),
+              () -> Arrays.toString(selected) + " of " + Arrays.toString(sizes));
+        }
+      }
+    }
+  }
+
+  @Test
+  void chainWithoutSmallDaysPermitsEveryScope() {
+    long[] sizes = new long[SITE_COUNT * DAY_COUNT];
+    Arrays.fill(sizes, MIN_COUNT);
+    assertEquals(7 * 10, listPermittedScopes(sizes).size());
+  }
+
+  /** Returns each scope as a vector with a 1 for each of its nonempty cells. */
+  private static List<long[]> listPermittedScopes(long[] sizes) {
+    Map<String, Map<Integer, Long>> countsByDay = new TreeMap<>();
+    for (int cell = 0; cell < sizes.length; cell++) {
+      Map<Integer, Long> days =
+          countsByDay.computeIfAbsent("s" + cell / DAY_COUNT, _ -> new TreeMap<>());
+      if (sizes[cell] > 0) {
+        days.put(cell % DAY_COUNT, sizes[cell]);
+      }
+    }
+    List<long[]> permitted = new ArrayList<>();
+    for (int sites = 1; sites < 1 << SITE_COUNT; sites++) {
+      for (int first = 0; first < DAY_COUNT; first++) {
+        for (int last = first; last < DAY_COUNT; last++) {
+          long[] vector = new long[sizes.length];
+          Set<String> names = new HashSet<>();
+          for (int cell = 0; cell < sizes.length; cell++) {
+            if ((sites >> (cell / DAY_COUNT) & 1) == 1) {
+              names.add("s" + cell / DAY_COUNT);
+              vector[cell] =
+                  first <= cell % DAY_COUNT && cell % DAY_COUNT <= last
+                      ? Long.signum(sizes[cell])
+                      : 0;
+            }
+          }
+          var dates =
+              new PlanScope(
+                  LocalDate.ofEpochDay(first), LocalDate.ofEpochDay(last), null, List.of());
+          if (isPermitted(new QueryEngine.Scope(names, dates), countsByDay)) {
+            permitted.add(vector);
+          }
+        }
+      }
+    }
+    return permitted;
+  }
+
+  private static boolean isPermitted(
+      QueryEngine.Scope scope, Map<String, Map<Integer, Long>> countsByDay) {
+    var isolation = new ScopeIsolation(scope, ApiFixture.createWindows(countsByDay), MIN_COUNT);
+    try {
+      isolation.checkScope();
+      return isolation.countBaskets() >= MIN_COUNT;
+    } catch (BordermineException e) {
+      assertEquals(ErrorCode.PERMISSION_DENIED, e.getCode());
+      return false;
+    }
+  }
+
+  /** Uses fraction-free Gaussian elimination, without the columns in {@code omittedCells}. */
+  private static int computeRank(List<long[]> vectors, int omittedCells) {
+    List<long[]> rows = new ArrayList<>(vectors.stream().map(long[]::clone).toList());
+    long divisor = 1;
+    for (int cell = 0; cell < SITE_COUNT * DAY_COUNT; cell++) {
+      int column = cell;
+      Optional<long[]> pivot = rows.stream().filter(row -> row[column] != 0).findFirst();
+      if (pivot.isPresent() && (omittedCells >> cell & 1) == 0) {
+        long[] pivotRow = pivot.get();
+        rows.remove(pivotRow);
+        for (long[] row : rows) {
+          long factor = row[column];
+          for (int index = 0; index < row.length; index++) {
+            row[index] = (row[index] * pivotRow[column] - pivotRow[index] * factor) / divisor;
+          }
+        }
+        divisor = pivotRow[column];
+      }
+    }
+    return vectors.size() - rows.size();
+  }
+}
