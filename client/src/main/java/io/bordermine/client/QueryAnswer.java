@@ -2,6 +2,7 @@ package io.bordermine.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 
 /** One approximate or exact line of a query stream. Numbers that the line lacks are 0. */
@@ -17,7 +18,42 @@ public record QueryAnswer(
     List<String> unreachableSites,
     List<Itemset> itemsets,
     boolean converged,
-    long catalogVersion) {
+    long catalogVersion,
+    Map<String, Double> stageMillis) {
+  public QueryAnswer {
+    stageMillis = Objects.requireNonNullElse(stageMillis, Map.of());
+  }
+
+  /** Creates a line without {@code stageMillis}, which only the last line of a stream has. */
+  public QueryAnswer(
+      String status,
+      String resultId,
+      Map<String, Long> cut,
+      long basketCount,
+      long minCount,
+      long itemsetCount,
+      long unlistedUpperBound,
+      List<String> laggingSites,
+      List<String> unreachableSites,
+      List<Itemset> itemsets,
+      boolean converged,
+      long catalogVersion) {
+    this(
+        status,
+        resultId,
+        cut,
+        basketCount,
+        minCount,
+        itemsetCount,
+        unlistedUpperBound,
+        laggingSites,
+        unreachableSites,
+        itemsets,
+        converged,
+        catalogVersion,
+        Map.of());
+  }
+
   public static QueryAnswer parseJson(JsonNode line) {
     return Json.MAPPER.treeToValue(line, QueryAnswer.class);
   }

@@ -101,6 +101,8 @@ final class PhaseRunner implements AutoCloseable {
         setConditions(phase.name(), phase.getCommitPeriodMillis(), fetchLeader());
       }
       Tasks.sleepUntil(startNanos + (long) (phase.seconds() * 1e9));
+      // A download or a count request at the paused leader would wait for minutes.
+      setConditions(phase.name(), phase.getCommitPeriodMillis(), "");
       analysts.stopQueries(0);
       stop.countDown();
       Tasks.joinTask(writes);

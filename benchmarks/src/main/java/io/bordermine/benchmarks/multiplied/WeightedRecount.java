@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks rows of results against the oracle. A true count is the sum, over all clones, of the real
@@ -41,15 +42,11 @@ record WeightedRecount(Topology topology, GeneratedBatches batches, BordermineCl
 
   /** Prints the outcome, and returns whether rows were checked and all were right. */
   boolean checkSamples(List<QuerySample> samples) {
-    List<Result> results = new ArrayList<>();
-    for (QuerySample sample : samples) {
-      if (sample.request().isPlain() && sample.error() == null) {
-        ReceivedAnswer answer = sample.answers().getLast();
-        if (answer.wholeResult() != null) {
-          results.add(new Result(answer.line().cut(), selectRows(answer.wholeResult().get())));
-        }
-      }
-    }
+    List<Result> results =
+        samples.parallelStream()
+            .filter(sample -> sample.request().isPlain() && sample.error() == null)
+            .flatMap(sample -> readResult(sample.answers().getLast()))
+            .toList();
     List<Row> rows = results.stream().flatMap(result -> result.rows.stream()).toList();
     var counter = new ItemsetCounter(rows.stream().map(row -> row.itemset).distinct().toList());
     for (int realIndex = 0; realIndex < topology.realSiteCount(); realIndex++) {
@@ -69,6 +66,11 @@ record WeightedRecount(Topology topology, GeneratedBatches batches, BordermineCl
                 "  %s: %d..%d, expected %d%n",
                 row.itemset, row.lowerBound, row.upperBound, row.trueCount));
     return wrongRows.isEmpty() && !rows.isEmpty();
+  }
+
+  private Stream<Result> readResult(ReceivedAnswer answer) {
+    return Stream.ofNullable(answer.wholeResult())
+        .map(table -> new Result(answer.line().cut(), selectRows(table.get())));
   }
 
   private List<Row> selectRows(ItemsetTable table) {

@@ -1,6 +1,8 @@
 package io.bordermine.cli.workload;
 
 import io.bordermine.cli.cluster.LocalCluster;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
 import io.bordermine.workload.replay.ProcessControl;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +26,15 @@ record LocalProcesses(Path directory, @Nullable Path launcher) implements Proces
         .filter(entry -> entry.id().equals(site))
         .flatMap(entry -> entry.getProcessIds().stream())
         .toList();
+  }
+
+  @Override
+  public List<String> listLocalCoordinators() {
+    return selectLocalIds(
+        new LocalCluster(directory)
+            .getConfiguration().listProcesses(Role.COORDINATOR).stream()
+                .map(ProcessConfiguration::id)
+                .toList());
   }
 
   @Override

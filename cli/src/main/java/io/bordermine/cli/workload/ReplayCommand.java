@@ -144,6 +144,10 @@ public final class ReplayCommand implements Callable<Integer> {
           try (var sites =
               new RemoteSites(
                   scenario,
+                  connection.readClusterFile().processes().stream()
+                      .filter(process -> process.role().equals("coordinator"))
+                      .map(ClusterFile.ProcessEntry::id)
+                      .toList(),
                   address,
                   checkMinimum("--checked-queries", checkedQueryCount, 0),
                   timeout)) {

@@ -155,7 +155,8 @@ final class Analyst implements AutoCloseable {
           line.unreachableSites(),
           List.of(),
           line.converged(),
-          line.catalogVersion());
+          line.catalogVersion(),
+          line.stageMillis());
     }
 
     List<Chunk> downloadResult(QueryAnswer line) {

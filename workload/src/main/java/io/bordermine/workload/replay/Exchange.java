@@ -19,6 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class Exchange {
   static final String STATE_PATH = "/v1/state";
   static final String LOADED_PATH = "/v1/loaded-sites";
+  static final String COORDINATORS_PATH = "/v1/controlled-coordinators";
   static final String RECORDING_PATH = "/v1/recordings";
   static final String SAMPLE_PATH = "/v1/sample";
   static final String COUNTS_PATH = "/v1/counts";

@@ -99,7 +99,9 @@ final class FaultRunner {
               .toList();
       case SITE_POWER_LOSS -> selectMachines(fetchMembers());
       case LEADER_POWER_LOSS ->
-          List.of(StatusMonitor.fetchStatus(client).path("coordinator").asString());
+          processes.listLocalCoordinators().isEmpty()
+              ? List.of()
+              : List.of(StatusMonitor.fetchStatus(client).path("coordinator").asString());
     };
   }
 

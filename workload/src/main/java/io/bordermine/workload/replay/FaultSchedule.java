@@ -92,6 +92,12 @@ final class FaultSchedule {
         kind, sites, scenario.computeOffsetNanos(start), scenario.computeOffsetNanos(end));
   }
 
+  static Optional<Entry> findLeaderFault(Scenario scenario) {
+    return listFaults(scenario).stream()
+        .filter(fault -> fault.kind() == Kind.LEADER_POWER_LOSS)
+        .findFirst();
+  }
+
   /** Returns the site that is no member until {@link Timeline#DAY_ADDED_SITE}. */
   static Optional<String> findAddedSite(Scenario scenario) {
     return scenario.faults() && scenario.workload() == Scenario.Workload.DAY

@@ -10,6 +10,9 @@ public interface ProcessControl {
   /** Returns the ids of all processes that hold a copy of {@code site} or are its spares. */
   List<String> listProcesses(String site);
 
+  /** Returns the ids of this machine's coordinators. */
+  List<String> listLocalCoordinators();
+
   void killProcesses(Collection<String> processIds) throws IOException, InterruptedException;
 
   /** Returns without waiting for readiness. */

@@ -3,6 +3,7 @@ package io.bordermine.workload.replay;
 import io.bordermine.workload.history.Query;
 import io.bordermine.workload.history.ReceivedAnswer;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,11 @@ public record QuerySample(
     return answers.isEmpty()
         ? getExactMillis()
         : (answers.getFirst().receivedNanos() - sentNanos) / 1e6;
+  }
+
+  /** Returns the coordinator's wait in each stage, if it has reported them. */
+  Map<String, Double> getStageMillis() {
+    return answers.isEmpty() ? Map.of() : answers.getLast().line().stageMillis();
   }
 
   Query toQuery(Features features) {

@@ -40,15 +40,26 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
   private final Duration timeout;
   private final HttpServer server;
   private final Uploads<String[]> loadedSites;
+  private final Uploads<String[]> controlledCoordinators;
   private final Uploads<Recording> recordings;
   private final Uploads<Exchange.Counts> counts;
   private volatile Stage stage = Stage.LOADING;
   private volatile long streamStartNanos;
   private volatile byte[] encodedSample = new byte[0];
 
-  /** Starts listening. {@code timeout} limits each wait for the sites' processes. */
+  /**
+   * Starts listening.
+   *
+   * @param coordinators their ids; if the scenario stops the leader, each needs a worker on its
+   *     machine
+   * @param timeout limits each wait for the workers
+   */
   public RemoteSites(
-      Scenario scenario, InetSocketAddress address, int checkedQueryCount, Duration timeout)
+      Scenario scenario,
+      List<String> coordinators,
+      InetSocketAddress address,
+      int checkedQueryCount,
+      Duration timeout)
       throws IOException {
     this.scenario = scenario;
     this.checkedQueryCount = checkedQueryCount;
@@ -61,10 +72,16 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
             Exchange.encodeDocument(
                 new Exchange.State(scenario, stage, System.nanoTime(), streamStartNanos)));
     addRoute(Exchange.SAMPLE_PATH, _ -> encodedSample);
-    loadedSites = new Uploads<>(Exchange.LOADED_PATH, String[].class, List::of);
+    List<String> sites =
+        IntStream.range(0, scenario.siteCount()).mapToObj(Chain::formatSiteId).toList();
+    loadedSites = new Uploads<>(Exchange.LOADED_PATH, sites, String[].class, List::of);
+    controlledCoordinators =
+        new Uploads<>(Exchange.COORDINATORS_PATH, coordinators, String[].class, List::of);
     recordings =
-        new Uploads<>(Exchange.RECORDING_PATH, Recording.class, upload -> upload.logs().keySet());
-    counts = new Uploads<>(Exchange.COUNTS_PATH, Exchange.Counts.class, Exchange.Counts::sites);
+        new Uploads<>(
+            Exchange.RECORDING_PATH, sites, Recording.class, upload -> upload.logs().keySet());
+    counts =
+        new Uploads<>(Exchange.COUNTS_PATH, sites, Exchange.Counts.class, Exchange.Counts::sites);
     server.start();
   }
 
@@ -88,6 +105,9 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
   @Override
   public void loadHistory() {
     loadedSites.awaitDocuments();
+    if (FaultSchedule.findLeaderFault(scenario).isPresent()) {
+      controlledCoordinators.awaitDocuments();
+    }
   }
 
   @Override
@@ -166,32 +186,37 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
     server.stop(1);
   }
 
-  /** Collects documents until they cover every site once. Repeated uploads are ignored. */
+  /**
+   * Collects documents until they cover every site or coordinator once. Repeated uploads are
+   * ignored.
+   */
   private final class Uploads<T> {
     private final String path;
-    private final Set<String> missingSites = new TreeSet<>();
+    private final Set<String> missingIds = new TreeSet<>();
     private final List<T> documents = new ArrayList<>();
     private final CountDownLatch complete = new CountDownLatch(1);
 
-    Uploads(String path, Class<T> type, Function<T, Collection<String>> getSites) {
+    Uploads(
+        String path,
+        List<String> expectedIds,
+        Class<T> type,
+        Function<T, Collection<String>> getIds) {
       this.path = path;
-      IntStream.range(0, scenario.siteCount())
-          .mapToObj(Chain::formatSiteId)
-          .forEach(missingSites::add);
+      missingIds.addAll(expectedIds);
       addRoute(
           path,
           body -> {
             T document = Exchange.decodeDocument(body, type);
-            addDocument(document, getSites.apply(document));
+            addDocument(document, getIds.apply(document));
             return new byte[0];
           });
     }
 
-    private synchronized void addDocument(T document, Collection<String> sites) {
-      if (missingSites.containsAll(sites) && missingSites.removeAll(sites)) {
+    private synchronized void addDocument(T document, Collection<String> ids) {
+      if (missingIds.containsAll(ids) && missingIds.removeAll(ids)) {
         documents.add(document);
       }
-      if (missingSites.isEmpty()) {
+      if (missingIds.isEmpty()) {
         complete.countDown();
       }
     }
@@ -199,15 +224,15 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
     List<T> awaitDocuments() {
       Tasks.waitUntil(System.nanoTime() + timeout.toNanos(), complete);
       synchronized (this) {
-        if (!missingSites.isEmpty()) {
+        if (!missingIds.isEmpty()) {
           throw new BordermineException(
               ErrorCode.UNAVAILABLE,
-              "after %d s, %d sites have sent nothing to %s, among them %s"
+              "after %d s, `replay --role sites` has sent nothing to %s for %d ids, among them %s"
                   .formatted(
                       timeout.toSeconds(),
-                      missingSites.size(),
                       path,
-                      missingSites.stream().limit(10).toList()));
+                      missingIds.size(),
+                      missingIds.stream().limit(10).toList()));
         }
         return List.copyOf(documents);
       }

@@ -53,9 +53,9 @@ public final class Replay implements AutoCloseable {
     phases.beginLoad();
     sites.loadHistory();
     if (scenario.workload().hasTargets()) {
-      return checkAndSummarize(
-          new TargetScript(scenario, features, client, sites, analysts, phases)
-              .runPhases(history, sideRequests));
+      var script = new TargetScript(scenario, features, client, sites, analysts, phases);
+      List<Measure> measures = script.runPhases(history, sideRequests);
+      return checkAndSummarize(measures, script.getErrors());
     }
     List<BigDecimal> steps =
         Stream.of(
@@ -80,7 +80,7 @@ public final class Replay implements AutoCloseable {
     analysts.stopQueries(scenario.minQueryCount());
     phases.beginPhase(BURST_PHASE);
     analysts.runBurst();
-    return checkAndSummarize(List.of());
+    return checkAndSummarize(List.of(), List.of());
   }
 
   private void runWorkloadPhases(
@@ -115,13 +115,16 @@ public final class Replay implements AutoCloseable {
     }
   }
 
-  private ReplayReport checkAndSummarize(List<Measure> scriptMeasures) {
+  private ReplayReport checkAndSummarize(List<Measure> scriptMeasures, List<String> scriptErrors) {
     List<PhaseRecorder.Phase> endedPhases = phases.endPhases();
     List<QuerySample> samples = analysts.getSamples();
     // The timings stay available if a site's process is lost before the check ends.
     progress.accept(
         "checking the answers; unchecked timings:\n"
-            + ReportText.formatLatencies(ReplayReport.summarizeLatencies(scenario, samples)));
+            + ReportText.formatLatencies(ReplayReport.summarizeLatencies(scenario, samples))
+            + WaitTable.formatSamples(
+                samples.stream().filter(sample -> !sample.probe()).toList(),
+                scenario.lowestSupport()));
     SiteGroup.Recording recording = sites.stopStreaming();
     recording.writes().forEach(history::addWrite);
     samples.forEach(sample -> history.addQuery(sample.toQuery(features)));
@@ -146,7 +149,7 @@ public final class Replay implements AutoCloseable {
         measures,
         endedPhases,
         samples,
-        sideRequests.getErrors(),
+        Stream.concat(sideRequests.getErrors().stream(), scriptErrors.stream()).toList(),
         recording.writes(),
         check);
   }

@@ -30,9 +30,7 @@ public final class ReportText {
       appendSlowestQueries(text, report);
       appendMeasures(text, report);
     }
-    report
-        .errors()
-        .forEach((error, count) -> text.format("%d queries failed with %s%n", count, error));
+    report.errors().forEach((error, count) -> text.format("%d failures with %s%n", count, error));
     report.violations().forEach(violation -> text.format("VIOLATION %s%n", violation));
     text.format(
         "Checked %,d exact and %,d approximate whole results and %,d other answers (%,d itemsets): %s%n",

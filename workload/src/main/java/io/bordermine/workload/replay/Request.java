@@ -74,6 +74,10 @@ public record Request(String label, BigDecimal support, Scope scope, Restriction
     return label.equals(PLAIN);
   }
 
+  boolean isScoped() {
+    return !isPlain() && !label.equals(MISTYPED);
+  }
+
   Threshold getThreshold() {
     return restriction.topK() == Restriction.UNLIMITED
         ? new Threshold.MinSupport(support)

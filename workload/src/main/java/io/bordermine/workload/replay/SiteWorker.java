@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,9 +46,13 @@ public final class SiteWorker implements AutoCloseable {
   public void runSites(
       BordermineClient client, List<Integer> siteIndexes, ProcessControl processes) {
     List<String> siteIds = siteIndexes.stream().map(Chain::formatSiteId).toList();
-    LocalSites sites = new LocalSites(fetchState().scenario(), client, siteIndexes, processes);
+    Scenario scenario = awaitOpenRun(siteIds).scenario();
+    LocalSites sites = new LocalSites(scenario, client, siteIndexes, processes);
     sites.loadHistory();
     uploadDocument(Exchange.LOADED_PATH, siteIds);
+    if (FaultSchedule.findLeaderFault(scenario).isPresent()) {
+      uploadDocument(Exchange.COORDINATORS_PATH, processes.listLocalCoordinators());
+    }
     sites.startStreaming(awaitStage(Stage.STREAMING).streamStartNanos() - clockOffsetNanos);
     try {
       awaitStage(Stage.REPAIRING);
@@ -109,9 +114,21 @@ public final class SiteWorker implements AutoCloseable {
         write.reply());
   }
 
+  /**
+   * A worker without sites returns before its run is checked. If it is started again at once, it
+   * must wait for the next run, or that one would lack its faults.
+   */
+  private Exchange.State awaitOpenRun(List<String> siteIds) {
+    return awaitState(state -> !siteIds.isEmpty() || state.stage().compareTo(Stage.REPAIRING) < 0);
+  }
+
   private Exchange.State awaitStage(Stage stage) {
+    return awaitState(state -> state.stage().compareTo(stage) >= 0);
+  }
+
+  private Exchange.State awaitState(Predicate<Exchange.State> condition) {
     Exchange.State state = fetchState();
-    while (state.stage().compareTo(stage) < 0) {
+    while (!condition.test(state)) {
       Tasks.sleepUntil(System.nanoTime() + POLL_NANOS);
       state = fetchState();
     }

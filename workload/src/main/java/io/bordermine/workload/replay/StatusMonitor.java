@@ -6,9 +6,10 @@ import io.bordermine.core.BordermineException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -20,7 +21,7 @@ public final class StatusMonitor implements AutoCloseable {
 
   private final BordermineClient client;
   private final CountDownLatch stop = new CountDownLatch(1);
-  private final AtomicInteger leaderChangeCount = new AtomicInteger();
+  private final Queue<Long> leaderChangeNanos = new ConcurrentLinkedQueue<>();
 
   public StatusMonitor(BordermineClient client) {
     this.client = client;
@@ -37,7 +38,9 @@ public final class StatusMonitor implements AutoCloseable {
       while (Tasks.waitUntil(System.nanoTime() + POLL_NANOS, stop)) {
         try {
           String current = fetchStatus(client).path("coordinator").asString();
-          leaderChangeCount.addAndGet(current.equals(leader) ? 0 : 1);
+          if (!current.equals(leader)) {
+            leaderChangeNanos.add(System.nanoTime());
+          }
           leader = current;
         } catch (BordermineException e) {
           // The analysts' queries record that no coordinator leads.
@@ -47,7 +50,11 @@ public final class StatusMonitor implements AutoCloseable {
   }
 
   public int getLeaderChangeCount() {
-    return leaderChangeCount.get();
+    return leaderChangeNanos.size();
+  }
+
+  boolean hasLeaderChangedSince(long nanos) {
+    return leaderChangeNanos.stream().anyMatch(changeNanos -> changeNanos - nanos >= 0);
   }
 
   /**

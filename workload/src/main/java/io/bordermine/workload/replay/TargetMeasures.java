@@ -3,6 +3,7 @@ package io.bordermine.workload.replay;
 import io.bordermine.client.QueryAnswer;
 import io.bordermine.workload.history.Write;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -22,7 +23,10 @@ final class TargetMeasures {
   List<Measure> measureQueries() {
     List<QuerySample> timed = samples.stream().filter(sample -> !sample.probe()).toList();
     switch (scenario.workload()) {
-      case DAY -> addWaits("R1", "all queries", timed);
+      case DAY -> {
+        addWaits("R1", "all queries", timed);
+        addWaits("", "R1 without first scoped queries", removeFirstScopedQueries(timed));
+      }
       case STEADY -> addWaits(getTarget("R2"), "all queries", timed);
       case EXPIRY -> addWaits("R3", "all queries", timed);
       case LAUNCH -> addWaits(getTarget("R4"), "all queries", timed);
@@ -47,9 +51,40 @@ final class TargetMeasures {
       default -> throw new IllegalArgumentException(scenario.workload() + " has no target");
     }
     addAnswerKinds(timed);
+    addStageWaits(timed);
     listProbes(TargetScript.WIDTH_PHASE)
         .forEach(probe -> measures.addAll(ResultQuality.measureWidths(probe)));
     return measures;
+  }
+
+  /** A scoped query is a first one if none of its kind had been answered when it was sent. */
+  static List<QuerySample> removeFirstScopedQueries(List<QuerySample> queries) {
+    Map<String, Long> answeredNanos = new HashMap<>();
+    queries.stream()
+        .filter(sample -> sample.error() == null)
+        .forEach(sample ->
+            answeredNanos.merge(sample.request().label(), sample.completedNanos(), Math::min));
+    return queries.stream()
+        .filter(sample ->
+            !sample.request().isScoped()
+                || sample.sentNanos()
+                    >= answeredNanos.getOrDefault(sample.request().label(), Long.MAX_VALUE))
+        .toList();
+  }
+
+  private void addStageWaits(List<QuerySample> timed) {
+    for (StageWait wait : StageWait.summarizeStages(timed)) {
+      int count = wait.millis().count();
+      String name = "stage " + wait.stage();
+      measures.add(new Measure("", name + ", p99", wait.millis().p99() / 1e3, "s", count));
+      measures.add(
+          new Measure(
+              "",
+              name + ", mean of the slowest 2% of queries",
+              wait.tailMeanMillis() / 1e3,
+              "s",
+              count));
+    }
   }
 
   private String getTarget(String target) {

@@ -36,6 +36,7 @@ final class TargetScript {
   private final AnalystPool analysts;
   private final PhaseRecorder phases;
   private final List<Measure> measures = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
   private long originNanos;
 
   TargetScript(
@@ -76,12 +77,26 @@ final class TargetScript {
               scenario.workload() == Scenario.Workload.PEAK ? "R9" : "",
               "leader changes",
               status.getLeaderChangeCount()));
+      FaultSchedule.findLeaderFault(scenario).ifPresent(fault -> verifyElection(fault, status));
       measures.addAll(sideRequests.stopRequests());
       if (scenario.hasOutage()) {
         endOutage(status);
       }
     }
     return measures;
+  }
+
+  /** Returns the reasons for which the run is not the one that the scenario describes. */
+  List<String> getErrors() {
+    return List.copyOf(errors);
+  }
+
+  private void verifyElection(FaultSchedule.Entry fault, StatusMonitor status) {
+    boolean elected = status.hasLeaderChangedSince(originNanos + fault.startNanos());
+    measures.add(Measure.ofCount("", "elections after the leader's power loss", elected ? 1 : 0));
+    if (!elected && StatusMonitor.fetchStatus(client).path("coordinatorUrls").size() > 1) {
+      errors.add("NO_ELECTION: no other coordinator led after the leader's power loss was due");
+    }
   }
 
   private BigDecimal getStandardSupport() {

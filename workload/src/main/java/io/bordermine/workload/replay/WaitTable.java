@@ -25,6 +25,16 @@ public final class WaitTable {
             groupingBy(
                 sample -> classifyRequest(sample.request(), lowestSupport), TreeMap::new, toList()))
         .forEach((name, group) -> text.append(formatRow(name, group)));
+    for (StageWait wait : StageWait.summarizeStages(samples)) {
+      text.append(
+          "  stage %-20s %7.2f %7.2f %7.2f; %.2f in the slowest 2%%\n"
+              .formatted(
+                  wait.stage(),
+                  wait.millis().p50() / 1e3,
+                  wait.millis().p99() / 1e3,
+                  wait.millis().max() / 1e3,
+                  wait.tailMeanMillis() / 1e3));
+    }
     samples.stream()
         .map(QuerySample::error)
         .filter(Objects::nonNull)

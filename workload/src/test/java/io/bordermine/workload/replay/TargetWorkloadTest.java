@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -29,7 +30,7 @@ class TargetWorkloadTest {
   private static final BigDecimal LOWEST = new BigDecimal("0.00005");
   private static final long SECOND = 1_000_000_000;
 
-  private static Scenario createScenario(Scenario.Workload workload) {
+  static Scenario createScenario(Scenario.Workload workload) {
     return new Scenario(
         workload,
         1,
@@ -96,6 +97,62 @@ class TargetWorkloadTest {
         seconds * SECOND,
         List.of(answers),
         error);
+  }
+
+  private static QuerySample createScopedSample(
+      long sentSeconds, long endSeconds, @Nullable String error) {
+    Request request = Request.createScoped(createScenario(Scenario.Workload.DAY)).getFirst();
+    return new QuerySample(
+        "steady",
+        request,
+        "slow",
+        false,
+        false,
+        false,
+        sentSeconds * SECOND,
+        endSeconds * SECOND,
+        List.of(),
+        error);
+  }
+
+  @Test
+  void scopedQueriesAreFirstOnesUntilOneOfTheirKindIsAnswered() {
+    QuerySample plain = createSample(40, "TIMEOUT");
+    QuerySample repeated = createScopedSample(21, 50, "TIMEOUT");
+    List<QuerySample> samples =
+        List.of(
+            plain,
+            createScopedSample(0, 5, "TIMEOUT"),
+            createScopedSample(10, 20, null),
+            createScopedSample(15, 22, null),
+            repeated);
+    assertEquals(List.of(plain, repeated), TargetMeasures.removeFirstScopedQueries(samples));
+  }
+
+  @Test
+  void stagesAreSummarizedOverTheQueriesThatReportThem() {
+    BiFunction<Long, String, QuerySample> createStaged =
+        (seconds, stages) ->
+            createSample(
+                seconds,
+                null,
+                new ReceivedAnswer(
+                    0,
+                    QueryAnswer.parseJson(
+                        JsonMapper.shared()
+                            .readTree("{\"status\": \"exact\", \"stageMillis\": " + stages + "}")),
+                    null));
+    List<StageWait> waits =
+        StageWait.summarizeStages(
+            List.of(
+                createStaged.apply(1L, "{\"probing\": 900}"),
+                createStaged.apply(5L, "{\"probing\": 100, \"counting\": 4800.5}"),
+                createSample(30, "TIMEOUT")));
+    assertEquals(
+        List.of(
+            new StageWait("counting", new Distribution(2, 0, 0, 4800.5, 4800.5, 4800.5), 4800.5),
+            new StageWait("probing", new Distribution(2, 100, 100, 900, 900, 900), 100)),
+        waits);
   }
 
   @Test
