@@ -54,7 +54,6 @@
       <groupId>com.aayushatharva.brotli4j</groupId>
       <artifactId>brotli4j</artifactId>
       <version>1.23.0</version>
-      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

@@ -90,6 +90,12 @@ final class CellValues {
     return quoted.append(value.length() > MAX_QUOTED_LENGTH ? "...'" : "'").toString();
   }
 
+  /** Removes the differences in letter case, character width and a final period. */
+  static String foldSpelling(String text) {
+    String folded = Normalizer.normalize(text, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    return folded.endsWith(".") ? folded.substring(0, folded.length() - 1) : folded;
+  }
+
   static String formatValues(List<String> values) {
     StringJoiner text =
         new StringJoiner(", ", "[", values.size() > MAX_LISTED_COUNT ? ", ...]" : "]");

@@ -4,7 +4,6 @@ import io.bordermine.counting.BasketBatch;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -114,7 +113,7 @@ final class ItemCheck {
     }
   }
 
-  /** Describes two items that differ only in letter case, repeated spaces or leading zeros. */
+  /** Describes two items that differ only in spelling, repeated spaces or leading zeros. */
   static @Nullable String findSimilarItems(BasketBatch batch) {
     byte[] bytes = batch.packedNames().getBytes();
     int[] offsets = batch.packedNames().getOffsets();
@@ -126,7 +125,7 @@ final class ItemCheck {
     }
     Map<String, String> namesByFolded = new HashMap<>();
     for (String name : index < offsets.length - 1 ? batch.itemNames() : new String[0]) {
-      String folded = name.toLowerCase(Locale.ROOT);
+      String folded = CellValues.foldSpelling(name);
       folded = folded.contains("  ") ? folded.replaceAll(" +", " ") : folded;
       folded = folded.startsWith("0") ? folded.replaceFirst("^0+", "") : folded;
       String other = namesByFolded.put(folded, name);

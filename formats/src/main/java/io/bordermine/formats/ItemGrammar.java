@@ -28,7 +28,7 @@ record ItemGrammar(InputFormat format, String forbiddenCharacters, boolean numer
     }
     return new ItemGrammar(
         format,
-        format == InputFormat.FIMI ? ",;|\" " : severalCells ? ";|\t\r\n" : ",;|\t\r\n",
+        format == InputFormat.FIMI ? ",;|\" " : severalCells ? ";|" : ",;|",
         numericCount > 2 && 2 * numericCount > rows.size());
   }
 
@@ -39,7 +39,7 @@ record ItemGrammar(InputFormat format, String forbiddenCharacters, boolean numer
       if (!Character.isLetterOrDigit(character)
           && (character != ' ' || format == InputFormat.FIMI)) {
         alphanumeric = false;
-        if (forbiddenCharacters.indexOf(character) >= 0) {
+        if (character < ' ' || forbiddenCharacters.indexOf(character) >= 0) {
           throw createError(item, describeCharacter(character));
         }
       }
@@ -74,10 +74,13 @@ record ItemGrammar(InputFormat format, String forbiddenCharacters, boolean numer
     return switch (character) {
       case ' ' -> "has a no-break space, which may separate two items; replace it with a space";
       case '\r', '\n' -> "has a line break; close the quote in that line";
+      case '\t' -> "may be several items; pass --item-separator tab";
       default ->
-          format == InputFormat.FIMI
-              ? "has a CSV separator or a quote; pass --input-format basket-csv if spaces do not separate items"
-              : "may be several items; pass --item-separator '" + character + "'";
+          character < ' '
+              ? "has a control character; remove it"
+              : format == InputFormat.FIMI
+                  ? "has a CSV separator or a quote; pass --input-format basket-csv if spaces do not separate items"
+                  : "may be several items; pass --item-separator '" + character + "'";
     };
   }
 

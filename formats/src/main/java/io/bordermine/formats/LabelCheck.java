@@ -43,8 +43,11 @@ final class LabelCheck {
       if (index == leadingCount - 1 && evidence == null) {
         evidence = findRarity(row, rowsBelow, headerUnlikely);
       }
-      if (evidence == null && hasLabelWords(row) && isIsolatedText(rows, index)) {
-        evidence = "it is worded like one";
+      if (evidence == null && isIsolatedText(rows, index)) {
+        evidence =
+            hasLabelWords(row)
+                ? "it is worded like one"
+                : isOnlyPaddedRow(row, rows) ? "only it ends with empty cells" : null;
       }
       if (evidence != null) {
         throw new InputException(
@@ -73,6 +76,14 @@ final class LabelCheck {
           "the last line, %s, may be a footer; pass --footer-rows N to skip the last N lines, or --footer-rows 0 if it is a basket"
               .formatted(CellValues.formatValues(row.getValues())));
     }
+  }
+
+  private static boolean isOnlyPaddedRow(TextRow row, List<TextRow> rows) {
+    return rows.size() > MIN_ROW_COUNT
+        && rows.stream()
+            .filter(other -> other.cells().getLast().isEmpty())
+            .toList()
+            .equals(List.of(row));
   }
 
   private static boolean hasLabelWords(TextRow row) {

@@ -2,6 +2,8 @@ package io.bordermine.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.aayushatharva.brotli4j.Brotli4jLoader;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
@@ -72,6 +74,7 @@ final class ParquetTable implements Closeable {
     if (header.contains("_hoodie_commit_time")) {
       throw DataSet.createVersionedError("the column _hoodie_commit_time shows a Hudi table");
     }
+    loadBrotliIfNeeded();
     List<SchemaNode> nodes = reader.getFileSchema().getRootNode().children();
     int[] usedColumns = table.getUsedColumns();
     int[] columns =
@@ -124,6 +127,25 @@ final class ParquetTable implements Closeable {
   @Override
   public void close() throws IOException {
     reader.close();
+  }
+
+  /**
+   * The Brotli library unpacks itself into {@code java.io.tmpdir}, which may be mounted noexec, and
+   * has no property of its own. It gets the directory that the launcher chose for Zstandard.
+   */
+  private void loadBrotliIfNeeded() {
+    String directory = System.getProperty("ZstdTempFolder");
+    if (directory != null
+        && reader.getFileMetaData().rowGroups().stream()
+            .flatMap(group -> group.columns().stream())
+            .anyMatch(column -> column.metaData().codec() == CompressionCodec.BROTLI)) {
+      String temporaryDirectory = System.setProperty("java.io.tmpdir", directory);
+      try {
+        Brotli4jLoader.ensureAvailability();
+      } finally {
+        System.setProperty("java.io.tmpdir", temporaryDirectory);
+      }
+    }
   }
 
   private static ParquetFileReader openReader(Path path) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Rejects sample rows that have columns: in a basket, the position of an item has no meaning. */
@@ -99,9 +101,9 @@ final class ShapeCheck {
       throw new InputException(
           "the last value of each line may be a basket id; remove it, or " + alternative);
     }
-    if (rectangular && format == InputFormat.BASKET_CSV) {
+    if (format == InputFormat.BASKET_CSV && (rectangular || hasGaps(rows))) {
       throw new InputException(
-          "the rows have equal lengths, like a table; pass --basket-column and --item-column for one item a"
+          "the rows have equal lengths or gaps, like a table; pass --basket-column and --item-column for one item a"
               + " row (column numbers with --header-rows 0), or --one-hot or --quantity-matrix for a named column"
               + " for each item; "
               + alternative
@@ -116,13 +118,46 @@ final class ShapeCheck {
       throw new InputException(
           "the first line numbers the columns; pass --header-rows 1, or " + alternative);
     }
-    for (TextRow row : rows) {
-      if (row.cells().subList(0, row.getValues().size()).contains("")) {
-        throw new InputException(
-            row.lineNumber(),
-            "a value follows an empty cell, as in a table; name its columns with --item-column, or "
-                + alternative);
-      }
+    if (format == InputFormat.BASKET_CSV && !rows.stream().allMatch(TextRow::isNumeric)) {
+      checkNoOuterColumn(rows, "first", List::getFirst, alternative);
+      checkNoOuterColumn(rows, "last", List::getLast, alternative);
+    }
+  }
+
+  /** Returns whether most rows have an empty cell before a value, which padding never is. */
+  private static boolean hasGaps(List<TextRow> rows) {
+    return 2
+            * rows.stream()
+                .filter(row -> row.cells().subList(0, row.getValues().size()).contains(""))
+                .count()
+        >= rows.size();
+  }
+
+  /**
+   * Rejects a first or last value, such as a store or a remark, that never has another position.
+   */
+  private static void checkNoOuterColumn(
+      List<TextRow> rows,
+      String position,
+      Function<List<String>, String> getOuterValue,
+      String alternative) {
+    List<List<String>> baskets =
+        rows.stream().map(TextRow::getValues).filter(values -> values.size() > 1).toList();
+    if (baskets.size() < rows.size() || Set.copyOf(baskets).size() < SIGNIFICANT_ROW_COUNT) {
+      return;
+    }
+    // The first row may be a header, or lack the column.
+    Set<String> outerValues =
+        baskets.stream().skip(1).map(getOuterValue).collect(Collectors.toSet());
+    if (2 * outerValues.size() <= baskets.size()
+        && baskets.stream().skip(1).flatMap(List::stream).filter(outerValues::contains).count()
+            == baskets.size() - 1) {
+      throw new InputException(
+          "the %s value of each line, such as %s, never has another position, like a column of a table; remove it, or %s"
+              .formatted(
+                  position,
+                  CellValues.quoteValue(getOuterValue.apply(baskets.getLast())),
+                  alternative));
     }
   }
 

@@ -1,12 +1,10 @@
 package io.bordermine.formats;
 
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -350,8 +348,7 @@ final class TableReader {
   /** A second spelling of a site or basket id would divide its receipts. */
   private void checkSpelling(String value, ColumnRole role) {
     if (role == ColumnRole.SITE && sites.add(value)) {
-      String folded = Normalizer.normalize(value, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
-      String other = sitesByFoldedName.put(folded.replaceFirst("\\.$", ""), value);
+      String other = sitesByFoldedName.put(CellValues.foldSpelling(value), value);
       if (other != null) {
         throw new InputException(
             "the site column has both '%s' and '%s'; use one spelling".formatted(other, value));

@@ -27,7 +27,7 @@ final class TextSample {
       throw new InputException(
           bytes.contains("\n\0") || bytes.contains("\0\n") || bytes.indexOf(0) < 2
               ? "the file has NUL bytes; if it is UTF-16 text, pass --encoding UTF-16LE or --encoding UTF-16BE"
-              : "the file is binary, in an unknown format; convert it to CSV or Parquet");
+              : "the file has NUL bytes, so it is damaged or in an unknown format; convert it to CSV or Parquet");
     }
     ByteBuffer head = ByteBuffer.wrap(file.getHead());
     boolean complete = head.limit() < InputFile.HEAD_BYTES;

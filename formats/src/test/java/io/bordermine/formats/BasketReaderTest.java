@@ -42,6 +42,7 @@ final class BasketReaderTest {
         Arguments.of("a", "tea,jam\ntea\njam,rye,tea\n"),
         Arguments.of("a.CSV", "\uFEFFtea; jam;\r\n;;\r\ntea;;\r\n\"jam\"; \"rye\" ;tea"),
         Arguments.of("a.tsv", "tea\tjam\t\rtea\t\t\rjam\trye\ttea\r"),
+        Arguments.of("a.csv", "tea,,jam\ntea,,\njam,rye,tea\n"),
         Arguments.of("a.csv", "sep=|\ntea|jam\ntea\njam|rye|tea\n"),
         Arguments.of("a.csv", "Item 1,Item 2,Item 3\ntea,jam,\ntea,,\njam,rye,tea\n"),
         Arguments.of("a.csv", ",item_0,item_1,item_2\n0,tea,jam\n1,tea\n2,jam,rye,tea\n"),
@@ -139,10 +140,16 @@ final class BasketReaderTest {
         Arguments.of("a.dat", "tea jam\ntea\n".repeat(90_000) + "End of file\n", "--footer-rows"),
         Arguments.of(
             "a.csv", "tea,jam\ntea\n".repeat(90_000) + "tea;jam\n", "line 180001: 'tea;jam'"),
+        Arguments.of("a.csv", "tea,jam,,a\ntea,,,a\njam,rye,tea,b\n", "gaps"),
         Arguments.of(
             "a.csv",
-            "tea,jam,,a\ntea,,,a\njam,rye,tea,b\n",
-            "line 1: a value follows an empty cell"),
+            "tea,jam,paid\ntea,paid\njam,rye,tea,due\nrye,paid\njam,due\n",
+            "the last value"),
+        Arguments.of(
+            "a.csv",
+            "east,tea,jam\neast,tea\nwest,jam,rye,tea\neast,rye\nwest,jam\n",
+            "the first value"),
+        Arguments.of("a.csv", "tea,jam\nValues,,\ntea,jam,rye\nrye\n", "line 2, ['Values']"),
         Arguments.of("a.csv", "tea,jam\ntea,\"rye\njam\npie 9\"\ntea\n", "line break"),
         Arguments.of("a.csv", "member,promo,size\nyes,no,big\nno,no,small\n", "['size']"),
         Arguments.of(

@@ -2,6 +2,7 @@ package io.bordermine.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.cli.cluster.LocalCluster;
 import io.bordermine.client.BordermineClient;
@@ -34,5 +35,15 @@ class NativeLibrariesTest {
         primary.destroyForcibly().waitFor();
       }
     }
+  }
+
+  @Test
+  void readsBrotliWithAnUnusableTemporaryDirectory(@TempDir Path directory) throws Exception {
+    Path file = Commands.ROOT.resolve("formats/src/test/resources/brotli.parquet");
+    List<String> arguments = LocalCluster.createJavaCommand("-Djava.io.tmpdir=" + file);
+    arguments.add(1, "-DZstdTempFolder=" + directory);
+    arguments.addAll(List.of("mine", file.toString(), "--min-count=1"));
+    var command = new ProcessBuilder(arguments);
+    assertTrue(Commands.runProcess(command).assertSuccess().contains("egg"));
   }
 }

@@ -24,7 +24,13 @@ final class AnswerSummary {
                 formatCut(answer.cut().entrySet()))
         + (answer.isExact() ? "" : "; unlisted counts are at most " + answer.unlistedUpperBound())
         + formatSites("lagging", answer.laggingSites())
-        + formatSites("unreachable", answer.unreachableSites());
+        + formatSites("unreachable", answer.unreachableSites())
+        + (answer.isExact()
+                && answer.catalogVersion() > 0
+                && answer.itemsetCount() == 0
+                && answer.basketCount() > 0
+            ? "\nwarning: items that the catalog lacks count at no level; check that its codes are written as in the baskets"
+            : "");
   }
 
   static String formatBaskets(JsonNode answer) {

@@ -1,8 +1,11 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.cli.options.CatalogCoverage;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.formats.CatalogReader;
 import io.bordermine.formats.InputSettings;
@@ -26,6 +29,9 @@ import tools.jackson.databind.JsonNode;
     sortOptions = false,
     description = "Replaces the item catalog, or prints it as JSON.")
 public final class CatalogCommand implements Runnable {
+  private static final int CHECKED_ITEM_COUNT = 100;
+  private static final int CHECK_TIMEOUT_MILLIS = 5_000;
+
   @Parameters(
       paramLabel = "FILE",
       arity = "0..1",
@@ -99,9 +105,35 @@ public final class CatalogCommand implements Runnable {
       OutputOptions.printText(
           connection.callCoordinator(ApiRequest.createGet("/v1/catalog")) + "\n");
     } else {
-      RequestBody body = RequestBody.ofJson(Map.of("items", readItems(file)));
+      List<ItemCatalog.Item> items = readItems(file);
+      RequestBody body = RequestBody.ofJson(Map.of("items", items));
       JsonNode reply = connection.callCoordinator(new ApiRequest("PUT", "/v1/catalog", body));
       OutputOptions.printText("the catalog has " + reply.path("itemCount") + " items\n");
+      checkCoverage(items);
     }
+  }
+
+  /** Warns if the catalog lacks the cluster's most frequent items. */
+  private void checkCoverage(List<ItemCatalog.Item> items) {
+    CatalogCoverage coverage = new CatalogCoverage(items);
+    try (BordermineClient client = connection.createClient()) {
+      client.runQuery(
+          Map.of(
+              "topK",
+              CHECKED_ITEM_COUNT,
+              "maxLength",
+              1,
+              "limit",
+              CHECKED_ITEM_COUNT,
+              "stopWhenConverged",
+              true,
+              "timeoutMs",
+              CHECK_TIMEOUT_MILLIS),
+          answer -> answer.itemsets().forEach(itemset -> coverage.addItems(itemset.items())));
+    } catch (BordermineException e) {
+      System.err.println(
+          "warning: the codes were not compared with all sites' items: " + e.getMessage());
+    }
+    coverage.findProblem().ifPresent(problem -> System.err.println("warning: " + problem));
   }
 }

@@ -40,7 +40,7 @@ public final class CatalogCoverage {
         .findFirst()
         .map(item ->
             hasMatch
-                ? "the catalog lacks %d of the items, such as '%s'; they count at no level"
+                ? "the catalog lacks at least %d of the items, such as '%s'; they count at no level"
                     .formatted(missingItems.size(), item)
                 : "no item is in the catalog: the baskets have codes such as '%s', and the catalog such as '%s'; write them the same way"
                     .formatted(item, codes.iterator().next()));

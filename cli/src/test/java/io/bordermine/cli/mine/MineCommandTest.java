@@ -82,6 +82,19 @@ class MineCommandTest {
   }
 
   @Test
+  void refusesLevelOfCatalogThatMatchesNoItem() throws IOException {
+    Path catalog =
+        Files.writeString(directory.resolve("catalog.csv"), "code,category\n007,drinks\n");
+    Path baskets = Files.writeString(directory.resolve("baskets.dat"), "7 8\n");
+    var command = new MineCommand();
+    new CommandLine(command)
+        .parseArgs(baskets.toString(), "--min-count=1", "--level=category", "--catalog=" + catalog);
+    String message =
+        String.valueOf(assertThrows(BordermineException.class, command::run).getMessage());
+    assertTrue(message.contains("such as '7', and the catalog such as '007'"), message);
+  }
+
+  @Test
   void findsTopItemsetsWithoutThreshold() throws IOException {
     assertEquals(
         Set.of("rye:7", "tea:5", "rye tea:3"),
