@@ -435,6 +435,10 @@ paths:
       parameters:
         - {name: date, in: query, schema: {type: string, format: date}}
         - {name: replace, in: query, schema: {type: boolean, default: false}}
+        - {name: additional, in: query, schema: {type: boolean, default: false}}
+        - {name: replaceDates, in: query, schema: {type: boolean, default: false}}
+        - {name: stage, in: query, schema: {type: boolean, default: false}}
+        - {name: parts, in: query, schema: {type: integer, minimum: 0, default: 0}}
       requestBody:
         description: One basket a line, optionally compressed with gzip
         content:
@@ -450,6 +454,9 @@ paths:
     delete:
       tags: [site]
       summary: Expire a batch
+      parameters:
+        - {name: force, in: query, schema: {type: boolean, default: false}}
+        - {name: ignore, in: query, schema: {type: array, items: {type: string}}}
       responses:
         "200":
           description: The operation is durable on both copies
@@ -933,6 +940,8 @@ components:
         duplicate: {type: boolean}
         skippedCount: {type: integer, description: Only for a batch with receipt ids}
         replacedCount: {type: integer, description: Only for a batch with receipt ids}
+        removedCount: {type: integer, description: Absent if 0}
+        outdatedCount: {type: integer, description: Absent if 0}
     Receipt:
       type: object
       required: [id, items]
@@ -948,6 +957,8 @@ components:
         batchId: {type: string}
         basketCount: {type: integer, format: int64}
         date: {type: string, format: date}
+        replacedCount: {type: integer, description: Only in the log and for a correction}
+        removedCount: {type: integer, description: Only in the log and for a correction}
         requestCount: {type: integer, description: Only for an unexpired batch and not in the log}
         contentHash: {type: string}
         receiptHash: {type: string}

@@ -76,3 +76,34 @@ a measurement on an idle machine.
 
 Reading no longer overlaps sending, which is the price of inserting nothing from a bad file. The first spool quoted every name
 as a string, and took 21% more client CPU time than 0.1.0 for the FIMI file.
+
+## Corrections, and days without ids
+
+The site took any batch id that starts with `v1.` for a file of 0.1.0, and skipped every later batch with the same items. That dropped
+new receipts, and still let an edited export count twice. The site now guesses nothing: new receipts of a date with baskets
+without ids are refused unless the request calls them additional. `ingest` says so by itself only if it has found every such batch
+in its input. It also reads the run hashes in the ids of 0.1.0 again, which the previous release had ignored.
+
+**Replacing several dates in one sequence.** A record has one date, and the window, the scopes and the expiry all rely on that.
+
+| Option (only the last was built) | Outcome |
+|---|---|
+| Expire the dates' batches, then insert | A cut between them has an empty day |
+| A batch with a date for each basket | Changes every reader of a batch's date, and still limits a correction to 64 MiB |
+| **Staged parts, and one record that activates them and clears the other batches** | Counting sees only revisions, which it already handles |
+
+A cleared batch takes 13 bytes in that record, where a list of basket indexes would take 4 bytes a basket.
+
+**A receipt that two batches brought.** A midday export of 230 receipts, the final one of 478, and the expiry of the first left 248.
+
+| Option | Outcome |
+|---|---|
+| Hand the shared receipts to the later batch | Not built: an expiry would need a payload, or several sequences |
+| Record which batches a batch skipped receipts of | Not built: after chains of corrections it names too many or too few |
+| **Store the skipped ids, compare at the expiry, and refuse** | Exact. Only dates with a skipped or replaced receipt read anything. |
+
+The command line hid half of this fault: it found the midday batch in the final export by its hash and never sent those receipts. It now
+sends them unless the whole date is its own earlier run. Undated receipts are sent again under the date that they have in the window.
+
+**A rerun after a correction** advised `--replace`, which undid it, and would have brought a voided receipt back silently. The replaced
+versions are still in the old batch's payload, so the date's index knows them at no cost on disk, and skips them.

@@ -45,6 +45,41 @@ def test_receipts_of_the_command_line_count_once(
     assert list(client.count_itemsets([["tea"], ["jam"]]).counts.values()) == [3, 0]
 
 
+def test_corrections_remove_receipts_and_replace_dates(client: Client) -> None:
+    def count_items() -> list[object]:
+        return list(client.count_itemsets([["rye"], ["oat"]]).counts.values())
+
+    insert_frame = partial(
+        client.insert_receipts,
+        site="site-000",
+        basket_column="receipt",
+        item_column="item",
+        date_column="date",
+        quantity_column="quantity",
+    )
+    frame = pd.DataFrame(
+        {"date": ["2026-04-01", "2026-04-01", "2026-04-02"], "receipt": [1, 2, 1], "item": "rye"}
+    ).assign(quantity=1)
+    client.insert_baskets(
+        [["oat"]], site="site-000", batch_id="old", date=datetime.date(2026, 4, 1)
+    )
+    with pytest.raises(InvalidInputError, match="has no receipt ids"):
+        insert_frame(frame, batch_id="night", replace=True)
+    insert_frame(frame, batch_id="night", additional=True)
+    assert count_items() == [3, 1]
+
+    returned = frame.iloc[[0, 0]].assign(quantity=[1, -1])
+    assert insert_frame(returned, batch_id="return", replace=True)[0].removed_count == 1
+    assert insert_frame(frame, batch_id="rerun")[0].outdated_count == 1
+    with pytest.raises(InvalidInputError, match=r"rerun\.2026-04-02"):
+        client.expire_batch("site-000", "night.2026-04-02")
+    assert count_items() == [2, 1]
+
+    replies = insert_frame(frame.iloc[[0, 2]], batch_id="final", replace_dates=True)
+    assert [(reply.basket_count, reply.removed_count) for reply in replies] == [(0, 0), (2, 3)]
+    assert count_items() == [2, 0]
+
+
 def test_timestamps_across_daylight_saving_have_local_dates() -> None:
     texts = ["2026-03-07T23:30:00-08:00", "2026-03-08 23:30:00-07:00"]
     instants = pd.to_datetime(texts, format="ISO8601", utc=True)

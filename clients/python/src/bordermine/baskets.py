@@ -1,7 +1,6 @@
 """Conversion of lists and data frames to the baskets of a batch."""
 
 import datetime
-import json
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Sequence
 from functools import lru_cache
@@ -12,10 +11,6 @@ import pandas as pd
 
 from bordermine.errors import create_input_error
 
-# Batch ids depend on this size: changing it makes a repeated ingestion conflict.
-_BATCH_BYTES = 4 << 20
-_MAX_BODY_BYTES = 20 << 20
-_MAX_ID_BYTES = 255
 # Joins several basket columns, as the ``ingest`` command does.
 _ID_SEPARATOR = "\x1f"
 
@@ -41,30 +36,6 @@ def format_items(basket: Iterable[Any]) -> list[str]:
     if isinstance(basket, str | bytes) or not isinstance(basket, Iterable):
         raise create_input_error(f"a basket must be a list of items, got {type(basket).__name__}")
     return sorted(set(map(format_value, basket)) - {""})
-
-
-def encode_batches(baskets: Iterable[tuple[str | None, Iterable[Any]]]) -> list[bytes]:
-    """Return at least one NDJSON request body for pairs of an optional receipt id and a basket.
-
-    A basket without items is skipped.
-    """
-    batches: list[list[str]] = [[]]
-    size = body_size = 0
-    for receipt_id, basket in baskets:
-        if items := format_items(basket):
-            if size >= _BATCH_BYTES or body_size >= _MAX_BODY_BYTES:
-                batches.append([])
-                size = body_size = 0
-            line = json.dumps(items, separators=(",", ":"))
-            # Without the id, so that batches end where those of release 0.1.0 did.
-            size += len(line) + 1
-            if receipt_id is not None:
-                if len(receipt_id.encode()) > _MAX_ID_BYTES:
-                    raise create_input_error(f"a basket id exceeds {_MAX_ID_BYTES} bytes")
-                line = f'{{"id":{json.dumps(receipt_id)},"items":{line}}}'
-            body_size += len(line) + 1
-            batches[-1].append(line + "\n")
-    return ["".join(lines).encode() for lines in batches]
 
 
 def decode_one_hot(frame: pd.DataFrame) -> Baskets:

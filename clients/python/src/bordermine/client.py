@@ -6,8 +6,7 @@ import logging
 import os
 import ssl
 import time
-from collections import defaultdict
-from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import repeat
 from pathlib import Path
@@ -21,7 +20,6 @@ from bordermine.answer import Answer, parse_answer
 from bordermine.baskets import (
     Baskets,
     decode_one_hot,
-    encode_batches,
     format_items,
     group_receipt_lines,
     read_date_column,
@@ -46,6 +44,7 @@ from bordermine.records import (
     parse_count,
 )
 from bordermine.transport import KEEPALIVE_OPTIONS, NodeGroup, iter_json_lines
+from bordermine.writes import Insert, encode_batches, plan_date_replacements, plan_inserts
 
 _DEFAULT_QUERY_TIMEOUT_MS = 300_000
 _DEFAULT_RETRY_SECONDS = 60.0
@@ -135,15 +134,19 @@ class Client(DocumentClient):
         site: str,
         batch_id: str,
         date: datetime.date | None = None,
+        replace_dates: bool = False,
     ) -> list[WriteReply]:
         """Insert lists of items, or a one-hot frame such as ``TransactionEncoder`` produces.
 
         Repeating a call changes nothing. Input above 4 MiB continues in the batches
-        ``BATCH_ID.1``, ``BATCH_ID.2`` and so on.
+        ``BATCH_ID.1``, ``BATCH_ID.2`` and so on. With ``replace_dates``, the baskets become the
+        whole content of the site and ``date``.
         """
         rows = decode_one_hot(baskets) if isinstance(baskets, pd.DataFrame) else baskets
-        bodies = encode_batches(zip(repeat(None), rows))
-        return self._insert_batches({(site, date, batch_id): bodies}, replace=False)
+        bodies = {(site, date): encode_batches(zip(repeat(None), rows))}
+        if replace_dates:
+            return self._send_inserts(plan_date_replacements(bodies, batch_id))
+        return self._send_inserts(plan_inserts(bodies, batch_id, dated_ids=False))
 
     def insert_receipts(
         self,
@@ -158,15 +161,23 @@ class Client(DocumentClient):
         quantity_column: str | None = None,
         time_zone: str | None = None,
         replace: bool = False,
+        replace_dates: bool = False,
+        additional: bool = False,
     ) -> list[WriteReply]:
         """Insert a frame with one row per item, in any row order.
 
         A receipt is the rows with equal site, date and ``basket_column``. One that is in the window
         is skipped if it has the same items. Otherwise it is a conflict, or with ``replace`` a
-        correction. With ``date_column``, each date is its own batch, ``BATCH_ID.YYYY-MM-DD``.
+        correction, which removes a receipt that has no items left. With ``date_column``, each date
+        is its own batch, ``BATCH_ID.YYYY-MM-DD``.
+
+        With ``replace_dates``, the frame becomes the whole content of each site and date that it
+        has. ``additional`` says that its receipts are not among those dates' baskets without ids.
         """
         if (site is None) == (site_column is None):
             raise create_input_error("pass exactly one of site and site_column")
+        if replace_dates and (replace or additional):
+            raise create_input_error("replace_dates excludes replace and additional")
         frame = frame.dropna(how="all")
         groups = group_receipt_lines(
             frame,
@@ -178,14 +189,17 @@ class Client(DocumentClient):
             read_date_column(frame, date_column, time_zone) if date_column else repeat(None),
             read_quantity_column(frame, quantity_column) if quantity_column else repeat(1),
         )
-        bodies = {
-            (group_site, date, f"{batch_id}.{date}" if date else batch_id): encode_batches(receipts)
-            for (group_site, date), receipts in groups.items()
-        }
-        return self._insert_batches(bodies, replace=replace)
+        bodies = {key: encode_batches(receipts) for key, receipts in groups.items()}
+        if replace_dates:
+            return self._send_inserts(plan_date_replacements(bodies, batch_id))
+        return self._send_inserts(
+            plan_inserts(bodies, batch_id, dated_ids=True, replace=replace, additional=additional)
+        )
 
-    def expire_batch(self, site: str, batch_id: str) -> WriteReply:
-        return self._write_operation("DELETE", site, batch_id)
+    def expire_batch(self, site: str, batch_id: str, *, force: bool = False) -> WriteReply:
+        """Expire a batch. Without ``force``, none of its receipts may be another batch's too."""
+        parameters = {"force": "true"} if force else {}
+        return self._write_operation("DELETE", site, batch_id, params=parameters)
 
     def read_log(self, site: str, from_sequence: int = 1) -> list[LogEntry]:
         body = self._get_site(site).fetch_bytes(
@@ -316,27 +330,26 @@ class Client(DocumentClient):
             raise InvalidInputError("NOT_FOUND", f"the cluster has no site {site!r}")
         return self._sites[site]
 
-    def _insert_batches(
-        self, bodies: Mapping[tuple[str, datetime.date | None, str], list[bytes]], *, replace: bool
-    ) -> list[WriteReply]:
-        """Send the bodies of each site, date and batch id. A site that fails stops no other."""
-        requests: dict[str, list[Callable[[], WriteReply]]] = defaultdict(list)
-        for (site, date, batch_id), parts in bodies.items():
+    def _send_inserts(self, inserts: Mapping[str, list[Insert]]) -> list[WriteReply]:
+        """Send each site's requests in order. A site that fails stops no other."""
+        for site in inserts:
             self._get_site(site)
-            params = {"date": f"{date:%Y-%m-%d}"} if date else {}
-            requests[site] += (
-                partial(
-                    self._write_operation,
-                    "PUT",
-                    site,
-                    f"{batch_id}.{index}" if index else batch_id,
-                    params=params | ({"replace": "true"} if replace else {}),
-                    headers={"Content-Type": "application/x-ndjson"},
-                    content=body,
-                )
-                for index, body in enumerate(parts)
-            )
-        return run_sequences(list(requests.values()))
+        return run_sequences(
+            [
+                [partial(self._send_insert, site, insert) for insert in site_inserts]
+                for site, site_inserts in inserts.items()
+            ]
+        )
+
+    def _send_insert(self, site: str, insert: Insert) -> WriteReply:
+        return self._write_operation(
+            "PUT",
+            site,
+            insert.batch_id,
+            params=insert.parameters,
+            headers={"Content-Type": "application/x-ndjson"},
+            content=insert.body,
+        )
 
     def _write_operation(
         self, method: str, site: str, batch_id: str, **arguments: Any
@@ -351,6 +364,8 @@ class Client(DocumentClient):
             reply["duplicate"],
             reply.get("skippedCount", 0),
             reply.get("replacedCount", 0),
+            reply.get("removedCount", 0),
+            reply.get("outdatedCount", 0),
         )
 
 

@@ -153,6 +153,7 @@ class WriteReply:
     """The acknowledgement of one batch. ``duplicate`` means that nothing changed.
 
     ``basket_count`` includes the replaced receipts, but not the skipped ones.
+    ``outdated_count`` is the part of ``skipped_count`` that an earlier correction has changed.
     """
 
     site: str
@@ -162,6 +163,8 @@ class WriteReply:
     duplicate: bool
     skipped_count: int = 0
     replaced_count: int = 0
+    removed_count: int = 0
+    outdated_count: int = 0
 
 
 @dataclass(frozen=True)

@@ -21,13 +21,18 @@ public record ApiRequest(String method, String target, @Nullable RequestBody bod
 
   /** Creates a GET request. A parameter whose value is a collection is repeated. */
   public static ApiRequest createGet(String path, Map<String, ?> parameters) {
+    return create("GET", path, parameters, null);
+  }
+
+  static ApiRequest create(
+      String method, String path, Map<String, ?> parameters, @Nullable RequestBody body) {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
     parameters.forEach((name, value) -> {
       for (Object element : value instanceof Collection<?> values ? values : List.of(value)) {
         query.add(name + "=" + encodeComponent(element.toString()));
       }
     });
-    return new ApiRequest("GET", path + query, null);
+    return new ApiRequest(method, path + query, body);
   }
 
   public static ApiRequest createPost(String path, Map<String, ?> fields) {

@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -82,21 +84,64 @@ public final class BordermineClient implements AutoCloseable {
   }
 
   public WriteReply insertBatch(
-      String site, String batchId, @Nullable LocalDate date, RequestBody body) {
-    String target = getBatchPath(site, batchId) + (date == null ? "" : "?date=" + date);
-    return writeOperation(site, new ApiRequest("PUT", target, body));
+      String site,
+      String batchId,
+      @Nullable LocalDate date,
+      RequestBody body,
+      InsertOption... options) {
+    Map<String, Object> parameters = new TreeMap<>();
+    if (date != null) {
+      parameters.put("date", date);
+    }
+    Arrays.stream(options).forEach(option -> parameters.put(option.getParameterName(), true));
+    return putBatch(site, batchId, parameters, body);
   }
 
-  /** Like {@link #insertBatch}, but a receipt with other items replaces the one in the window. */
+  /** Calls {@link #insertBatch} with {@link InsertOption#REPLACE}. */
   public WriteReply replaceReceipts(
       String site, String batchId, @Nullable LocalDate date, RequestBody body) {
-    String target =
-        getBatchPath(site, batchId) + "?replace=true" + (date == null ? "" : "&date=" + date);
-    return writeOperation(site, new ApiRequest("PUT", target, body));
+    return insertBatch(site, batchId, date, body, InsertOption.REPLACE);
   }
 
+  /**
+   * Makes {@code parts} the whole content of their dates, in one sequence. The last is the batch
+   * {@code batchId}; the others are staged before it as {@code batchId.1}, {@code batchId.2} and so
+   * on.
+   */
+  public WriteReply replaceDates(String site, String batchId, List<DatedBody> parts) {
+    for (int number = 1; number < parts.size(); number++) {
+      DatedBody part = parts.get(number - 1);
+      putBatch(
+          site,
+          batchId + "." + number,
+          Map.of("date", part.date(), "stage", true),
+          part.body().get());
+    }
+    DatedBody last = parts.getLast();
+    return putBatch(
+        site,
+        batchId,
+        Map.of("date", last.date(), "replaceDates", true, "parts", parts.size() - 1),
+        last.body().get());
+  }
+
+  /**
+   * Throws {@code BATCH_CONFLICT} if another unexpired batch has also brought one of its receipts.
+   */
   public WriteReply expireBatch(String site, String batchId) {
-    return writeOperation(site, new ApiRequest("DELETE", getBatchPath(site, batchId), null));
+    return expireBatch(site, batchId, Map.of());
+  }
+
+  /** Expires a batch with the parameters {@code force} or {@code ignore}. */
+  public WriteReply expireBatch(String site, String batchId, Map<String, ?> parameters) {
+    return writeOperation(
+        site, ApiRequest.create("DELETE", getBatchPath(site, batchId), parameters, null));
+  }
+
+  private WriteReply putBatch(
+      String site, String batchId, Map<String, ?> parameters, RequestBody body) {
+    return writeOperation(
+        site, ApiRequest.create("PUT", getBatchPath(site, batchId), parameters, body));
   }
 
   /** Returns the committed operations of {@code site} from {@code fromSequence} on. */

@@ -6,10 +6,19 @@ package io.bordermine.client;
  * @param basketCount the baskets that the operation inserted or expired
  * @param skippedCount the other baskets of the request: receipts that were in the window already
  * @param replacedCount the inserted baskets that replaced a receipt
+ * @param removedCount the baskets that left the window for a receipt without items, or with their
+ *     date's replacement
+ * @param outdatedCount the skipped receipts that an earlier correction has replaced or removed
  */
 public record WriteReply(
-    long sequence, long basketCount, boolean duplicate, long skippedCount, long replacedCount) {
+    long sequence,
+    long basketCount,
+    boolean duplicate,
+    long skippedCount,
+    long replacedCount,
+    long removedCount,
+    long outdatedCount) {
   public WriteReply(long sequence, long basketCount, boolean duplicate) {
-    this(sequence, basketCount, duplicate, 0, 0);
+    this(sequence, basketCount, duplicate, 0, 0, 0, 0);
   }
 }

@@ -103,7 +103,7 @@ public interface CommittedLog {
    * @param position the position after the operation
    * @param batchKey the batch that is inserted or expired; an insert's key is its sequence
    * @param epochDay the date of an inserted batch
-   * @param revisions the earlier batches in which this insert replaces receipts
+   * @param revisions the earlier batches whose baskets this insert changes
    */
   record Operation(
       SitePosition position,
@@ -117,6 +117,8 @@ public interface CommittedLog {
     }
   }
 
-  /** The batch {@code oldKey} leaves the window, and its other baskets enter as {@code newKey}. */
+  /**
+   * The batch {@code oldKey} leaves the window, and its revised content enters as {@code newKey}.
+   */
   record Revision(long oldKey, long newKey) {}
 }

@@ -1,11 +1,15 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.counting.PackedNames;
+import io.bordermine.site.log.BasketHashes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 record BatchPlanner(SpooledInput input, List<String> sites, BitSet present) {
   private static final int MAX_BATCH_BYTES = 8 << 20;
+  private static final int MAX_BATCH_EMPTY_IDS = 10_000;
 
   /** The baskets of one request, by their indexes in the input. */
-  record Batch(String site, @Nullable LocalDate date, IntList baskets) {}
+  record Batch(String site, @Nullable LocalDate date, IntList baskets, List<String> emptyIds) {}
 
   List<Batch> planBatches(Partition partition) {
     List<Batch> batches = new ArrayList<>();
@@ -32,11 +37,9 @@ record BatchPlanner(SpooledInput input, List<String> sites, BitSet present) {
       }
       int offset = basket - partition.start();
       int siteIndex =
-          Math.floorMod(
-              routesById
-                  ? input.getCell(SpooledInput.ID_HASH, basket) >> Integer.SIZE
-                  : offset / blockSize,
-              siteCount);
+          routesById
+              ? selectSite(input.getCell(SpooledInput.ID_HASH, basket))
+              : offset / blockSize % siteCount;
       if (open[siteIndex] == null
           || open[siteIndex].size() == Partition.MAX_BATCH_BASKETS
           || openBytes[siteIndex] >= MAX_BATCH_BYTES
@@ -44,11 +47,34 @@ record BatchPlanner(SpooledInput input, List<String> sites, BitSet present) {
         open[siteIndex] = new IntArrayList();
         openBytes[siteIndex] = 0;
         String site = partition.site() == null ? sites.get(siteIndex) : partition.site();
-        batches.add(new Batch(site, partition.date(), open[siteIndex]));
+        batches.add(new Batch(site, partition.date(), open[siteIndex], new ArrayList<>()));
       }
       open[siteIndex].add(basket);
       openBytes[siteIndex] += input.getCell(SpooledInput.LINE_BYTES, basket);
     }
+    addEmptyReceipts(partition, batches);
     return batches;
+  }
+
+  private int selectSite(long idHash) {
+    return Math.floorMod(idHash >> Integer.SIZE, sites.size());
+  }
+
+  private void addEmptyReceipts(Partition partition, List<Batch> batches) {
+    Map<String, Batch> lastBatches = new HashMap<>();
+    batches.forEach(batch -> lastBatches.put(batch.site, batch));
+    long[] idHashes =
+        BasketHashes.hashIds(PackedNames.of(partition.emptyIds().toArray(String[]::new)));
+    for (int index = 0; index < idHashes.length; index++) {
+      String site =
+          partition.site() == null ? sites.get(selectSite(idHashes[index])) : partition.site();
+      Batch batch = lastBatches.get(site);
+      if (batch == null || batch.emptyIds.size() == MAX_BATCH_EMPTY_IDS) {
+        batch = new Batch(site, partition.date(), IntList.of(), new ArrayList<>());
+        batches.add(batch);
+        lastBatches.put(site, batch);
+      }
+      batch.emptyIds.add(partition.emptyIds().get(index));
+    }
   }
 }

@@ -1,19 +1,28 @@
 package io.bordermine.cli.ingest;
 
 import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +32,11 @@ import picocli.CommandLine.Parameters;
 /** The command {@code expire}. */
 @Command(name = "expire", sortOptions = false, description = "Removes batches from the window.")
 public final class ExpireCommand implements Runnable {
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Keeps the request line below the server's limit of 8 KiB. */
+  private static final int MAX_IGNORED_ID_CHARACTERS = 2000;
+
   @Parameters(paramLabel = "BATCH_ID", description = "Batches of --site.")
   private List<String> batchIds = new ArrayList<>();
 
@@ -32,8 +46,8 @@ public final class ExpireCommand implements Runnable {
   @Option(
       names = "--source",
       paramLabel = "NAME",
-      description = "Expire all batches of this source, which ingest prints.")
-  private @Nullable String source;
+      description = "Expire all batches of this source, which ingest prints. Repeatable.")
+  private List<String> sources = new ArrayList<>();
 
   @Option(
       names = "--date",
@@ -41,6 +55,12 @@ public final class ExpireCommand implements Runnable {
       paramLabel = "YYYY-MM-DD",
       description = "With --source: only the batches of this date.")
   private @Nullable LocalDate date;
+
+  @Option(names = "--all-dates", description = "With --source: its batches of every date.")
+  private boolean allDates;
+
+  @Option(names = "--force", description = "Also remove receipts that other batches have brought.")
+  private boolean force;
 
   @Mixin private ConnectionOptions connection;
 
@@ -51,10 +71,18 @@ public final class ExpireCommand implements Runnable {
   public void run() {
     try (BordermineClient client = connection.createSiteClient(site);
         SiteRequests requests = new SiteRequests(client, SiteRequests.DEFAULT_PARALLELISM)) {
-      if (source != null && batchIds.isEmpty()) {
-        expireSource(client, requests, source);
-      } else if (source == null && date == null && site != null && !batchIds.isEmpty()) {
-        requests.runRequests(List.of(site), target -> createRequests(target, batchIds));
+      if (date != null && allDates) {
+        throw Validation.createError("pass only one of --date and --all-dates");
+      }
+      if (!sources.isEmpty() && batchIds.isEmpty()) {
+        expireSources(client, requests);
+      } else if (sources.isEmpty() && date == null && site != null && !batchIds.isEmpty()) {
+        requests.runRequests(
+            List.of(site),
+            target ->
+                batchIds.stream()
+                    .map(batchId -> createRequest(target, List.of(batchId), batchIds))
+                    .toList());
       } else {
         throw Validation.createError("pass either --source NAME, or --site SITE and batch ids");
       }
@@ -62,28 +90,72 @@ public final class ExpireCommand implements Runnable {
     System.out.printf("%d baskets in %d batches expired%n", basketCount.get(), batchCount.get());
   }
 
-  private void expireSource(BordermineClient client, SiteRequests requests, String name) {
-    Set<String> sources = new ConcurrentSkipListSet<>();
+  private void expireSources(BordermineClient client, SiteRequests requests) {
+    Set<String> storedSources = new ConcurrentSkipListSet<>();
+    Map<String, Set<LocalDate>> datesByRun = new ConcurrentHashMap<>();
     Map<String, ?> filters = date == null ? Map.of() : Map.of("fromDate", date, "toDate", date);
+    BiFunction<BordermineClient, String, List<StoredBatch>> listSources =
+        (siteClient, target) -> {
+          List<StoredBatch> batches = StoredBatch.listBatches(siteClient, target, filters);
+          batches.forEach(batch -> storedSources.add(batch.source()));
+          batches.removeIf(batch -> !sources.contains(batch.source()));
+          batches.forEach(batch ->
+              datesByRun
+                  .computeIfAbsent(batch.runId(), _ -> new ConcurrentSkipListSet<>())
+                  .add(batch.entry().date()));
+          return batches;
+        };
     List<String> sites = site == null ? client.getSites() : List.of(site);
+    Map<String, List<StoredBatch>> listings =
+        requests.collectReplies(sites, LISTING_TIMEOUT, listSources);
+    checkSingleLoad(datesByRun.values());
     requests.runRequests(
         sites,
         target -> {
-          List<StoredBatch> batches = StoredBatch.listBatches(client, target, filters);
-          batches.forEach(batch -> sources.add(batch.source()));
-          return createRequests(
-              target,
-              batches.stream()
-                  .filter(batch -> batch.source().equals(name))
-                  .map(batch -> batch.entry().batchId())
-                  .toList());
+          List<StoredBatch> batches =
+              listings.containsKey(target)
+                  ? listings.get(target)
+                  : listSources.apply(client, target);
+          checkSingleLoad(datesByRun.values());
+          return batches.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      batch -> batch.entry().date(), TreeMap::new, Collectors.toList()))
+              .values()
+              .stream()
+              // Only earlier batches hold the receipts that a batch has skipped.
+              .map(dated ->
+                  createRequest(
+                      target,
+                      getIds(dated.reversed().stream()),
+                      getIds(dated.stream().filter(batch -> !batch.isWhole()))))
+              .toList();
         });
-    if (!sources.contains(name)
-        && sites.stream().noneMatch(target -> wasExpired(client, target, name))) {
-      throw new BordermineException(
-          ErrorCode.NOT_FOUND,
-          "no batch has the source '%s'; the sources include %s"
-              .formatted(name, sources.stream().limit(20).toList()));
+    for (String name : sources) {
+      if (!storedSources.contains(name)
+          && sites.stream().noneMatch(target -> wasExpired(client, target, name))) {
+        throw new BordermineException(
+            ErrorCode.NOT_FOUND,
+            "no batch has the source '%s'; the sources include %s"
+                .formatted(name, storedSources.stream().limit(20).toList()));
+      }
+    }
+  }
+
+  private static List<String> getIds(Stream<StoredBatch> batches) {
+    return batches.map(batch -> batch.entry().batchId()).toList();
+  }
+
+  /** A nightly job that reuses a file name gives every night the same source. */
+  private void checkSingleLoad(Collection<Set<LocalDate>> datesOfRuns) {
+    Set<LocalDate> dates = new TreeSet<>();
+    datesOfRuns.forEach(dates::addAll);
+    if (!allDates
+        && dates.size() > 1
+        && datesOfRuns.stream().noneMatch(run -> run.containsAll(dates))) {
+      throw Validation.createError(
+          "several loads have given the source %d dates; pass --date with one of them, or --all-dates: %s"
+              .formatted(dates.size(), dates));
     }
   }
 
@@ -94,11 +166,21 @@ public final class ExpireCommand implements Runnable {
         .anyMatch(batch -> batch.source().equals(name));
   }
 
-  private List<Consumer<BordermineClient>> createRequests(String target, List<String> ids) {
-    return ids.stream()
-        .<Consumer<BordermineClient>>map(
-            batchId -> client -> countReply(client.expireBatch(target, batchId)))
-        .toList();
+  /** Expires {@code ids} in order, although batches of {@code ignoredIds} share their receipts. */
+  private Consumer<BordermineClient> createRequest(
+      String target, List<String> ids, List<String> ignoredIds) {
+    List<String> ignored = new ArrayList<>();
+    int characterCount = 0;
+    for (String id : ignoredIds) {
+      characterCount += ApiRequest.encodeComponent(id).length();
+      if (characterCount > MAX_IGNORED_ID_CHARACTERS) {
+        break;
+      }
+      ignored.add(id);
+    }
+    Map<String, ?> parameters = force ? Map.of("force", true) : Map.of("ignore", ignored);
+    return client ->
+        ids.forEach(batchId -> countReply(client.expireBatch(target, batchId, parameters)));
   }
 
   private void countReply(WriteReply reply) {

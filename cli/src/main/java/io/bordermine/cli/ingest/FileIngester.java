@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.ingest.SourceResolver.Resolution;
+import io.bordermine.client.BatchEntry;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Digests;
@@ -16,11 +17,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +52,9 @@ final class FileIngester {
       boolean spread,
       @Nullable LocalDate date,
       @Nullable String source,
-      boolean replace) {}
+      boolean replace,
+      boolean replaceDates,
+      boolean additional) {}
 
   FileIngester(
       BordermineClient client,
@@ -63,12 +69,16 @@ final class FileIngester {
     this.input = input;
     sites = client.getSites();
     partitions =
-        input.getBasketCount() == 0
+        input.partitions().isEmpty()
             ? List.of()
             : new InputRouter(input, settings, Set.copyOf(sites)).routeInput();
     if (settings.replace && !input.hasIds() && !partitions.isEmpty()) {
       throw Validation.createError(
-          "--replace needs a basket column; for other input, first run 'bordermine expire --source'");
+          "--replace needs a basket column; for other input, pass --replace-dates");
+    }
+    if (settings.replaceDates
+        && partitions.stream().anyMatch(partition -> partition.date() == null)) {
+      throw Validation.createError("--replace-dates needs a date column or --date");
     }
   }
 
@@ -87,8 +97,14 @@ final class FileIngester {
         new BatchPlanner.Batch(
             site,
             partitions.isEmpty() ? settings.date : partitions.getFirst().date(),
-            IntArrayList.toList(IntStream.range(0, input.getBasketCount())));
-    uploader.countReply(uploader.sendBatch(client, input, batchId, batch));
+            IntArrayList.toList(IntStream.range(0, input.getBasketCount())),
+            partitions.isEmpty() ? List.of() : partitions.getFirst().emptyIds());
+    if (settings.replaceDates && batch.date() != null) {
+      uploader.replaceDates(client, input, batchId, List.of(batch));
+    } else {
+      uploader.countReply(uploader.sendBatch(client, input, batchId, batch, settings.additional));
+      countOmittedBaskets(List.of(site));
+    }
   }
 
   /** Loads the input, which was read from {@code file}, and returns its source. */
@@ -99,6 +115,13 @@ final class FileIngester {
             ? Map.of()
             : partitions.stream()
                 .collect(Collectors.groupingBy(partition -> requireNonNull(partition.site())));
+    if (settings.replaceDates) {
+      requests.runRequests(
+          partitionsBySite.keySet(),
+          site ->
+              List.of(planDateReplacement(ownSource, requireNonNull(partitionsBySite.get(site)))));
+      return ownSource;
+    }
     Collection<String> targetSites = settings.spread ? sites : partitionsBySite.keySet();
     Map<String, List<StoredBatch>> listings =
         requests.collectReplies(
@@ -120,24 +143,92 @@ final class FileIngester {
     requests.runRequests(
         targetSites,
         site -> {
-          List<BatchPlanner.Batch> batches = spreadBatches.getOrDefault(site, List.of());
           List<Partition> targets = partitionsBySite.get(site);
-          if (targets != null) {
-            batches =
-                planBatches(
-                    targets,
-                    listings.containsKey(site)
-                        ? resolution
-                        : resolveInput(resolution.source(), listBatches(client, site)));
+          if (targets == null) {
+            return createRequests(
+                resolution.source(),
+                spreadBatches.getOrDefault(site, List.of()),
+                settings.additional);
           }
-          return batches.stream()
-              .map(batch -> uploader.createRequest(input, resolution.source(), batch))
+          Resolution siteResolution =
+              listings.containsKey(site)
+                  ? resolution
+                  : resolveInput(resolution.source(), listBatches(client, site));
+          return targets.stream()
+              .flatMap(target ->
+                  createRequests(
+                      resolution.source(),
+                      planBatches(List.of(target), siteResolution),
+                      settings.additional || containsAllBatchesWithoutIds(target, siteResolution))
+                      .stream())
               .toList();
         });
+    countOmittedBaskets(targetSites);
     if (!input.hasIds() && uploader.getInsertedCount() > 0) {
       checkConcurrentRuns(targetSites, resolution.source());
     }
     return resolution.source();
+  }
+
+  private List<Consumer<BordermineClient>> createRequests(
+      String source, List<BatchPlanner.Batch> batches, boolean additional) {
+    return batches.stream()
+        .map(batch -> uploader.createRequest(input, source, batch, additional))
+        .toList();
+  }
+
+  private Consumer<BordermineClient> planDateReplacement(String source, List<Partition> targets) {
+    var planner = new BatchPlanner(input, sites, new BitSet());
+    List<BatchPlanner.Batch> batches =
+        targets.stream().flatMap(target -> planner.planBatches(target).stream()).toList();
+    String batchId = uploader.createRandomId(source);
+    return siteClient -> uploader.replaceDates(siteClient, input, batchId, batches);
+  }
+
+  /** If so, the other receipts of {@code target} are additional. */
+  private boolean containsAllBatchesWithoutIds(Partition target, Resolution resolution) {
+    int matchedCount =
+        resolution.presentWithoutIds().get(target.start(), target.end()).cardinality();
+    LocalDate date = target.date();
+    return input.hasIds()
+        && matchedCount > 0
+        && date != null
+        && matchedCount
+            == client
+                .listBatches(
+                    requireNonNull(target.site()), Map.of("fromDate", date, "toDate", date))
+                .stream()
+                .filter(batch -> batch.receiptHash() == null)
+                .mapToLong(BatchEntry::basketCount)
+                .sum();
+  }
+
+  /**
+   * After {@code --replace}, all of the input is in the window, so any further basket is not in it.
+   */
+  private void countOmittedBaskets(Collection<String> targetSites) {
+    if (!settings.replace || partitions.isEmpty() || partitions.getFirst().date() == null) {
+      return;
+    }
+    Map<String, LocalDate> dates =
+        Map.of(
+            "fromDate",
+            requireNonNull(partitions.getFirst().date()),
+            "toDate",
+            requireNonNull(partitions.getLast().date()));
+    uploader.addOmittedBaskets(-input.getBasketCount());
+    requests.runRequests(
+        targetSites,
+        site -> {
+          Set<@Nullable LocalDate> siteDates = new HashSet<>();
+          partitions.stream()
+              .filter(partition -> settings.spread || site.equals(partition.site()))
+              .forEach(partition -> siteDates.add(partition.date()));
+          client.listBatches(site, dates).stream()
+              .filter(batch -> siteDates.contains(batch.date()))
+              .forEach(batch -> uploader.addOmittedBaskets(batch.basketCount()));
+          return List.of();
+        });
   }
 
   private Resolution resolveInput(String source, List<StoredBatch> stored) {
@@ -166,6 +257,18 @@ final class FileIngester {
       uploader.addPresentBaskets(
           resolution.present().get(target.start(), target.end()).cardinality());
       batches.addAll(planner.planBatches(target));
+      resolution
+          .repeatsByDate()
+          .forEach((date, repeats) -> {
+            BitSet others = new BitSet();
+            others.set(target.start(), target.end());
+            others.andNot(repeats);
+            // The site's reply counts them as present.
+            uploader.addPresentBaskets(others.cardinality() - target.size());
+            batches.addAll(
+                new BatchPlanner(input, sites, others)
+                    .planBatches(new Partition(target.site(), date, target.start(), target.end())));
+          });
     }
     return batches;
   }

@@ -58,8 +58,21 @@ public final class IngestCommand implements Runnable {
       description = "Identity of the input. Default: derived from its path and content.")
   private @Nullable String source;
 
-  @Option(names = "--replace", description = "Replace loaded receipts that have other items.")
+  @Option(
+      names = "--replace",
+      description =
+          "Replace loaded receipts that have other items, and remove those that have none.")
   private boolean replace;
+
+  @Option(
+      names = "--replace-dates",
+      description = "Make the input the whole content of each site and date that it has.")
+  private boolean replaceDates;
+
+  @Option(
+      names = "--additional",
+      description = "The receipts are not among their dates' baskets without ids.")
+  private boolean additional;
 
   @Option(
       names = "--batch-id",
@@ -100,6 +113,9 @@ public final class IngestCommand implements Runnable {
   private void validateOptions() {
     if (site != null && spread) {
       throw Validation.createError("pass only one of --site and --spread");
+    }
+    if (replaceDates && (spread || replace || additional)) {
+      throw Validation.createError("--replace-dates excludes --spread, --replace and --additional");
     }
     if (batchId != null && (site == null || source != null)) {
       throw Validation.createError("--batch-id needs --site and excludes --source");
@@ -148,7 +164,8 @@ public final class IngestCommand implements Runnable {
 
   private void ingestInput(
       BordermineClient client, SiteRequests requests, Path file, SpooledInput baskets) {
-    var settings = new FileIngester.Settings(site, spread, date, source, replace);
+    var settings =
+        new FileIngester.Settings(site, spread, date, source, replace, replaceDates, additional);
     var uploader = new BatchUploader(settings);
     String reference;
     try (var _ = new ProgressLine(uploader::formatCounts)) {
@@ -158,7 +175,7 @@ public final class IngestCommand implements Runnable {
         reference = "batch " + batchId;
       } else {
         reference =
-            baskets.getBasketCount() == 0 ? "empty input" : "source " + ingester.ingestInput(file);
+            baskets.partitions().isEmpty() ? "empty input" : "source " + ingester.ingestInput(file);
       }
     } catch (BordermineException e) {
       if (uploader.getInsertedCount() > 0) {

@@ -1,8 +1,6 @@
 package io.bordermine.cli.ingest;
 
 import io.bordermine.core.Validation;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,15 +22,11 @@ record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<Strin
       }
       Partition.appendPartition(
           targets,
-          new Partition(
+          partition.withTarget(
               site != null || settings.spread() ? site : partition.site(),
-              settings.date() != null ? settings.date() : partition.date(),
-              partition.start(),
-              partition.end()));
+              settings.date() != null ? settings.date() : partition.date()));
     }
-    if (site != null && stores.size() > 1 && input.hasIds()) {
-      targets.forEach(this::checkDistinctIds);
-    }
+
     return targets;
   }
 
@@ -43,15 +37,15 @@ record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<Strin
       return null;
     }
     if (site != null) {
-      // A column that names no site, such as store numbers within a region, does not route.
-      boolean namesSite = stores.stream().anyMatch(site::equalsIgnoreCase);
+      // One value that names no site, such as the site's store number, does not route.
       for (String store : stores) {
-        if (sites.contains(store)
-            ? !store.equals(site)
-            : namesSite && !store.equalsIgnoreCase(site)) {
+        if (!store.equals(site)
+            && (sites.contains(store) || (stores.size() > 1 && !store.equalsIgnoreCase(site)))) {
           throw Validation.createError(
-              "the site column has '%s', but --site is %s; omit --site, or pass --site-column none to store every row at %2$s"
-                  .formatted(store, site));
+              ("the site column has %d values, such as '%s', but --site is %s; omit --site, select that"
+                      + " site's rows with --where COLUMN=VALUE, or store every row at %3$s with"
+                      + " --site-column none and the column added to --basket-column")
+                  .formatted(stores.size(), store, site));
         }
       }
       return site;
@@ -59,7 +53,11 @@ record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<Strin
     for (String store : stores) {
       if (!sites.contains(store)) {
         throw Validation.createError(
-            "the site column has '%s', which is not a site of the cluster; correct it, or pass --site or --spread"
+            ("the site column has '%s', which is not a site of the cluster; correct it, add the site, or "
+                    + (stores.size() == 1
+                        ? "pass --site SITE"
+                        : "load one store with --where COLUMN=VALUE --site SITE")
+                    + "; for a trial, pass --spread")
                 .formatted(store));
       }
     }
@@ -68,17 +66,5 @@ record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<Strin
           "the input has no site column; pass --site SITE, --site-column NAME, or --spread to divide it among all sites");
     }
     return stores.isEmpty() ? sites.iterator().next() : null;
-  }
-
-  private void checkDistinctIds(Partition target) {
-    LongSet idHashes = new LongOpenHashSet(target.size());
-    for (int basket = target.start(); basket < target.end(); basket++) {
-      if (!idHashes.add(input.getCell(SpooledInput.ID_HASH, basket))) {
-        throw Validation.createError(
-            "two stores of the site column have the same basket id, which is one receipt at --site "
-                + target.site()
-                + "; pass --site-column none, and add the store column to --basket-column");
-      }
-    }
   }
 }

@@ -9,6 +9,7 @@ import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.BasketReader;
+import io.bordermine.formats.EmptyReceipt;
 import io.bordermine.formats.SpillFile;
 import io.bordermine.site.log.BasketHashes;
 import io.bordermine.site.log.BatchCodec;
@@ -63,7 +64,7 @@ final class InputSpool implements Closeable {
   static SpooledInput readInput(BasketReader reader, boolean qualifiesIds, Arena arena)
       throws IOException {
     try (InputSpool spool = new InputSpool(qualifiesIds)) {
-      reader.readChunks(spool::addChunk);
+      reader.readChunks(spool::addChunk, spool::addEmptyReceipt);
       return spool.finishInput(arena);
     }
   }
@@ -87,6 +88,19 @@ final class InputSpool implements Closeable {
     hasIds |= chunk.basketIds() != null;
   }
 
+  private void addEmptyReceipt(EmptyReceipt receipt) {
+    String id = qualifyId(receipt.site(), receipt.id());
+    BatchCodec.checkIdSize(id.getBytes(UTF_8).length);
+    var partition = new Partition(receipt.site(), receipt.date(), basketCount, basketCount);
+    partition.emptyIds().add(id);
+    Partition.appendPartition(partitions, partition);
+    hasIds = true;
+  }
+
+  private String qualifyId(@Nullable String site, String id) {
+    return qualifiesIds && site != null ? site + '\u001F' + id : id;
+  }
+
   private SpooledInput finishInput(Arena arena) throws IOException {
     return new SpooledInput(
         lines.mapContent(arena), rows.mapContent(arena), partitions, hasIds, hasIds || needsJson);
@@ -106,7 +120,7 @@ final class InputSpool implements Closeable {
     }
     return PackedNames.of(
         Arrays.stream(ids.getStrings())
-            .map(id -> chunk.site() + '\u001F' + id)
+            .map(id -> qualifyId(chunk.site(), id))
             .toArray(String[]::new));
   }
 

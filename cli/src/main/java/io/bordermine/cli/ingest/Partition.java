@@ -1,6 +1,7 @@
 package io.bordermine.cli.ingest;
 
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param site null if the baskets are spread over all sites
  * @param date null for the day of arrival
+ * @param emptyIds the ids of the receipts without items, which have no index
  */
-record Partition(@Nullable String site, @Nullable LocalDate date, int start, int end) {
+record Partition(
+    @Nullable String site, @Nullable LocalDate date, int start, int end, List<String> emptyIds) {
   static final int MAX_BATCH_BASKETS = 50_000;
+
+  Partition(@Nullable String site, @Nullable LocalDate date, int start, int end) {
+    this(site, date, start, end, new ArrayList<>());
+  }
+
+  Partition withTarget(@Nullable String newSite, @Nullable LocalDate newDate) {
+    return new Partition(newSite, newDate, start, end, new ArrayList<>(emptyIds));
+  }
 
   /**
    * Appends {@code next} to {@code partitions}, or extends the last if it has that site and date.
@@ -23,8 +34,13 @@ record Partition(@Nullable String site, @Nullable LocalDate date, int start, int
         !partitions.isEmpty()
             && Objects.equals(partitions.getLast().site, next.site)
             && Objects.equals(partitions.getLast().date, next.date);
-    int start = continued ? partitions.removeLast().start : next.start;
-    partitions.add(new Partition(next.site, next.date, start, next.end));
+    if (continued) {
+      Partition last = partitions.removeLast();
+      last.emptyIds.addAll(next.emptyIds);
+      partitions.add(new Partition(next.site, next.date, last.start, next.end, last.emptyIds));
+    } else {
+      partitions.add(next);
+    }
   }
 
   int size() {

@@ -5,14 +5,16 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Recognizes an edited copy of an input without receipt ids. A <em>run</em> is {@link #RUN_LENGTH}
  * consecutive, distinct baskets, which independent inputs do not share.
  */
 record RunSamples(SpooledInput input) {
-  private static final int RUN_LENGTH = 8;
+  static final int RUN_LENGTH = 8;
 
   /**
    * Returns the hashes of the first, a middle and the last run from {@code start} to before {@code
@@ -36,15 +38,26 @@ record RunSamples(SpooledInput input) {
    */
   Optional<StoredBatch> findOverlap(
       List<StoredBatch> batches, Partition partition, BitSet present) {
+    Optional<StoredBatch> overlap =
+        findRun(
+            batches.stream().filter(batch -> !batch.legacy()), partition, present, this::hashRun);
+    return overlap.or(() ->
+        findRun(
+            batches.stream().filter(StoredBatch::legacy),
+            partition,
+            present,
+            new LegacyRunHasher(input)::hashRun));
+  }
+
+  private static Optional<StoredBatch> findRun(
+      Stream<StoredBatch> batches, Partition partition, BitSet present, IntToLongFunction hasher) {
     Long2ObjectMap<StoredBatch> batchesByRun = new Long2ObjectOpenHashMap<>();
-    for (StoredBatch batch : batches) {
-      for (long hash : batch.runHashes()) {
-        batchesByRun.put(hash, batch);
-      }
-    }
-    return IntStream.rangeClosed(partition.start(), partition.end() - RUN_LENGTH)
+    batches.forEach(
+        batch -> batch.runHashes().forEach(hash -> batchesByRun.put((long) hash, batch)));
+    return IntStream.rangeClosed(
+            partition.start(), batchesByRun.isEmpty() ? -1 : partition.end() - RUN_LENGTH)
         .filter(start -> !present.get(start))
-        .mapToLong(this::hashRun)
+        .mapToLong(hasher)
         .filter(batchesByRun::containsKey)
         .mapToObj(batchesByRun::get)
         .findFirst();

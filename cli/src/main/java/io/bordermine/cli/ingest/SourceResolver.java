@@ -6,10 +6,14 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +33,28 @@ final class SourceResolver {
   private final Map<Key, Partition> partitions = new HashMap<>();
   private final BatchMatcher contentMatcher;
   private final BitSet present = new BitSet();
+  private final BitSet presentWithoutIds = new BitSet();
+  private final Map<LocalDate, BitSet> repeatsByDate = new TreeMap<>();
   private final Map<Partition, String> unmatchedLegacySources = new LinkedHashMap<>();
   private final Map<Partition, List<StoredBatch>> unrelatedBatches = new LinkedHashMap<>();
+  private final Set<Partition> replacedPartitions = new HashSet<>();
   private final String ownSource;
   private String continuedSource;
 
   private record Key(@Nullable String site, @Nullable LocalDate date) {}
 
-  /** The source of the new batches, and the baskets that are in the window already. */
-  record Resolution(String source, BitSet present) {}
+  /**
+   * The source of the new batches, and the baskets that are in the window already.
+   *
+   * @param presentWithoutIds those of {@code present} that batches without ids hold
+   * @param repeatsByDate those that are sent again under the date that they have in the window, so
+   *     that the site knows that this input has brought them too
+   */
+  record Resolution(
+      String source,
+      BitSet present,
+      BitSet presentWithoutIds,
+      Map<LocalDate, BitSet> repeatsByDate) {}
 
   SourceResolver(
       SpooledInput input,
@@ -58,22 +75,26 @@ final class SourceResolver {
   /** Throws if loading the input might count a basket of {@code stored} again. */
   Resolution resolveInput(List<StoredBatch> stored) {
     for (List<StoredBatch> batches :
-        groupBatches(stored, batch -> List.of(batch.source(), batch.hasIds()))) {
+        groupBatches(
+            stored.stream().sorted(Comparator.comparing(batch -> !batch.isEmptied())).toList(),
+            batch -> List.of(batch.source(), batch.hasIds(), batch.isEmptied()))) {
       String source = batches.getFirst().source();
       if (settings.source() != null && !source.equals(ownSource)) {
         continue;
       }
       if (input.hasIds() && batches.getFirst().hasIds()) {
         compareReceipts(source, batches);
+      } else if (batches.getFirst().isEmptied()) {
+        compareReplacedContent(batches);
       } else {
         compareContent(source, batches);
       }
     }
-    if (input.hasIds() && settings.source() == null) {
+    if (input.hasIds() && !settings.additional()) {
       checkLegacyBatches();
     }
     unrelatedBatches.forEach(this::checkOverlap);
-    return new Resolution(continuedSource, present);
+    return new Resolution(continuedSource, present, presentWithoutIds, repeatsByDate);
   }
 
   /** Counts the baskets of {@code stored} that have a site and date of the input. */
@@ -90,14 +111,38 @@ final class SourceResolver {
     }
     var matcher = new BatchMatcher(input, SpooledInput.RECEIPT_HASH);
     groupByPartition(batches.stream().filter(StoredBatch::isWhole).toList())
-        .forEach((partition, group) ->
-            markPresent(
-                partition,
-                matcher.findBatches(group, partition, partition.getBlockSize(siteCount))));
+        .forEach((partition, group) -> {
+          if (source.equals(ownSource) && matcher.equalsPartition(group, partition)) {
+            present.set(partition.start(), partition.end());
+          } else if (partition.date() == null) {
+            // The site would give these receipts today's date, and not recognize them.
+            for (List<StoredBatch> dated : groupBatches(group, batch -> batch.entry().date())) {
+              BatchMatcher.Match match =
+                  matcher.findBatches(dated, partition, partition.getBlockSize(siteCount));
+              markBaskets(present, partition, match);
+              markBaskets(
+                  repeatsByDate.computeIfAbsent(dated.getFirst().entry().date(), _ -> new BitSet()),
+                  partition,
+                  match);
+            }
+          }
+        });
+  }
+
+  /** A rerun of an input whose dates have since been replaced must not add its baskets again. */
+  private void compareReplacedContent(List<StoredBatch> batches) {
+    groupByPartition(batches)
+        .forEach((partition, group) -> {
+          if (!input.hasIds() && contentMatcher.equalsPartition(group, partition)) {
+            present.set(partition.start(), partition.end());
+            replacedPartitions.add(partition);
+          }
+        });
   }
 
   private void compareContent(String source, List<StoredBatch> batches) {
     Map<Partition, List<StoredBatch>> groups = groupByPartition(batches);
+    groups.keySet().removeAll(replacedPartitions);
     boolean related =
         source.equals(ownSource) || countEqualBaskets(groups) >= MIN_IDENTIFYING_BASKETS;
     checkOtherTargets(source, batches, related);
@@ -115,7 +160,8 @@ final class SourceResolver {
       }
       BatchMatcher.Match match = contentMatcher.findBatches(group, partition, 1);
       if (match.complete()) {
-        markPresent(partition, match);
+        markBaskets(present, partition, match);
+        markBaskets(presentWithoutIds, partition, match);
         continuedSource = source;
       } else if (related) {
         throw createConflictError("the input differs from", source);
@@ -173,10 +219,13 @@ final class SourceResolver {
   private void checkLegacyBatches() {
     unmatchedLegacySources.forEach((partition, source) -> {
       if (present.nextClearBit(partition.start()) < partition.end()) {
-        throw createConflictError(
-            "release 0.1.0 stored no receipt ids, so the receipts of %s may repeat those of"
-                .formatted(partition.date()),
-            source);
+        throw Validation.createError(
+            """
+            release 0.1.0 stored no receipt ids, so the receipts of %s may repeat those of the source %s.
+              If the input is the whole content of its sites and dates, pass --replace-dates
+              If none of its receipts has been loaded, pass --additional\
+            """
+                .formatted(partition.date(), source));
       }
     });
   }
@@ -189,8 +238,8 @@ final class SourceResolver {
         });
   }
 
-  private void markPresent(Partition partition, BatchMatcher.Match match) {
-    match.baskets().stream().forEach(offset -> present.set(partition.start() + offset));
+  private static void markBaskets(BitSet baskets, Partition partition, BatchMatcher.Match match) {
+    match.baskets().stream().forEach(offset -> baskets.set(partition.start() + offset));
   }
 
   /** Returns the partition that is sent to the site and date of {@code batch}, if any. */
@@ -223,6 +272,7 @@ final class SourceResolver {
         """
         %1$s the source %2$s.
           To replace that source, first run: bordermine expire --source %2$s [--date DATE]
+          To make this input the whole content of its sites and dates, pass --replace-dates
           To count this input in addition, pass --source with a new name\
         """
             .formatted(relation, source));

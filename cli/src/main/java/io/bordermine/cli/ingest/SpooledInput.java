@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
@@ -60,8 +61,12 @@ record SpooledInput(
     return sumColumn(column, basket, basket + 1L);
   }
 
+  MemorySegment getLine(int basket) {
+    return lines.asSlice(sumColumn(LINE_BYTES, 0, basket), getCell(LINE_BYTES, basket));
+  }
+
   /** Encodes {@code baskets} as text, which sites parse faster, unless the input needs JSON. */
-  RequestBody encodeBody(IntList baskets) {
+  RequestBody encodeBody(IntList baskets, List<String> emptyIds) {
     List<MemorySegment> runs = new ArrayList<>();
     for (int start = 0, end = 1; start < baskets.size(); end++) {
       if (end == baskets.size() || baskets.getInt(end) != baskets.getInt(end - 1) + 1) {
@@ -73,6 +78,10 @@ record SpooledInput(
         start = end;
       }
     }
+    runs.add(
+        MemorySegment.ofArray(
+            RequestBody.ofReceipts(emptyIds.stream().map(id -> new Receipt(id, List.of())).toList())
+                .content()));
     byte[] body = new byte[Math.toIntExact(runs.stream().mapToLong(MemorySegment::byteSize).sum())];
     ByteBuffer output = ByteBuffer.wrap(body);
     runs.forEach(run -> output.put(run.asByteBuffer()));

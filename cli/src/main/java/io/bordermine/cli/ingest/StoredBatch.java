@@ -17,14 +17,20 @@ import java.util.stream.Collectors;
 /**
  * An unexpired batch that {@code ingest} has written. Its id is {@code ingest.SOURCE.NUMBER}, or
  * {@code spread.SOURCE.NUMBER} with {@code --spread}. Without receipt ids, {@code _HASH} follows
- * for each {@linkplain RunSamples sampled run}.
+ * for each {@linkplain RunSamples sampled run}. A staged part of {@code --replace-dates} ends with
+ * {@code .PART}.
  *
- * @param datedLegacy whether release 0.1.0 wrote it with a date, perhaps from a table with ids
+ * @param runId the upper half of the number, which one run of an input with ids gives all its
+ *     batches
+ * @param legacy whether release 0.1.0 wrote it
+ * @param datedLegacy whether it did so with a date, perhaps from a table with ids
  */
 record StoredBatch(
     String site,
     String source,
     boolean spread,
+    String runId,
+    boolean legacy,
     boolean datedLegacy,
     List<Long> runHashes,
     BatchEntry entry) {
@@ -33,10 +39,10 @@ record StoredBatch(
 
   private static final Pattern ID =
       Pattern.compile(
-          "(?<routing>ingest|spread)\\.(?<source>.+)\\.[0-9a-f]{16}(?<runs>(_[0-9a-f]{16})*)");
+          "(?<routing>ingest|spread)\\.(?<source>.+)\\.(?<run>[0-9a-f]{8})[0-9a-f]{8}(?<runs>(_[0-9a-f]{16})*)(\\.\\d{1,6})?");
   private static final Pattern LEGACY_ID =
       Pattern.compile(
-          "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(?<dates>(\\.(x|[\\d-]{10})){2})\\.\\d+(\\.[0-9a-f]{16})+");
+          "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(?<dates>(\\.(x|[\\d-]{10})){2})\\.\\d+\\.[0-9a-f]{16}(?<runs>(\\.[0-9a-f]{16}){0,3})");
 
   static String formatId(boolean spread, String source, long number, List<Long> runHashes) {
     return (spread ? "spread." : "ingest.")
@@ -62,17 +68,17 @@ record StoredBatch(
       if (!legacy || id.usePattern(LEGACY_ID).matches()) {
         boolean datedLegacy = legacy && !id.group("dates").equals(".x.x");
         List<Long> runHashes =
-            legacy
-                ? List.of()
-                : Arrays.stream(id.group("runs").split("_", -1))
-                    .skip(1)
-                    .map(HexFormat::fromHexDigitsToLong)
-                    .toList();
+            Arrays.stream(id.group("runs").split("[_.]", -1))
+                .skip(1)
+                .map(HexFormat::fromHexDigitsToLong)
+                .toList();
         batches.add(
             new StoredBatch(
                 site,
                 id.group("source"),
                 id.group("routing").equals("spread"),
+                legacy ? entry.batchId() : id.group("run"),
+                legacy,
                 datedLegacy,
                 runHashes,
                 entry));
@@ -101,6 +107,11 @@ record StoredBatch(
 
   boolean hasIds() {
     return entry.receiptHash() != null;
+  }
+
+  /** Returns whether the batch has no ids, and is staged or has been replaced with its date. */
+  boolean isEmptied() {
+    return !hasIds() && entry.basketCount() == 0;
   }
 
   /** Returns whether the batch still holds every basket of its request. */

@@ -24,21 +24,27 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Repeats, overlaps and corrects loads against three real sites. */
 @Timeout(120)
 final class FileIngesterTest {
   private static final LocalDate DATE = LocalDate.of(2024, 3, 1);
-  private static final Settings SPREAD = new Settings(null, true, null, null, false);
-  private static final Settings SITE_A = new Settings("a", false, null, null, false);
-  private static final Settings COLUMNS = new Settings(null, false, null, null, false);
-  private static final Settings REPLACE = new Settings(null, false, null, null, true);
+  private static final Settings SPREAD = new Settings(null, true, null, null, false, false, false);
+  private static final Settings SITE_A = new Settings("a", false, null, null, false, false, false);
+  private static final Settings COLUMNS =
+      new Settings(null, false, null, null, false, false, false);
+  private static final Settings REPLACE = new Settings(null, false, null, null, true, false, false);
+  private static final Settings REPLACE_DATES =
+      new Settings(null, false, null, null, false, true, false);
   private static final String HEADER = "site,date,receipt,item\n";
   private static final String DAY =
       HEADER + "a,2024-03-01,1,11\na,2024-03-01,1,12\na,2024-03-01,2,13\nb,2024-03-01,1,11\n";
@@ -61,7 +67,8 @@ final class FileIngesterTest {
   void rerunOverlapAndLateFileCountEachReceiptOnce() throws IOException {
     assertEquals("3 baskets inserted, 0 already present", ingestText("day.csv", DAY, COLUMNS));
     assertEquals("0 baskets inserted, 3 already present", ingestText("copy.csv", DAY, COLUMNS));
-    assertEquals(1, sites.getClient().readLog("a", 1).size());
+    ingestText("day.csv", DAY, COLUMNS);
+    assertEquals(2, sites.getClient().readLog("a", 1).size());
     String late = HEADER + "a,2024-03-01,3,13\na,2024-03-01,2,13\n";
     assertEquals("1 baskets inserted, 1 already present", ingestText("late.csv", late, COLUMNS));
     assertBaskets(DAY_BASKETS + "13\n");
@@ -87,9 +94,120 @@ final class FileIngesterTest {
         "0 baskets inserted, 1 already present, 2 replaced",
         ingestText("other.csv", padded, REPLACE));
     assertBaskets("011 12\n13\n011\n");
-    assertRefused("--replace", "day.csv", DAY, COLUMNS);
+    assertEquals(
+        "0 baskets inserted, 1 already present, 2 skipped because they have since been corrected",
+        ingestText("day.csv", DAY, COLUMNS));
+    assertBaskets("011 12\n13\n011\n");
     ingestText("day.csv", DAY, REPLACE);
     assertBaskets(DAY_BASKETS);
+  }
+
+  @Test
+  void replaceRemovesAWhollyReturnedReceiptAndReportsAMissingOne() throws IOException {
+    String header = "site,date,receipt,item,quantity\n";
+    String night = header + "a,2024-03-01,1,11,1\na,2024-03-01,2,12,1\na,2024-03-01,3,13,1\n";
+    String returned = header + "a,2024-03-01,1,11,1\na,2024-03-01,1,11,-1\n";
+    ingestText("night.csv", night, COLUMNS);
+    assertRefused("--replace", "fix.csv", returned, COLUMNS);
+    assertEquals(
+        "0 baskets inserted, 1 already present, 0 replaced, 1 removed; the input lacks 1 receipts of its dates, which stay (--replace-dates removes them)",
+        ingestText("fix.csv", returned + "a,2024-03-01,2,12,1\n", REPLACE));
+    ingestText("night.csv", night, COLUMNS);
+    assertBaskets("12\n13\n");
+  }
+
+  @Test
+  void replaceDatesChangesEachSiteInOneSequence() throws IOException {
+    String night = DAY + "a,2024-03-02,1,14\na,2024-03-03,1,15\n";
+    ingestText("night.csv", night, COLUMNS);
+    sites.getClient().insertBatch("a", "till", DATE, RequestBody.ofText("16".getBytes(UTF_8)));
+    String export = HEADER + "a,2024-03-01,2,13\na,2024-03-02,7,17\n";
+    assertEquals(
+        "2 baskets inserted, 0 already present, 4 removed",
+        ingestText("final.csv", export, REPLACE_DATES));
+    assertEquals(
+        List.of(0, 2),
+        sites.getClient().readLog("a", 5).stream()
+            .map(entry -> (int) entry.basketCount())
+            .toList());
+    ingestText("night.csv", night, COLUMNS);
+    ingestText("final.csv", export, COLUMNS);
+    assertBaskets("13\n17\n15\n11\n");
+  }
+
+  @Test
+  void replaceDatesCorrectsAnInputWithoutIds() throws IOException {
+    var dated = new Settings("a", false, DATE, null, false, false, false);
+    ingestText("x.dat", formatBaskets(0, 200), dated);
+    assertRefused("--replace-dates", "x.dat", formatBaskets(1, 60_000), dated);
+    ingestText(
+        "x.dat",
+        formatBaskets(1, 60_000),
+        new Settings("a", false, DATE, null, false, true, false));
+    ingestText("x.dat", formatBaskets(1, 60_000), dated);
+    ingestText("x.dat", formatBaskets(0, 200), dated);
+    assertBaskets(formatBaskets(1, 60_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryKeepsTheReceiptsOfALaterExport(boolean dated) throws IOException {
+    for (int count : new int[] {230, 478}) {
+      String text = HEADER + formatReceipts(1000, 1000 + count);
+      ingestText(
+          "x.csv",
+          dated ? text : text.replaceAll("date,|2024-03-01,", ""),
+          createSourceSettings("export-" + count, false));
+    }
+    assertExpiryRefused("ingest.export-478.", "--source=export-230");
+    assertBaskets(formatBaskets(1000, 1478));
+    runExpire("--source=export-478");
+    assertBaskets(formatBaskets(1000, 1230));
+  }
+
+  @Test
+  void correctionExpiresTogetherWithItsOriginal() throws IOException {
+    String night = HEADER + formatReceipts(1, 4);
+    ingestText("x.csv", night, createSourceSettings("night", false));
+    ingestText("x.csv", night.replace(",1,1\n", ",1,9\n"), createSourceSettings("fix", true));
+    assertExpiryRefused("ingest.fix.", "--source=night");
+    assertExpiryRefused("ingest.night.", "--source=fix");
+    runExpire("--source=night", "--source=fix");
+    assertBaskets("");
+  }
+
+  @Test
+  void expiryOfASourceWithSeveralDatesListsThem() throws IOException {
+    for (String day : List.of("03-01", "03-02")) {
+      ingestText(
+          "x.csv",
+          HEADER + formatReceipts(1, 2).replace("03-01", day),
+          createSourceSettings("night", false));
+    }
+    assertExpiryRefused("[2024-03-01, 2024-03-02]", "--source=night");
+    assertBaskets("1\n1\n");
+    runExpire("--source=night", "--all-dates");
+    ingestText(
+        "x.csv",
+        HEADER + "a,2024-03-01,1,1\na,2024-03-02,1,1\n",
+        createSourceSettings("month", false));
+    runExpire("--source=month");
+    assertBaskets("");
+  }
+
+  /** The id ends with the hash that release 0.1.0 gives the run of the baskets 0 to 7. */
+  @Test
+  void renamedAndEditedFileOfTheFirstReleaseIsRefused() throws IOException {
+    sites
+        .getClient()
+        .insertBatch(
+            "a",
+            "v1.s.1.site.x.x.0.0000000000000000.ecc2b540dd7721a3",
+            DATE,
+            RequestBody.ofText(formatBaskets(0, 20).getBytes(UTF_8)));
+    assertRefused("consecutive baskets", "y.dat", "7 8\n" + formatBaskets(0, 19), SITE_A);
+    ingestText("z.dat", formatBaskets(30, 50), SITE_A);
+    assertBaskets(formatBaskets(0, 20) + formatBaskets(30, 50));
   }
 
   @Test
@@ -127,7 +245,7 @@ final class FileIngesterTest {
 
   @Test
   void expiryOfOneDateOfOneSourceCanBeRepeated() throws IOException {
-    var settings = new Settings(null, false, null, "nightly", false);
+    var settings = new Settings(null, false, null, "nightly", false, false, false);
     ingestText("day.csv", DAY + "a,2024-03-02,1,14\n", settings);
     for (int round = 0; round < 2; round++) {
       expireSource("nightly");
@@ -161,8 +279,11 @@ final class FileIngesterTest {
     assertRefused("--site is a", "x.csv", DAY, SITE_A);
     assertRefused("--site is a", "x.csv", DAY.replace("\nb,", "\nsouth,"), SITE_A);
     String stores = DAY.replace("\na,", "\n17,").replace("\nb,", "\n18,");
-    assertRefused("same basket id", "x.csv", stores, SITE_A);
-    ingestText("x.csv", stores.replace("18,2024-03-01,1,", "18,2024-03-01,3,"), SITE_A);
+    assertRefused("--where", "x.csv", stores, SITE_A);
+    assertRefused(
+        "--where", "x.csv", stores.replace("18,2024-03-01,1,", "18,2024-03-01,3,"), SITE_A);
+    assertRefused("--where", "x.csv", stores, COLUMNS);
+    ingestText("x.csv", stores.replace("18,2024-03-01,1,", "17,2024-03-01,3,"), SITE_A);
     assertBaskets(DAY_BASKETS);
   }
 
@@ -184,10 +305,17 @@ final class FileIngesterTest {
     assertRefused("0.1.0", "part.csv", HEADER + formatReceipts(11, 20), COLUMNS);
     ingestText("all.csv", HEADER + formatReceipts(5, 35), COLUMNS);
     ingestText("x.dat", formatBaskets(1000, 1500), SPREAD);
+    for (boolean replace : List.of(false, true)) {
+      assertRefused(
+          "--additional",
+          "all.csv",
+          HEADER + formatReceipts(11, 40),
+          new Settings(null, false, null, "late", replace, false, false));
+    }
     ingestText(
         "late.csv",
         HEADER + formatReceipts(35, 40),
-        new Settings(null, false, null, "late", false));
+        new Settings(null, false, null, null, false, false, true));
     assertBaskets(formatBaskets(5, 40) + formatBaskets(1000, 1500));
   }
 
@@ -219,8 +347,8 @@ final class FileIngesterTest {
     for (Settings settings :
         List.of(
             SITE_A,
-            new Settings("b", false, null, null, false),
-            new Settings(null, true, DATE, null, false))) {
+            new Settings("b", false, null, null, false, false, false),
+            new Settings(null, true, DATE, null, false, false, false))) {
       assertRefused("--source", "x.dat", text, settings);
       assertRefused("--source", "y.dat", text + "5\n", settings);
     }
@@ -246,7 +374,7 @@ final class FileIngesterTest {
       assertRefused("--source", "y.dat", edited, SITE_A);
     }
     assertBaskets(first);
-    ingestText("y.dat", second, new Settings(null, true, null, "second", false));
+    ingestText("y.dat", second, new Settings(null, true, null, "second", false, false, false));
     assertBaskets(first + second);
   }
 
@@ -261,7 +389,8 @@ final class FileIngesterTest {
 
   @Test
   void hashesInStoredBatchIdsAreStable() throws IOException {
-    ingestText("x.dat", formatBaskets(0, 20), new Settings("a", false, null, "s", false));
+    ingestText(
+        "x.dat", formatBaskets(0, 20), new Settings("a", false, null, "s", false, false, false));
     assertEquals(
         "ingest.s.99a343f65dade161_8d92fa6bd46a521e_0479bf9373fc316b_03d24739817b643e",
         sites.getClient().readLog("a", 1).getFirst().batchId());
@@ -283,18 +412,26 @@ final class FileIngesterTest {
     String first = formatBaskets(0, 50) + repetitive;
     ingestText("x.dat", first, SITE_A);
     ingestText("y.dat", repetitive, SITE_A);
-    ingestText("z.dat", formatBaskets(1, 50), new Settings("b", false, null, null, false));
+    ingestText(
+        "z.dat", formatBaskets(1, 50), new Settings("b", false, null, null, false, false, false));
     assertBaskets(first + repetitive + formatBaskets(1, 50));
   }
 
   @Test
   void reusedNameWithAnotherSiteOrDateIsCounted() throws IOException {
-    ingestText("x.dat", formatBaskets(0, 5), new Settings("a", false, DATE, null, false));
-    ingestText("x.dat", formatBaskets(5, 10), new Settings("b", false, DATE, null, false));
     ingestText(
-        "x.dat", formatBaskets(10, 15), new Settings("a", false, DATE.plusDays(1), null, false));
+        "x.dat", formatBaskets(0, 5), new Settings("a", false, DATE, null, false, false, false));
+    ingestText(
+        "x.dat", formatBaskets(5, 10), new Settings("b", false, DATE, null, false, false, false));
+    ingestText(
+        "x.dat",
+        formatBaskets(10, 15),
+        new Settings("a", false, DATE.plusDays(1), null, false, false, false));
     assertRefused(
-        "--source", "x.dat", formatBaskets(0, 5), new Settings("c", false, DATE, null, false));
+        "--source",
+        "x.dat",
+        formatBaskets(0, 5),
+        new Settings("c", false, DATE, null, false, false, false));
     assertBaskets(formatBaskets(0, 15));
   }
 
@@ -302,8 +439,9 @@ final class FileIngesterTest {
   void smallEqualFileNeedsSource() throws IOException {
     ingestText("monday.dat", "tea\n", SITE_A);
     assertRefused("--source", "tuesday.dat", "tea\n", SITE_A);
-    ingestText("tuesday.dat", "tea\n", new Settings("a", false, null, "tuesday", false));
-    ingestText("copy.dat", "tea\n", new Settings("a", false, null, "tuesday", false));
+    ingestText(
+        "tuesday.dat", "tea\n", new Settings("a", false, null, "tuesday", false, false, false));
+    ingestText("copy.dat", "tea\n", new Settings("a", false, null, "tuesday", false, false, false));
     ingestText("monday.dat", "tea\n", SITE_A);
     assertBaskets("tea\ntea\n");
   }
@@ -339,20 +477,31 @@ final class FileIngesterTest {
   }
 
   private void expireSource(String source) {
-    CommandLine.populateCommand(
-            new ExpireCommand(),
-            "--source=" + source,
-            "--date=" + DATE,
-            "--site=a",
-            "--url=" + sites.getUrl())
-        .run();
+    runExpire("--source=" + source, "--date=" + DATE);
+  }
+
+  private void runExpire(String... options) {
+    String[] arguments =
+        Stream.concat(Stream.of(options), Stream.of("--site=a", "--url=" + sites.getUrl()))
+            .toArray(String[]::new);
+    CommandLine.populateCommand(new ExpireCommand(), arguments).run();
+  }
+
+  private void assertExpiryRefused(String expected, String... options) {
+    String message = assertThrows(BordermineException.class, () -> runExpire(options)).toString();
+    assertTrue(message.contains(expected), message);
+  }
+
+  private static Settings createSourceSettings(String source, boolean replace) {
+    return new Settings("a", false, null, source, replace, false, false);
   }
 
   private void expireBatches(String site) {
     sites
         .getClient()
         .listBatches(site, Map.of())
-        .forEach(batch -> sites.getClient().expireBatch(site, batch.batchId()));
+        .forEach(
+            batch -> sites.getClient().expireBatch(site, batch.batchId(), Map.of("force", true)));
   }
 
   private void assertRefused(String expected, String name, String text, Settings settings) {

@@ -4,6 +4,7 @@ import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.replication.WriteRequest;
 import io.bordermine.site.replication.WriteResult;
@@ -11,6 +12,7 @@ import io.bordermine.site.window.AutomaticWindow;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -66,18 +68,21 @@ public final class IngestionService {
   /** Inserts a batch. A null {@code date} means today. */
   public CompletableFuture<WriteResult> insertBatch(
       String batchId, @Nullable LocalDate date, EncodedBatch batch) {
-    return insertBatch(batchId, date, batch, false);
+    return insertBatch(batchId, date, batch, InsertOptions.DEFAULT);
   }
 
-  /** With {@code replace}, a receipt with other items replaces the one in the window. */
   public CompletableFuture<WriteResult> insertBatch(
-      String batchId, @Nullable LocalDate date, EncodedBatch batch, boolean replace) {
+      String batchId, @Nullable LocalDate date, EncodedBatch batch, InsertOptions options) {
     return submitWrite(
-        new WriteRequest.Insert(batchId, batch, () -> window.resolveDate(date), replace));
+        new WriteRequest.Insert(batchId, batch, () -> window.resolveDate(date), options));
   }
 
   public CompletableFuture<WriteResult> expireBatch(String batchId) {
-    return submitWrite(new WriteRequest.Expiry(batchId));
+    return expireBatch(new WriteRequest.Expiry(batchId, false, Set.of()));
+  }
+
+  public CompletableFuture<WriteResult> expireBatch(WriteRequest.Expiry expiry) {
+    return submitWrite(expiry);
   }
 
   /** Resumes automatic expiry after a clock jump, and returns the confirmed time. */

@@ -6,6 +6,7 @@ import io.bordermine.server.Requests;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.log.BatchSummary;
 import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -43,7 +44,13 @@ final class LogListing {
         sequence++) {
       RecordHeader header = index.getHeader(sequence);
       if (filter.test(header)) {
-        startLine(json, header, header.summary().basketCount()).writeEndObject().writeRaw('\n');
+        startLine(json, header, header.summary().getChangedCount());
+        ReceiptSummary receipts = header.summary().receipts();
+        if (!receipts.revisions().isEmpty()) {
+          json.writeNumberProperty("replacedCount", receipts.getReplacedCount())
+              .writeNumberProperty("removedCount", receipts.getRemovedCount());
+        }
+        json.writeEndObject().writeRaw('\n');
       }
     }
     // Not after a failure: a normal end would make a truncated list look complete.
@@ -89,8 +96,7 @@ final class LogListing {
   private void writeLiveBatch(JsonGenerator json, RecordHeader insert) {
     BatchSummary summary = insert.summary();
     startLine(json, insert, index.countRemainingBaskets(insert))
-        .writeNumberProperty(
-            "requestCount", summary.basketCount() + summary.receipts().skippedCount())
+        .writeNumberProperty("requestCount", summary.getRequestCount())
         .writeStringProperty("contentHash", HexFormat.of().toHexDigits(summary.contentHash()));
     if (summary.receipts().hasIds()) {
       json.writeStringProperty(

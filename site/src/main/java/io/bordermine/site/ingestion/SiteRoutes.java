@@ -10,6 +10,8 @@ import io.bordermine.server.Access;
 import io.bordermine.server.Requests;
 import io.bordermine.server.Routes;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.replication.WriteRequest;
 import io.bordermine.site.replication.WriteResult;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +36,15 @@ public final class SiteRoutes {
   private static final String BATCH_PATH = "/v1/sites/{site}/batches/{batchId}";
   private static final String DATE_FORMAT = "YYYY-MM-DD";
   private static final int WRITE_TIMEOUT_SECONDS = 30;
+  private static final Set<String> REPEATABLE_PARAMETERS = Set.of("prefix", "ignore");
+  private static final Map<String, InsertOptions.Mode> MODES_BY_FLAG =
+      Map.of(
+          "replace",
+          InsertOptions.Mode.REPLACE_RECEIPTS,
+          "replaceDates",
+          InsertOptions.Mode.REPLACE_DATES,
+          "stage",
+          InsertOptions.Mode.STAGE);
 
   private final Map<String, IngestionService> sites = new ConcurrentHashMap<>();
   private final BatchReader batches;
@@ -58,13 +70,7 @@ public final class SiteRoutes {
   public void registerRoutes(Routes routes) {
     routes.put(
         BATCH_PATH, Access.INGESTION, new DrainingHandler(routeToPrimary(this::insertBatch)));
-    routes.delete(
-        BATCH_PATH,
-        Access.INGESTION,
-        routeToPrimary((site, context) -> {
-          Requests.rejectQueryParameters(context);
-          return site.expireBatch(parseBatchId(context)).thenApply(SiteRoutes::formatReply);
-        }));
+    routes.delete(BATCH_PATH, Access.INGESTION, routeToPrimary(SiteRoutes::expireBatch));
     routes.get("/v1/sites/{site}/log", Access.INGESTION, this::listOperations);
     routes.get("/v1/sites/{site}/batches", Access.INGESTION, this::listLiveBatches);
     routes.get(
@@ -100,9 +106,9 @@ public final class SiteRoutes {
   private CompletableFuture<?> insertBatch(IngestionService site, Context context)
       throws InterruptedException {
     String batchId = parseBatchId(context);
-    checkParameterNames(context, "date", "replace");
+    checkParameterNames(context, "date", "replace", "additional", "replaceDates", "stage", "parts");
     LocalDate date = parseDate(context, "date");
-    boolean replace = parseFlag(context, "replace");
+    InsertOptions options = parseInsertOptions(context, date != null);
     EncodedBatch batch =
         batches.readBatch(
             new BatchReader.Body(
@@ -110,7 +116,36 @@ public final class SiteRoutes {
                 context.req().getContentLengthLong(),
                 requireNonNullElse(context.header(Header.CONTENT_TYPE), ""),
                 requireNonNullElse(context.header(Header.CONTENT_ENCODING), "")));
-    return site.insertBatch(batchId, date, batch, replace).thenApply(SiteRoutes::formatReply);
+    return site.insertBatch(batchId, date, batch, options).thenApply(SiteRoutes::formatReply);
+  }
+
+  private static InsertOptions parseInsertOptions(Context context, boolean hasDate) {
+    List<InsertOptions.Mode> modes =
+        MODES_BY_FLAG.entrySet().stream()
+            .filter(flag -> parseFlag(context, flag.getKey()))
+            .map(Map.Entry::getValue)
+            .toList();
+    Validation.checkArgument(modes.size() <= 1, "pass only one of replace, replaceDates and stage");
+    InsertOptions.Mode mode = modes.isEmpty() ? InsertOptions.Mode.ADD : modes.getFirst();
+    Validation.checkArgument(
+        hasDate || mode == InsertOptions.Mode.ADD || mode == InsertOptions.Mode.REPLACE_RECEIPTS,
+        "replaceDates and stage need the parameter date");
+    String parts = requireNonNullElse(getParameter(context, "parts"), "0");
+    if (!parts.matches(mode == InsertOptions.Mode.REPLACE_DATES ? "[0-9]{1,6}" : "0")) {
+      throw createParameterError(
+          "parts", parts, "the number of staged batches, with replaceDates=true");
+    }
+    return new InsertOptions(mode, parseFlag(context, "additional"), Integer.parseInt(parts));
+  }
+
+  private static CompletableFuture<?> expireBatch(IngestionService site, Context context) {
+    checkParameterNames(context, "force", "ignore");
+    var expiry =
+        new WriteRequest.Expiry(
+            parseBatchId(context),
+            parseFlag(context, "force"),
+            Set.copyOf(Requests.getQueryParameters(context).getOrDefault("ignore", List.of())));
+    return site.expireBatch(expiry).thenApply(SiteRoutes::formatReply);
   }
 
   private static Map<String, Object> formatReply(WriteResult result) {
@@ -121,6 +156,12 @@ public final class SiteRoutes {
     if (result.receipts().hasIds()) {
       reply.put("skippedCount", result.receipts().skippedCount());
       reply.put("replacedCount", result.receipts().getReplacedCount());
+    }
+    if (result.receipts().getRemovedCount() > 0) {
+      reply.put("removedCount", result.receipts().getRemovedCount());
+    }
+    if (result.receipts().corrections().outdatedCount() > 0) {
+      reply.put("outdatedCount", result.receipts().corrections().outdatedCount());
     }
     return reply;
   }
@@ -170,7 +211,7 @@ public final class SiteRoutes {
                 "a parameter name", name, String.join(" or ", expectedNames));
           }
           Validation.checkArgument(
-              values.size() <= 1 || name.equals("prefix"),
+              values.size() <= 1 || REPEATABLE_PARAMETERS.contains(name),
               "the parameter " + name + " is repeated");
         });
   }

@@ -12,8 +12,9 @@ import java.util.Arrays;
  *
  * @param itemHashes independent of the order of a basket's items
  * @param idHashes {@link #NO_ID} for a basket without a receipt id; empty if none has one
+ * @param absentIdHashes of {@link BatchContent#absentIds}
  */
-public record BasketHashes(long[] itemHashes, long[] idHashes) {
+public record BasketHashes(long[] itemHashes, long[] idHashes, long[] absentIdHashes) {
   public static final long NO_ID = 0;
 
   private static final long HASH_SEED = 0x9E3779B97F4A7C15L;
@@ -32,17 +33,23 @@ public record BasketHashes(long[] itemHashes, long[] idHashes) {
       itemHashes[basket] = HashCommon.murmurHash3(sum);
     }
     return new BasketHashes(
-        itemHashes, content.ids() == null ? new long[0] : hashIds(content.ids()));
+        itemHashes,
+        content.ids() == null ? new long[0] : hashIds(content.ids()),
+        hashIds(content.absentIds()));
   }
 
   /** Returns the hash of a basket's id and items, or 0 if it has no id. */
   public long getReceiptHash(int basket) {
     return idHashes.length == 0 || idHashes[basket] == NO_ID
         ? 0
-        : HashCommon.murmurHash3(idHashes[basket] + itemHashes[basket]);
+        : hashReceipt(idHashes[basket], itemHashes[basket]);
   }
 
-  private static long[] hashIds(PackedNames ids) {
+  static long hashReceipt(long idHash, long itemHash) {
+    return HashCommon.murmurHash3(idHash + itemHash);
+  }
+
+  public static long[] hashIds(PackedNames ids) {
     long[] hashes = hashNames(ids);
     for (int basket = 0; basket < hashes.length; basket++) {
       if (ids.getOffsets()[basket] == ids.getOffsets()[basket + 1]) {

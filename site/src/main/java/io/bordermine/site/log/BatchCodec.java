@@ -69,6 +69,10 @@ public final class BatchCodec {
       if (content.ids() != null) {
         addIds(content.ids(), compressor, parts);
       }
+      if (content.absentIds().size() > 0) {
+        parts.add(ByteBuffer.allocate(Integer.BYTES).putInt(content.absentIds().size()).array());
+        addIds(content.absentIds(), compressor, parts);
+      }
     } finally {
       COMPRESSORS.releaseContext(compressor);
     }
@@ -143,9 +147,11 @@ public final class BatchCodec {
         items[index] = symbol - 1 + (nextCode & firstOccurrenceMask);
       }
       checkFormat(nextCode == nameCount, "name count");
-      return new BatchContent(
-          new BasketBatch(names, offsets, items),
-          input.hasRemaining() ? readIds(input, basketCount, decompressor) : null);
+      var baskets = new BasketBatch(names, offsets, items);
+      PackedNames ids = input.hasRemaining() ? readIds(input, basketCount, decompressor) : null;
+      return input.hasRemaining()
+          ? new BatchContent(baskets, ids, readIds(input, input.getInt(), decompressor))
+          : new BatchContent(baskets, ids);
     } catch (ZstdException | BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IOException("malformed batch payload of " + payload.length + " bytes", e);
     } finally {

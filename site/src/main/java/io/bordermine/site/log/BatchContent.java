@@ -1,5 +1,7 @@
 package io.bordermine.site.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,9 +13,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The baskets of a batch with their receipt ids.
  *
- * @param ids one for each basket, empty if it has none; null if no basket has one
+ * @param ids one for each basket, empty if it has none; null if the batch has no id at all
+ * @param absentIds the receipts without a basket: in a request those without items, and in the log
+ *     those that were skipped
  */
-public record BatchContent(BasketBatch baskets, @Nullable PackedNames ids) {
+public record BatchContent(BasketBatch baskets, @Nullable PackedNames ids, PackedNames absentIds) {
+  private static final PackedNames NO_IDS = PackedNames.of(new String[0]);
+
+  public BatchContent(BasketBatch baskets, @Nullable PackedNames ids) {
+    this(baskets, ids, NO_IDS);
+  }
+
+  /** Returns what the log stores: of the baskets at {@code skippedIndexes}, only the ids. */
+  BatchContent skipBaskets(BitSet skippedIndexes) {
+    BatchContent kept = removeBaskets(skippedIndexes);
+    return new BatchContent(
+        kept.baskets, kept.ids, requireNonNull(ids).selectNames(skippedIndexes.stream().toArray()));
+  }
+
   /** Returns the other baskets, in their order. */
   BatchContent removeBaskets(BitSet removedIndexes) {
     if (removedIndexes.isEmpty()) {
@@ -43,6 +60,7 @@ public record BatchContent(BasketBatch baskets, @Nullable PackedNames ids) {
     PackedNames names = baskets.packedNames().selectNames(usedCodes.toIntArray());
     return new BatchContent(
         new BasketBatch(names, offsets, items.toIntArray()),
-        ids == null ? null : ids.selectNames(kept));
+        ids == null ? null : ids.selectNames(kept),
+        absentIds);
   }
 }

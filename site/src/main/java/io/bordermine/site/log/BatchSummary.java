@@ -3,7 +3,7 @@ package io.bordermine.site.log;
 /**
  * What the log retains of a batch after its payload has been reclaimed.
  *
- * @param basketCount the baskets that the operation inserts or expires
+ * @param basketCount the baskets of this batch that the operation inserts or expires
  * @param contentHash of the items of all baskets in the request, skipped ones included
  */
 public record BatchSummary(
@@ -13,13 +13,30 @@ public record BatchSummary(
     return length == payloadSize && Checksums.computeCrc(bytes, offset, length) == payloadCrc;
   }
 
+  /** Returns {@link #basketCount} plus the baskets of the batches that the operation activates. */
+  public int getChangedCount() {
+    return basketCount + receipts.countBaskets(Revision.Kind.ACTIVATE);
+  }
+
+  /** Returns the number of baskets in an insert's payload. */
+  public int getStoredCount() {
+    return receipts.isStaged() ? receipts.corrections().stagedCount() : basketCount;
+  }
+
+  public int getRequestCount() {
+    return getStoredCount() + receipts.skippedCount();
+  }
+
   /** Compares two requests. Ids count only if both have them, so that a client may add them. */
   public boolean hasSameContent(BatchSummary other) {
-    return basketCount + receipts.skippedCount()
-            == other.basketCount + other.receipts.skippedCount()
+    return getRequestCount() == other.getRequestCount()
         && contentHash == other.contentHash
-        && (!receipts.hasIds()
-            || !other.receipts.hasIds()
-            || receipts.hash() == other.receipts.hash());
+        && isEqualOrAbsent(receipts.hash(), other.receipts.hash())
+        && isEqualOrAbsent(
+            receipts.corrections().emptyHash(), other.receipts.corrections().emptyHash());
+  }
+
+  private static boolean isEqualOrAbsent(long firstHash, long secondHash) {
+    return firstHash == 0 || secondHash == 0 || firstHash == secondHash;
   }
 }

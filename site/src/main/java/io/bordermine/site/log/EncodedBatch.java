@@ -1,6 +1,10 @@
 package io.bordermine.site.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.counting.BasketBatch;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +30,58 @@ public record EncodedBatch(BatchSummary summary, byte[] payload, @Nullable Baske
       receiptHash += hashes.getReceiptHash(basket);
     }
     int crc = Checksums.computeCrc(payload, 0, payload.length);
-    var receipts = new ReceiptSummary(receiptHash, 0, List.of());
+    long emptyHash = Arrays.stream(hashes.absentIdHashes()).sum();
+    var corrections =
+        new ReceiptSummary.Corrections(emptyHash, 0, 0, ReceiptSummary.Corrections.NOT_STAGED);
+    var receipts = new ReceiptSummary(receiptHash, 0, List.of(), corrections);
     return new EncodedBatch(
         new BatchSummary(basketCount, contentHash, payload.length, crc, receipts),
         payload,
-        receipts.hasIds() ? hashes : null);
+        receipts.hasIds() || emptyHash != 0 ? hashes : null);
+  }
+
+  /** Returns this request with the payload that {@code outcome} leaves of it. */
+  EncodedBatch applyOutcome(InsertOutcome outcome, boolean staged) throws IOException {
+    long emptyHash = summary.receipts().corrections().emptyHash();
+    EncodedBatch stored =
+        outcome.skipped.isEmpty() && emptyHash == 0
+            ? this
+            : of(BatchCodec.decodeBatch(payload).skipBaskets(outcome.skipped));
+    int storedCount = stored.summary.basketCount();
+    var corrections =
+        new ReceiptSummary.Corrections(
+            emptyHash,
+            outcome.voidedCount,
+            outcome.outdatedCount,
+            staged ? storedCount : ReceiptSummary.Corrections.NOT_STAGED);
+    return new EncodedBatch(
+        new BatchSummary(
+            staged ? 0 : storedCount,
+            summary.contentHash(),
+            stored.summary.payloadSize(),
+            stored.summary.payloadCrc(),
+            new ReceiptSummary(
+                summary.receipts().hash(),
+                outcome.skipped.cardinality(),
+                outcome.revisions,
+                corrections)),
+        stored.payload,
+        stored.hashes);
+  }
+
+  /** Returns the id of a basket, or beyond the baskets that of a receipt without items. */
+  String readId(int index) throws IOException {
+    BatchContent content = BatchCodec.decodeBatch(payload);
+    int basketCount = content.baskets().getBasketCount();
+    return index < basketCount
+        ? requireNonNull(content.ids()).getStrings()[index]
+        : content.absentIds().getStrings()[index - basketCount];
   }
 
   public long getHeapBytes() {
-    return payload.length + (hashes == null ? 0 : 2L * Long.BYTES * summary.basketCount());
+    return payload.length
+        + (hashes == null
+            ? 0
+            : Long.BYTES * (2L * summary.basketCount() + hashes.absentIdHashes().length));
   }
 }

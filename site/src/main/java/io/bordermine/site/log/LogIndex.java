@@ -4,15 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.SitePosition;
-import io.bordermine.site.log.ReceiptSummary.Removal;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The headers of all durable records, off the heap. Methods are thread-safe and do no I/O. */
@@ -26,8 +28,8 @@ public final class LogIndex {
   private NativeHashTable insertsByBatchId = new NativeHashTable(1);
   private LiveBatches liveBatches = new LiveBatches();
 
-  /** For each batch with replaced receipts, the basket indexes that each revision removes. */
-  private final Map<Long, List<IntList>> revisions = new HashMap<>();
+  /** For each revised batch, its revisions by the sequence that made each. */
+  private final Map<Long, NavigableMap<Long, Revision>> revisions = new HashMap<>();
 
   private final NavigableSet<Long> missingPayloads = new TreeSet<>();
   private long liveBytes;
@@ -120,22 +122,91 @@ public final class LogIndex {
     return liveBatches.findSequences(firstDay, lastDay, Integer.MAX_VALUE);
   }
 
-  /** Returns the removals of {@code header} from batches above the base. */
-  public synchronized List<Removal> getRemovals(RecordHeader header) {
-    List<Removal> removals = new ArrayList<>(header.summary().receipts().removals());
-    removals.removeIf(removal -> !isInChain(removal.insertSequence()));
-    return removals;
+  /** Returns the revisions that {@code header} makes to batches above the base. */
+  public synchronized List<Revision> getRevisionsBy(RecordHeader header) {
+    List<Revision> made = header.summary().receipts().revisions();
+    return made.isEmpty()
+        ? made
+        : made.stream().filter(revision -> isInChain(revision.insertSequence())).toList();
   }
 
-  /** Returns the basket indexes that each later insert has removed from a batch, in log order. */
-  public synchronized List<IntList> getRevisions(long insertSequence) {
-    return List.copyOf(revisions.getOrDefault(insertSequence, List.of()));
+  /** Returns the revisions that later inserts have made to a batch, in log order. */
+  public synchronized List<Revision> getRevisions(long insertSequence) {
+    return List.copyOf(getRevisionMap(insertSequence).values());
   }
 
-  /** Returns the number of baskets of {@code insert} that have not been replaced. */
-  public int countRemainingBaskets(RecordHeader insert) {
-    return insert.summary().basketCount()
-        - getRevisions(insert.getSequence()).stream().mapToInt(List::size).sum();
+  /** Returns the number of revisions of a batch before {@code sequence}. */
+  public synchronized int countRevisionsBefore(long insertSequence, long sequence) {
+    NavigableMap<Long, Revision> all = getRevisionMap(insertSequence);
+    return all.size() - all.tailMap(sequence).size();
+  }
+
+  /** Returns the number of baskets that {@code insert} has in the window until it expires. */
+  public synchronized int countRemainingBaskets(RecordHeader insert) {
+    int count = insert.summary().basketCount();
+    for (Revision revision : getRevisionMap(insert.getSequence()).values()) {
+      count +=
+          revision.kind() == Revision.Kind.ACTIVATE
+              ? revision.basketCount()
+              : -revision.basketCount();
+    }
+    return count;
+  }
+
+  /** Returns false for a batch that is still staged, or whose date has since been replaced. */
+  synchronized boolean isActive(RecordHeader insert) {
+    Map.Entry<Long, Revision> last = getRevisionMap(insert.getSequence()).lastEntry();
+    return last == null
+        ? !insert.summary().receipts().isStaged()
+        : last.getValue().kind() != Revision.Kind.CLEAR;
+  }
+
+  /**
+   * Returns the payload's baskets that are outside the window after {@code revisionCount}
+   * revisions.
+   */
+  synchronized BitSet findAbsentBaskets(long insertSequence, int revisionCount) {
+    BitSet absent = new BitSet();
+    if (isInChain(insertSequence)) {
+      BatchSummary summary = getHeader(insertSequence).summary();
+      absent.set(summary.basketCount(), summary.getStoredCount());
+      getRevisionMap(insertSequence).values().stream()
+          .limit(revisionCount)
+          .forEach(revision -> revision.applyTo(absent, summary.getStoredCount()));
+    }
+    return absent;
+  }
+
+  /** Returns the payload's baskets that an unexpired batch has taken out of the window. */
+  synchronized BitSet findCorrectedBaskets(long insertSequence) {
+    BitSet corrected = new BitSet();
+    RecordHeader insert = getHeader(insertSequence);
+    getRevisionMap(insertSequence)
+        .forEach((sequence, revision) -> {
+          boolean holds =
+              revision.kind() == Revision.Kind.CLEAR
+                  ? hasLivePart(getHeader(sequence), insert.epochDay())
+                  : getExpirySequence(sequence) == 0;
+          if (holds) {
+            revision.applyTo(corrected, insert.summary().getStoredCount());
+          }
+        });
+    return corrected;
+  }
+
+  /** Returns whether a replacement of dates still has an unexpired batch of {@code epochDay}. */
+  private boolean hasLivePart(RecordHeader replacement, int epochDay) {
+    LongStream parts =
+        getRevisionsBy(replacement).stream()
+            .filter(revision -> revision.kind() == Revision.Kind.ACTIVATE)
+            .mapToLong(Revision::insertSequence);
+    return LongStream.concat(LongStream.of(replacement.getSequence()), parts)
+        .anyMatch(sequence ->
+            getExpirySequence(sequence) == 0 && getHeader(sequence).epochDay() == epochDay);
+  }
+
+  private NavigableMap<Long, Revision> getRevisionMap(long insertSequence) {
+    return revisions.getOrDefault(insertSequence, Collections.emptyNavigableMap());
   }
 
   public synchronized long getOffHeapBytes() {
@@ -164,8 +235,8 @@ public final class LogIndex {
       if (header.isInsert()) {
         removeInsert(header);
         setLive(entry, false);
-        for (Removal removal : getRemovals(header)) {
-          requireNonNull(revisions.get(removal.insertSequence())).removeLast();
+        for (Revision revision : getRevisionsBy(header)) {
+          requireNonNull(revisions.get(revision.insertSequence())).remove(header.getSequence());
         }
       } else if (isInChain(header.insertSequence())) {
         entries.setExpirySequence(header.insertSequence(), 0);
@@ -277,10 +348,10 @@ public final class LogIndex {
       long slot = insertsByBatchId.addSlot(hashBatchId(header.batchId()));
       insertsByBatchId.setValue(slot, 0, header.getSequence());
       setLive(entry, true);
-      for (Removal removal : getRemovals(header)) {
+      for (Revision revision : getRevisionsBy(header)) {
         revisions
-            .computeIfAbsent(removal.insertSequence(), _ -> new ArrayList<>())
-            .add(removal.basketIndexes());
+            .computeIfAbsent(revision.insertSequence(), _ -> new TreeMap<>())
+            .put(header.getSequence(), revision);
       }
     } else if (isInChain(header.insertSequence())) {
       entries.setExpirySequence(header.insertSequence(), header.getSequence());

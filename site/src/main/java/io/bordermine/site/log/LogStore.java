@@ -1,9 +1,10 @@
 package io.bordermine.site.log;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.GenerationFiles.Generation;
 import io.bordermine.site.log.SegmentFormat.Frame;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
@@ -125,14 +126,26 @@ public final class LogStore implements Closeable {
   /** Reads what {@code revisionCount} revisions leave of a batch, or null if it has no payload. */
   public @Nullable BatchContent readContent(long insertSequence, int revisionCount)
       throws IOException {
-    List<IntList> revisions = index.getRevisions(insertSequence);
+    BitSet absentBaskets = index.findAbsentBaskets(insertSequence, revisionCount);
     byte[] payload = files.readPayload(insertSequence);
-    BitSet removedIndexes = new BitSet();
-    revisions.stream()
-        .limit(revisionCount)
-        .flatMapToInt(IntList::intStream)
-        .forEach(removedIndexes::set);
-    return payload == null ? null : BatchCodec.decodeBatch(payload).removeBaskets(removedIndexes);
+    return payload == null ? null : BatchCodec.decodeBatch(payload).removeBaskets(absentBaskets);
+  }
+
+  /** Hashes the whole payload of a batch, whatever its revisions; null if it has none. */
+  @Nullable BasketHashes readHashes(long insertSequence) throws IOException {
+    byte[] payload = files.readPayload(insertSequence);
+    return payload == null ? null : BasketHashes.of(BatchCodec.decodeBatch(payload));
+  }
+
+  BasketHashes requireHashes(long insertSequence) throws IOException {
+    BasketHashes hashes = readHashes(insertSequence);
+    if (hashes == null) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE,
+          "receipts of this date cannot be checked until the corrupt batch at sequence %d is repaired or expired"
+              .formatted(insertSequence));
+    }
+    return hashes;
   }
 
   /** Reads every payload, so that the index lists all that are corrupt. */

@@ -1,61 +1,113 @@
 package io.bordermine.site.log;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The outcome of an insert's receipt ids.
+ * The outcome of an insert's receipt ids and corrections.
  *
  * @param hash of the ids and items of all receipts in the request; 0 if it has none
- * @param skippedCount the receipts of the request that were in the window with the same items
- * @param removals the baskets of earlier batches that the insert replaces
+ * @param skippedCount the receipts of the request that were in the window, or are outdated
+ * @param revisions at most one for each earlier batch
  */
-public record ReceiptSummary(long hash, int skippedCount, List<Removal> removals) {
-  public static final ReceiptSummary NONE = new ReceiptSummary(0, 0, List.of());
+public record ReceiptSummary(
+    long hash, int skippedCount, List<Revision> revisions, Corrections corrections) {
+  public static final ReceiptSummary NONE = new ReceiptSummary(0, 0, List.of(), Corrections.NONE);
 
-  /** Some baskets of one batch, by their indexes in its payload. */
-  public record Removal(long insertSequence, IntList basketIndexes) {}
+  // Each marker separates the summary from the batch id, whose UTF-8 cannot contain it.
+  private static final byte SHORT_MARKER = (byte) 0xFF;
+  private static final byte LONG_MARKER = (byte) 0xFE;
+
+  /**
+   * The fields that only the long encoding has.
+   *
+   * @param emptyHash of the ids of the request's receipts without items; 0 if it has none
+   * @param voidedCount the receipts that those removed
+   * @param outdatedCount the skipped receipts that an earlier correction has replaced or removed
+   * @param stagedCount the baskets that wait for their activation; -1 unless the batch is staged
+   */
+  public record Corrections(long emptyHash, int voidedCount, int outdatedCount, int stagedCount) {
+    static final int NOT_STAGED = -1;
+    static final Corrections NONE = new Corrections(0, 0, 0, NOT_STAGED);
+  }
 
   public boolean hasIds() {
     return hash != 0;
   }
 
+  public boolean isStaged() {
+    return corrections.stagedCount != Corrections.NOT_STAGED;
+  }
+
+  /** Returns the number of baskets that gave way to a basket with their id. */
   public int getReplacedCount() {
+    return countBaskets(Revision.Kind.REMOVE) - corrections.voidedCount;
+  }
+
+  /** Returns the number of other baskets that left the window. */
+  public int getRemovedCount() {
+    return countBaskets(Revision.Kind.CLEAR) + corrections.voidedCount;
+  }
+
+  int countBaskets(Revision.Kind kind) {
     int count = 0;
-    for (Removal removal : removals) {
-      count += removal.basketIndexes.size();
+    for (Revision revision : revisions) {
+      count += revision.kind() == kind ? revision.basketCount() : 0;
     }
     return count;
   }
 
+  static boolean isMarker(byte value) {
+    return value == SHORT_MARKER || value == LONG_MARKER;
+  }
+
+  /** A header's hash covers its encoding, so the shortest one that can hold it is the only one. */
+  private boolean needsLongEncoding() {
+    return !corrections.equals(Corrections.NONE)
+        || (!revisions.isEmpty() && revisions.getFirst().kind() != Revision.Kind.REMOVE);
+  }
+
   int getEncodedSize() {
-    return (Long.BYTES + Integer.BYTES) * (1 + removals.size())
-        + Integer.BYTES * getReplacedCount();
+    boolean isLong = needsLongEncoding();
+    int size =
+        isLong
+            ? 1 + 2 * Long.BYTES + 4 * Integer.BYTES
+            : hasIds() ? 1 + Long.BYTES + Integer.BYTES : 0;
+    for (Revision revision : revisions) {
+      size += revision.getEncodedSize(isLong);
+    }
+    return size;
   }
 
   void writeTo(ByteBuffer output) {
-    output.putLong(hash).putInt(skippedCount);
-    for (Removal removal : removals) {
-      output.putLong(removal.insertSequence).putInt(removal.basketIndexes.size());
-      removal.basketIndexes.intStream().forEach(output::putInt);
+    boolean isLong = needsLongEncoding();
+    if (isLong || hasIds()) {
+      output.put(isLong ? LONG_MARKER : SHORT_MARKER).putLong(hash).putInt(skippedCount);
     }
+    if (isLong) {
+      output.putLong(corrections.emptyHash).putInt(corrections.voidedCount);
+      output.putInt(corrections.outdatedCount).putInt(corrections.stagedCount);
+    }
+    revisions.forEach(revision -> revision.writeTo(output, isLong));
   }
 
-  /** Reads all of {@code input}. */
+  /** Reads all of {@code input}, which is empty or starts with a marker. */
   static ReceiptSummary parseFrom(ByteBuffer input) {
+    if (!input.hasRemaining()) {
+      return NONE;
+    }
+    boolean isLong = input.get() == LONG_MARKER;
     long hash = input.getLong();
     int skippedCount = input.getInt();
-    List<Removal> removals = new ArrayList<>();
+    Corrections corrections =
+        isLong
+            ? new Corrections(input.getLong(), input.getInt(), input.getInt(), input.getInt())
+            : Corrections.NONE;
+    List<Revision> revisions = new ArrayList<>();
     while (input.hasRemaining()) {
-      var removal = new Removal(input.getLong(), new IntArrayList());
-      for (int count = input.getInt(); count > 0; count--) {
-        removal.basketIndexes.add(input.getInt());
-      }
-      removals.add(removal);
+      revisions.add(Revision.parseFrom(input, isLong));
     }
-    return new ReceiptSummary(hash, skippedCount, removals);
+    return new ReceiptSummary(hash, skippedCount, revisions, corrections);
   }
 }

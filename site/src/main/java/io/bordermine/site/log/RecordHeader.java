@@ -25,9 +25,6 @@ public record RecordHeader(
     String batchId) {
   private static final int FIXED_SIZE = 8 * Long.BYTES + 4 * Integer.BYTES;
 
-  /** Separates the batch id, whose UTF-8 cannot contain it, from a {@link ReceiptSummary}. */
-  private static final byte RECEIPTS_MARKER = (byte) 0xFF;
-
   /**
    * What the primary adds to an operation.
    *
@@ -61,10 +58,12 @@ public record RecordHeader(
       String batchId) {
     long sequence = previous.sequence() + 1;
     boolean isInsert = insertSequence == sequence;
-    long inserted = previous.insertedBaskets() + (isInsert ? summary.basketCount() : 0);
+    long inserted = previous.insertedBaskets() + (isInsert ? summary.getChangedCount() : 0);
     long expired =
         previous.expiredBaskets()
-            + (isInsert ? summary.receipts().getReplacedCount() : summary.basketCount());
+            + (isInsert
+                ? summary.receipts().getReplacedCount() + summary.receipts().getRemovedCount()
+                : summary.basketCount());
     var position = new SitePosition(sequence, 0, inserted, expired);
     return new RecordHeader(
             position, previous.chainHash(), insertSequence, stamp, epochDay, summary, batchId)
@@ -99,7 +98,7 @@ public record RecordHeader(
   public byte[] toBytes() {
     byte[] id = batchId.getBytes(UTF_8);
     ReceiptSummary receipts = summary.receipts();
-    int size = FIXED_SIZE + id.length + (receipts.hasIds() ? 1 + receipts.getEncodedSize() : 0);
+    int size = FIXED_SIZE + id.length + receipts.getEncodedSize();
     ByteBuffer output = ByteBuffer.allocate(size);
     output
         .putLong(position.sequence())
@@ -115,9 +114,7 @@ public record RecordHeader(
         .putInt(summary.payloadSize())
         .putInt(summary.payloadCrc())
         .put(id);
-    if (receipts.hasIds()) {
-      receipts.writeTo(output.put(RECEIPTS_MARKER));
-    }
+    receipts.writeTo(output);
     return output.array();
   }
 
@@ -125,7 +122,7 @@ public record RecordHeader(
     RecordHeader header;
     try {
       header = parseVerified(ByteBuffer.wrap(bytes, offset, length), 0);
-    } catch (BufferUnderflowException e) {
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IOException("record header of " + length + " bytes is truncated", e);
     }
     if (header.insertSequence < 1
@@ -149,10 +146,10 @@ public record RecordHeader(
     int payloadCrc = input.getInt();
     int idStart = input.position();
     int idEnd = idStart;
-    while (input.hasRemaining() && input.get() != RECEIPTS_MARKER) {
+    while (idEnd < input.limit() && !ReceiptSummary.isMarker(input.get(idEnd))) {
       idEnd++;
     }
-    var receipts = input.hasRemaining() ? ReceiptSummary.parseFrom(input) : ReceiptSummary.NONE;
+    var receipts = ReceiptSummary.parseFrom(input.position(idEnd));
     var summary = new BatchSummary(basketCount, contentHash, payloadSize, payloadCrc, receipts);
     String batchId =
         new String(input.array(), input.arrayOffset() + idStart, idEnd - idStart, UTF_8);

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * The bytes of a segment file: a file header, any base, then frames. See docs/storage-formats.md.
  */
 final class SegmentFormat {
-  /** Version 1 has no base and no receipt ids. */
-  private static final int VERSION = 2;
+  /**
+   * Version 1 has no base and no receipt ids, and version 2 no corrections but replaced receipts.
+   */
+  private static final int VERSION = 3;
 
   static final int FILE_HEADER_SIZE = 20;
   private static final int FILE_MAGIC = 0x424D4C47; // "BMLG"

@@ -49,7 +49,7 @@ public final class NdjsonParser {
         lines.readBasket();
         insideValue = false;
       }
-      return new BatchContent(lines.builder.build(), lines.ids.build());
+      return lines.ids.createContent(lines.builder.build());
     } catch (JacksonException e) {
       long line = insideValue || e.getLocation() == null ? lineNumber : e.getLocation().getLineNr();
       throw Validation.createError(
@@ -70,6 +70,8 @@ public final class NdjsonParser {
     builder.endBasket();
     if (builder.getBasketCount() > basketCount) {
       ids.addId(id, 0, id.length);
+    } else if (id.length > 0) {
+      ids.addEmptyReceipt(id);
     }
   }
 

@@ -65,7 +65,7 @@ final class PlainNdjsonParser {
         }
       }
       parser.flushBlock();
-      var content = new BatchContent(parser.builder.build(), parser.ids.build());
+      BatchContent content = parser.ids.createContent(parser.builder.build());
       // Only build() empties a builder, so that of a failed parse is discarded.
       if (parser.isSmallBody()) {
         IDLE_BUILDERS.offer(parser.builder);

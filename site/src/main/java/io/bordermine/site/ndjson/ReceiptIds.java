@@ -1,23 +1,43 @@
 package io.bordermine.site.ndjson;
 
+import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
+import io.bordermine.site.log.BatchContent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
-import org.jspecify.annotations.Nullable;
 
-/** Collects the id of each basket of a request. */
+/** Collects the receipt ids of a request. */
 final class ReceiptIds {
-  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-  private final IntArrayList offsets = IntArrayList.of(0);
+  private final IdList basketIds = new IdList();
+  private final IdList emptyIds = new IdList();
+
+  private static final class IdList {
+    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private final IntArrayList offsets = IntArrayList.of(0);
+
+    void addId(byte[] source, int offset, int length) {
+      bytes.write(source, offset, length);
+      offsets.add(bytes.size());
+    }
+
+    PackedNames packIds() {
+      return new PackedNames(bytes.toByteArray(), offsets.toIntArray());
+    }
+  }
 
   /** Adds the next basket's id, which is empty if it has none. */
   void addId(byte[] source, int offset, int length) {
-    bytes.write(source, offset, length);
-    offsets.add(bytes.size());
+    basketIds.addId(source, offset, length);
   }
 
-  /** Returns null if no basket has an id. */
-  @Nullable PackedNames build() {
-    return bytes.size() == 0 ? null : new PackedNames(bytes.toByteArray(), offsets.toIntArray());
+  /** Adds the id of a receipt without items. */
+  void addEmptyReceipt(byte[] id) {
+    emptyIds.addId(id, 0, id.length);
+  }
+
+  BatchContent createContent(BasketBatch baskets) {
+    return basketIds.bytes.size() == 0 && emptyIds.bytes.size() == 0
+        ? new BatchContent(baskets, null)
+        : new BatchContent(baskets, basketIds.packIds(), emptyIds.packIds());
   }
 }

@@ -13,9 +13,9 @@ import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
-import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.Revision;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -151,18 +151,23 @@ public final class ReplicatedLog implements CommittedLog {
   public Operation getOperation(long sequence) {
     RecordHeader header = index.getHeader(sequence);
     List<Revision> revisions = new ArrayList<>();
-    for (ReceiptSummary.Removal removal : index.getRemovals(header)) {
-      long revised = removal.insertSequence();
-      int earlierCount = index.getRevisions(revised).indexOf(removal.basketIndexes());
+    for (var revision : index.getRevisionsBy(header)) {
+      long revised = revision.insertSequence();
+      int earlierCount = index.countRevisionsBefore(revised, sequence);
       revisions.add(
           new Revision(
               CommittedLog.createBatchKey(revised, earlierCount),
               CommittedLog.createBatchKey(revised, earlierCount + 1)));
     }
-    int revisionCount = header.isInsert() ? 0 : index.getRevisions(header.insertSequence()).size();
+    int revisionCount =
+        header.isInsert() ? 0 : index.countRevisionsBefore(header.insertSequence(), sequence);
     long batchKey = CommittedLog.createBatchKey(header.insertSequence(), revisionCount);
     return new Operation(
-        header.position(), batchKey, header.summary().basketCount(), header.epochDay(), revisions);
+        header.position(),
+        batchKey,
+        header.summary().getStoredCount(),
+        header.epochDay(),
+        revisions);
   }
 
   @Override

@@ -4,9 +4,11 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.log.LogRecord;
 import io.bordermine.site.log.ReceiptIndex;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.SharedReceipts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,11 +25,14 @@ final class WriteGroup {
   private final ReceiptIndex receipts;
   private final List<Member> members = new ArrayList<>();
   private final Set<String> batchIds = new HashSet<>();
+  private final Set<String> expiredBatchIds = new HashSet<>();
   private final long timeMillis;
   private SitePosition tail;
   private long payloadBytes;
   private boolean hasExpiry;
-  private boolean hasReplacement;
+  private boolean hasInsertWithIds;
+  private boolean hasInsertWithoutIds;
+  private boolean hasRevision;
 
   /** Creates the record that follows {@link #tail}, or throws the write's refusal. */
   private interface RecordFactory {
@@ -54,12 +59,19 @@ final class WriteGroup {
   /** Returns false if the group is full, or if {@code request} must see a member in the log. */
   boolean canAdd(WriteRequest request) {
     boolean dependsOnMembers =
-        hasReplacement
+        hasRevision
             || batchIds.contains(request.batchId())
-            || (request instanceof WriteRequest.Insert insert
-                && insert.batch().hashes() != null
-                && (hasExpiry || insert.replace()));
+            || switch (request) {
+              case WriteRequest.Insert insert ->
+                  isRevision(insert)
+                      || (insert.batch().hashes() != null && (hasExpiry || hasInsertWithoutIds));
+              case WriteRequest.Expiry expiry -> !expiry.force() && hasInsertWithIds;
+            };
     return isEmpty() || (!dependsOnMembers && payloadBytes < copy.settings().log().groupBytes());
+  }
+
+  private static boolean isRevision(WriteRequest.Insert insert) {
+    return insert.options().mode() != InsertOptions.Mode.ADD;
   }
 
   /**
@@ -77,7 +89,9 @@ final class WriteGroup {
       int epochDay = insert.epochDay().getAsInt();
       factory = () -> createInsert(insert, epochDay, stamp);
       payloadBytes += insert.batch().payload().length;
-      hasReplacement |= insert.replace();
+      hasRevision |= isRevision(insert);
+      hasInsertWithIds |= insert.batch().hashes() != null;
+      hasInsertWithoutIds |= insert.batch().hashes() == null;
     } else {
       RecordHeader insert = copy.getIndex().findInsert(request.batchId());
       if (insert == null) {
@@ -85,7 +99,7 @@ final class WriteGroup {
             ErrorCode.NOT_FOUND,
             "site " + copy.settings().getSite() + " has no batch " + request.batchId());
       }
-      factory = () -> createExpiry(insert, stamp);
+      factory = () -> createExpiry((WriteRequest.Expiry) request, insert, stamp);
       hasExpiry = true;
     }
     batchIds.add(request.batchId());
@@ -115,16 +129,28 @@ final class WriteGroup {
   private LogRecord createInsert(WriteRequest.Insert insert, int epochDay, RecordHeader.Stamp stamp)
       throws IOException {
     EncodedBatch batch =
-        receipts.resolveBatch(insert.batch(), epochDay, insert.replace(), timeMillis);
+        receipts.resolveBatch(
+            insert.batchId(), insert.batch(), epochDay, insert.options(), timeMillis);
     var header =
         RecordHeader.createInsert(tail, stamp, insert.batchId(), epochDay, batch.summary());
-    receipts.addRecord(header, batch.hashes());
+    receipts.addInsert(header, batch.hashes());
     return new LogRecord(header, batch.payload());
   }
 
-  private LogRecord createExpiry(RecordHeader insert, RecordHeader.Stamp stamp) {
+  private LogRecord createExpiry(
+      WriteRequest.Expiry request, RecordHeader insert, RecordHeader.Stamp stamp)
+      throws IOException {
+    if (!request.force()) {
+      new SharedReceipts(copy.store())
+          .checkExpiry(
+              insert,
+              other ->
+                  expiredBatchIds.contains(other.batchId())
+                      || request.ignoredBatchIds().contains(other.batchId()));
+    }
+    expiredBatchIds.add(insert.batchId());
     var header = insert.createExpiry(tail, stamp, copy.getIndex().countRemainingBaskets(insert));
-    receipts.addRecord(header, null);
+    receipts.addExpiry(insert);
     return new LogRecord(header, null);
   }
 }

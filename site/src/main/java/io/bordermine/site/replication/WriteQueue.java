@@ -141,7 +141,7 @@ final class WriteQueue {
       write.future.complete(
           new WriteResult(
               record.getSequence(),
-              record.summary().basketCount(),
+              record.summary().getChangedCount(),
               write.duplicate,
               record.summary().receipts()));
     }

@@ -1,6 +1,8 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
+import java.util.Set;
 import java.util.function.IntSupplier;
 
 /** An operation that has no sequence yet. */
@@ -12,11 +14,16 @@ public sealed interface WriteRequest {
    *
    * @param epochDay returns the batch's date or throws to refuse the batch; it is called on the
    *     event loop, after the duplicate check
-   * @param replace whether a receipt with other items replaces the one in the window
    */
-  record Insert(String batchId, EncodedBatch batch, IntSupplier epochDay, boolean replace)
+  record Insert(String batchId, EncodedBatch batch, IntSupplier epochDay, InsertOptions options)
       implements WriteRequest {}
 
-  /** The expiry of a batch. */
-  record Expiry(String batchId) implements WriteRequest {}
+  /**
+   * The expiry of a batch.
+   *
+   * @param force whether it may remove receipts that other unexpired batches have also brought
+   * @param ignoredBatchIds those of them that the client is expiring too
+   */
+  record Expiry(String batchId, boolean force, Set<String> ignoredBatchIds)
+      implements WriteRequest {}
 }

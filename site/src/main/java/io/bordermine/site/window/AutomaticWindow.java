@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +141,7 @@ public final class AutomaticWindow {
     if (!batchIds.isEmpty()) {
       CompletableFuture<?>[] expiries =
           batchIds.stream()
-              .map(batchId -> log.submitWrite(new WriteRequest.Expiry(batchId)))
+              .map(batchId -> log.submitWrite(new WriteRequest.Expiry(batchId, true, Set.of())))
               .toArray(CompletableFuture<?>[]::new);
       pendingExpiries =
           CompletableFuture.allOf(expiries).thenRun(() -> loop.execute(this::expireDueBatches));

@@ -61,9 +61,9 @@ class LogStoreTest {
         assertThrows(IOException.class, otherSite::recoverIndex).getMessage());
 
     byte[] bytes = readFirstSegment();
-    ByteBuffer.wrap(bytes).putInt(4, 3).putInt(16, Checksums.computeCrc(bytes, 0, 16));
+    ByteBuffer.wrap(bytes).putInt(4, 4).putInt(16, Checksums.computeCrc(bytes, 0, 16));
     assertEquals(
-        FIRST_SEGMENT + " has format version 3, expected 1 to 2",
+        FIRST_SEGMENT + " has format version 4, expected 1 to 3",
         assertThrows(IOException.class, () -> openSegment(bytes)).getMessage());
   }
 

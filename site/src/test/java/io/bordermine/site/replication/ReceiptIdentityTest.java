@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.ErrorCode;
-import io.bordermine.counting.PackedNames;
+import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.CommittedLog;
@@ -15,18 +15,24 @@ import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.log.InsertOptions.Mode;
+import io.bordermine.site.ndjson.NdjsonParser;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Compares random loads, corrections, expiries and restarts with a map of receipts. */
@@ -36,15 +42,42 @@ class ReceiptIdentityTest {
   private final SimulatedSite site = SimulatedSite.startPair(0);
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<String, StoredReceipt> window = new HashMap<>();
+  private final Map<String, Batch> batches = new LinkedHashMap<>();
   private final List<Call> acknowledged = new ArrayList<>();
 
   private record StoredReceipt(String item, String batchId) {}
 
-  /** The insert of receipts with one item each, by id. */
-  private record Request(
-      String batchId, LocalDate date, Map<String, String> items, boolean replace) {}
+  /**
+   * An unexpired batch, with the receipts that it has brought and the versions that it has lost.
+   */
+  private static final class Batch {
+    final LocalDate date;
+    final Set<String> receiptKeys = new HashSet<>();
+    final Map<String, String> correctionsByVersion = new HashMap<>();
+    final Set<String> versions = new HashSet<>();
+    boolean cleared;
 
-  /** A request with its expected inserted, skipped and replaced counts; none for a conflict. */
+    Batch(LocalDate date) {
+      this.date = date;
+    }
+  }
+
+  /** The insert of receipts by id. Each has one item, or "" for none. */
+  private record Request(
+      String batchId, LocalDate date, Map<String, String> items, InsertOptions options) {
+    Request(String batchId, LocalDate date, Map<String, String> items, boolean replace) {
+      this(
+          batchId,
+          date,
+          items,
+          new InsertOptions(replace ? Mode.REPLACE_RECEIPTS : Mode.ADD, false, 0));
+    }
+  }
+
+  /**
+   * A request with its expected inserted, skipped, replaced and removed counts; none for a
+   * conflict.
+   */
   private record Call(
       Request request, List<Integer> counts, CompletableFuture<WriteResult> future) {}
 
@@ -52,19 +85,22 @@ class ReceiptIdentityTest {
   void windowEqualsTheModel() throws IOException {
     for (int step = 0; step < 400; step++) {
       List<Call> calls = new ArrayList<>();
-      List<CompletableFuture<?>> expiries = new ArrayList<>();
+      List<Runnable> expiries = new ArrayList<>();
       for (int write = random.nextInt(1, 8); write > 0; write--) {
-        if (random.nextInt(3) == 0 && !window.isEmpty()) {
-          String batchId = List.copyOf(window.values()).get(random.nextInt(window.size())).batchId;
-          window.values().removeIf(receipt -> receipt.batchId.equals(batchId));
-          expiries.add(site.primary.getService().expireBatch(batchId));
+        if (random.nextInt(3) == 0 && !batches.isEmpty()) {
+          expiries.add(
+              submitExpiry(
+                  List.copyOf(batches.keySet()).get(random.nextInt(batches.size())),
+                  random.nextBoolean()));
+        } else if (random.nextInt(15) == 0) {
+          submitDateReplacement("dates-" + step + "-" + write, calls);
         } else {
           Request request = createRequest("batch-" + step + "-" + write);
           calls.add(new Call(request, applyToModel(request), submitRequest(request)));
         }
       }
       calls.forEach(this::checkOutcome);
-      expiries.forEach(site::waitFor);
+      expiries.forEach(Runnable::run);
       if (step % 10 == 9) {
         (random.nextBoolean() ? site.primary : site.replica)
             .restartWith(random.nextBoolean() ? SimulatedDisk::wipe : _ -> {});
@@ -83,7 +119,7 @@ class ReceiptIdentityTest {
     site.primary.disk.setFull(true);
     site.assertRefused(ErrorCode.UNAVAILABLE, submitRequest(request));
     site.primary.disk.setFull(false);
-    assertEquals(List.of(1, 0, 0), getCounts(site.waitFor(submitRequest(request))));
+    assertEquals(List.of(1, 0, 0, 0), getCounts(site.waitFor(submitRequest(request))));
   }
 
   @Test
@@ -102,19 +138,118 @@ class ReceiptIdentityTest {
   }
 
   @Test
-  void fileBatchOfTheFirstReleaseIsRecognized() {
-    var legacy = EncodedBatch.of(FimiParser.parse("tea\njam\n".getBytes(UTF_8)));
-    site.waitFor(site.primary.getService().insertBatch("v1.day.csv", DATE, legacy));
-    Map<String, String> items = Map.of("1", "jam", "2", "tea");
-    assertEquals(
-        List.of(0, 2, 0),
-        getCounts(site.waitFor(submitRequest(new Request("a", DATE, items, false)))));
+  void newReceiptsBesideABatchWithoutIdsMustBeDeclaredAdditional() {
+    var withoutIds = EncodedBatch.of(FimiParser.parse("tea\n".getBytes(UTF_8)));
+    var _ = site.primary.getService().insertBatch("v1.till-3.0001", DATE, withoutIds);
+    for (Map<String, String> items : List.of(Map.of("1", "tea"), Map.of("1", ""))) {
+      site.assertRefused(
+          ErrorCode.BATCH_CONFLICT, submitRequest(new Request("a", DATE, items, true)));
+    }
     assertTrue(
-        site.waitFor(submitRequest(new Request("v1.day.csv", DATE, items, false))).duplicate());
-    site.expireBatch("v1.day.csv");
+        site.waitFor(submitRequest(new Request("v1.till-3.0001", DATE, Map.of("1", "tea"), false)))
+            .duplicate());
+    for (String id : List.of("1", "2", "3")) {
+      var request = new Request(id, DATE, Map.of(id, "tea"), new InsertOptions(Mode.ADD, true, 0));
+      assertEquals(List.of(1, 0, 0, 0), getCounts(site.waitFor(submitRequest(request))));
+    }
+    assertEquals(4, site.primary.getCommitted().getBasketCount());
+    site.expireBatch("v1.till-3.0001");
     assertEquals(
-        List.of(2, 0, 0),
-        getCounts(site.waitFor(submitRequest(new Request("b", DATE, items, false)))));
+        List.of(1, 0, 0, 0),
+        getCounts(site.waitFor(submitRequest(new Request("b", DATE, Map.of("4", "tea"), false)))));
+  }
+
+  @Test
+  void replacementOfDatesNeedsAllItsPartsWithDistinctIds() {
+    var commit =
+        new Request("a", DATE, Map.of("1", "tea"), new InsertOptions(Mode.REPLACE_DATES, false, 1));
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, submitRequest(commit));
+    site.waitFor(
+        submitRequest(
+            new Request("a.1", DATE, Map.of("1", "jam"), new InsertOptions(Mode.STAGE, false, 0))));
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, submitRequest(commit));
+    assertEquals(0, site.primary.getCommitted().getBasketCount());
+  }
+
+  /** Returns the check of the reply. */
+  private Runnable submitExpiry(String batchId, boolean force) {
+    boolean shared =
+        batches.entrySet().stream()
+            .filter(other -> !other.getKey().equals(batchId) && !other.getValue().cleared)
+            .flatMap(other -> other.getValue().receiptKeys.stream())
+            .map(window::get)
+            .anyMatch(receipt -> receipt != null && receipt.batchId.equals(batchId));
+    var future =
+        site.primary.getService().expireBatch(new WriteRequest.Expiry(batchId, force, Set.of()));
+    if (shared && !force) {
+      return () -> site.assertRefused(ErrorCode.BATCH_CONFLICT, future);
+    }
+    batches.remove(batchId);
+    window.values().removeIf(receipt -> receipt.batchId.equals(batchId));
+    return () -> site.waitFor(future);
+  }
+
+  private void submitDateReplacement(String batchId, List<Call> calls) {
+    int partCount = random.nextInt(2);
+    int insertedCount = 0;
+    int removedCount = 0;
+    for (int number = partCount; number >= 0; number--) {
+      String partId = number == 0 ? batchId : batchId + "." + number;
+      LocalDate date = DATE.plusDays(number);
+      Map<String, String> items = createRequest(partId).items;
+      for (String key : List.copyOf(window.keySet())) {
+        if (key.startsWith(date.toString())) {
+          removeReceipt(key, partId);
+          removedCount++;
+        }
+      }
+      for (Batch batch : batches.values()) {
+        if (batch.date.equals(date) && !batch.cleared) {
+          batch.cleared = true;
+          batch.versions.forEach(
+              version -> batch.correctionsByVersion.put(version + "/cleared", partId));
+        }
+      }
+      insertedCount += addBatch(partId, date, items, items.keySet());
+      var options =
+          new InsertOptions(
+              number == 0 ? Mode.REPLACE_DATES : Mode.STAGE, false, number == 0 ? partCount : 0);
+      var request = new Request(partId, date, items, options);
+      List<Integer> counts =
+          number == 0 ? List.of(insertedCount, 0, 0, removedCount) : List.of(0, 0, 0, 0);
+      calls.add(new Call(request, counts, submitRequest(request)));
+    }
+  }
+
+  private void removeReceipt(String key, String correctionId) {
+    StoredReceipt receipt = requireNonNull(window.remove(key));
+    requireNonNull(batches.get(receipt.batchId))
+        .correctionsByVersion
+        .put(key + receipt.item, correctionId);
+  }
+
+  /** Stores those of {@code storedIds} that have an item, and returns their number. */
+  private int addBatch(
+      String batchId, LocalDate date, Map<String, String> items, Set<String> storedIds) {
+    var batch = new Batch(date);
+    batches.put(batchId, batch);
+    items.forEach((id, item) -> {
+      if (!item.isEmpty()) {
+        batch.receiptKeys.add(date + id);
+        if (storedIds.contains(id)) {
+          window.put(date + id, new StoredReceipt(item, batchId));
+          batch.versions.add(date + id + item);
+        }
+      }
+    });
+    return batch.versions.size();
+  }
+
+  private boolean isOutdated(String version) {
+    return batches.values().stream()
+        .flatMap(
+            batch -> Stream.of(version, version + "/cleared").map(batch.correctionsByVersion::get))
+        .anyMatch(batches::containsKey);
   }
 
   private Request createRequest(String batchId) {
@@ -123,34 +258,48 @@ class ReceiptIdentityTest {
         .ints(random.nextInt(1, 9), 0, 40)
         .boxed()
         .toList()
-        .forEach(id -> items.put("till-" + id, id + (random.nextInt(6) == 0 ? "b" : "a")));
+        .forEach(id ->
+            items.put(
+                "till-" + id,
+                random.nextInt(20) == 0 ? "" : "x" + id + (random.nextInt(6) == 0 ? "b" : "a")));
     return new Request(batchId, DATE.plusDays(random.nextInt(2)), items, random.nextInt(3) == 0);
   }
 
   private List<Integer> applyToModel(Request request) {
-    Map<String, StoredReceipt> changes = new HashMap<>();
+    boolean replace = request.options.mode() == Mode.REPLACE_RECEIPTS;
+    Set<String> changedIds = new HashSet<>();
     request.items.forEach((id, item) -> {
       StoredReceipt stored = window.get(request.date + id);
-      if (stored == null || !stored.item.equals(item)) {
-        changes.put(request.date + id, new StoredReceipt(item, request.batchId));
+      if (!item.equals(stored == null ? "" : stored.item)
+          && (replace || !isOutdated(request.date + id + item))) {
+        changedIds.add(id);
       }
     });
-    int replacedCount = (int) changes.keySet().stream().filter(window::containsKey).count();
-    if (replacedCount > 0 && !request.replace) {
+    List<String> knownIds =
+        changedIds.stream().filter(id -> window.containsKey(request.date + id)).toList();
+    if (!knownIds.isEmpty() && !replace) {
       return List.of();
     }
-    window.putAll(changes);
-    return List.of(changes.size(), request.items.size() - changes.size(), replacedCount);
+    knownIds.forEach(id -> removeReceipt(request.date + id, request.batchId));
+    int insertedCount = addBatch(request.batchId, request.date, request.items, changedIds);
+    int removedCount = changedIds.size() - insertedCount;
+    int basketCount = (int) request.items.values().stream().filter(item -> !item.isEmpty()).count();
+    return List.of(
+        insertedCount, basketCount - insertedCount, knownIds.size() - removedCount, removedCount);
   }
 
   private CompletableFuture<WriteResult> submitRequest(Request request) {
-    var content =
-        new BatchContent(
-            FimiParser.parse(String.join("\n", request.items.values()).getBytes(UTF_8)),
-            PackedNames.of(request.items.keySet().toArray(String[]::new)));
+    String body =
+        request.items.entrySet().stream()
+            .map(receipt ->
+                "{\"id\":\"%s\",\"items\":[\"%s\"]}\n"
+                    .formatted(receipt.getKey(), receipt.getValue())
+                    .replace("\"\"", ""))
+            .collect(Collectors.joining());
+    BatchContent content = NdjsonParser.parse(body.getBytes(UTF_8), BatchLimits.INGESTION);
     return site.primary
         .getService()
-        .insertBatch(request.batchId, request.date, EncodedBatch.of(content), request.replace);
+        .insertBatch(request.batchId, request.date, EncodedBatch.of(content), request.options);
   }
 
   private void checkOutcome(Call call) {
@@ -173,7 +322,8 @@ class ReceiptIdentityTest {
     return List.of(
         result.basketCount(),
         result.receipts().skippedCount(),
-        result.receipts().getReplacedCount());
+        result.receipts().getReplacedCount(),
+        result.receipts().getRemovedCount());
   }
 
   /** Replays the operations as counting does. */

@@ -1,0 +1,24 @@
+package io.bordermine.site.log;
+
+/**
+ * How an insert treats the batches of its date.
+ *
+ * @param additional whether new receipts are known to differ from the baskets that have no ids
+ * @param partCount with {@link Mode#REPLACE_DATES}, the number of staged batches, whose ids are the
+ *     insert's with {@code .1}, {@code .2} and so on
+ */
+public record InsertOptions(Mode mode, boolean additional, int partCount) {
+  public static final InsertOptions DEFAULT = new InsertOptions(Mode.ADD, false, 0);
+
+  /** The kinds of insert. */
+  public enum Mode {
+    /** A receipt with other items is a conflict. */
+    ADD,
+    /** A receipt with other items replaces the one in the window, and one with none removes it. */
+    REPLACE_RECEIPTS,
+    /** The batch is stored, but enters the window only as a part of {@link #REPLACE_DATES}. */
+    STAGE,
+    /** The batch and its parts become the whole content of their dates. */
+    REPLACE_DATES
+  }
+}

@@ -1,0 +1,75 @@
+package io.bordermine.site.log;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Keeps an expiry from removing a receipt that another unexpired batch has also brought. */
+public record SharedReceipts(LogStore store) {
+  private static final int MAX_NAMED_BATCHES = 20;
+
+  /**
+   * Throws if another batch, other than an {@code ignored} one, has skipped a receipt of {@code
+   * insert} or has had it replaced. A corrupt batch must stay expirable, so it is not compared.
+   */
+  public void checkExpiry(RecordHeader insert, Predicate<RecordHeader> ignored) throws IOException {
+    LogIndex index = store.getIndex();
+    if (!insert.summary().receipts().hasIds() || index.countRemainingBaskets(insert) == 0) {
+      return;
+    }
+    List<RecordHeader> candidates =
+        Arrays.stream(index.findLiveInserts(insert.epochDay(), insert.epochDay()))
+            .filter(sequence -> sequence != insert.getSequence())
+            .mapToObj(index::getHeader)
+            .filter(other -> index.countRemainingBaskets(other) < other.summary().getRequestCount())
+            .filter(other -> index.isActive(other) && !ignored.test(other))
+            .toList();
+    BatchContent content =
+        candidates.isEmpty() ? null : store.readContent(insert.getSequence(), Integer.MAX_VALUE);
+    if (content == null) {
+      return;
+    }
+    LongSet idHashes = new LongOpenHashSet(BasketHashes.of(content).idHashes());
+    idHashes.remove(BasketHashes.NO_ID);
+    List<String> batchIds = new ArrayList<>();
+    for (RecordHeader other : candidates) {
+      if (hasBrought(other, insert, idHashes)) {
+        batchIds.add(other.batchId());
+      }
+    }
+    if (!batchIds.isEmpty()) {
+      throw new BordermineException(
+          ErrorCode.BATCH_CONFLICT,
+          ("batch %s holds receipts that %d unexpired batches have also brought: %s; expire those"
+                  + " first or together with it, or remove the receipts regardless with force=true"
+                  + " (expire --force)")
+              .formatted(
+                  insert.batchId(),
+                  batchIds.size(),
+                  batchIds.stream().limit(MAX_NAMED_BATCHES).collect(Collectors.joining(", "))));
+    }
+  }
+
+  private boolean hasBrought(RecordHeader other, RecordHeader owner, LongSet idHashes)
+      throws IOException {
+    BasketHashes hashes = store.readHashes(other.getSequence());
+    if (hashes == null) {
+      return false;
+    }
+    // Format version 2 stored only the number of skipped receipts.
+    boolean hasUnknownIds =
+        hashes.absentIdHashes().length < other.summary().receipts().skippedCount();
+    return (hasUnknownIds && other.getSequence() > owner.getSequence())
+        || Stream.of(hashes.idHashes(), hashes.absentIdHashes())
+            .flatMapToLong(Arrays::stream)
+            .anyMatch(idHashes::contains);
+  }
+}
