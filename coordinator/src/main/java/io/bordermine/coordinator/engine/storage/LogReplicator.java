@@ -49,6 +49,7 @@ public final class LogReplicator {
   private boolean leading;
   private boolean current;
   private long lastCurrentNanos;
+  private int mergeCount;
   private volatile boolean caughtUp;
 
   /** The source's earlier segments. What precedes them is deleted once they have been copied. */
@@ -101,6 +102,31 @@ public final class LogReplicator {
 
   CompletableFuture<Void> flushRecords() {
     return server.flushRecords();
+  }
+
+  List<LogPeer> listResponsiveFollowers() {
+    return peers.stream().filter(peer -> server.isResponsive(peer.getId())).toList();
+  }
+
+  /** The followers take turns, because a deep tier's vector costs a second and 500 MB of garbage. */
+  CompletableFuture<MergedPrefix> mergePrefix(SiteVector vector) {
+    Supplier<CompletableFuture<MergedPrefix>> mergeLocally =
+        () -> log.mergeVector(vector).thenApply(sum -> new MergedPrefix(vector, sum));
+    List<LogPeer> followers = listResponsiveFollowers();
+    if (followers.isEmpty() || vector.chunks().size() == 1) {
+      return mergeLocally.get();
+    }
+    return followers
+        .get(Math.floorMod(mergeCount++, followers.size()))
+        .sendRequest(
+            createRequest(LogRequest.Kind.MERGE).addAllSegments(log.files.getSegments().list()).setVector(vector.encode()),
+            FETCH_TIMEOUT)
+        .exceptionally(_ -> LogReply.getDefaultInstance())
+        .thenCompose(reply ->
+            reply.getMergedCount() < 2
+                ? mergeLocally.get()
+                : CompletableFuture.completedFuture(
+                    new MergedPrefix(SiteVector.of(vector.chunks().subList(0, reply.getMergedCount())), reply.getSum())));
   }
 
   private void checkLeader() {

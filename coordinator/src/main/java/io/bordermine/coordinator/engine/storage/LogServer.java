@@ -57,6 +57,10 @@ final class LogServer {
   }
 
   private void receiveCall(Call call) {
+    if (call.request().getKind() == LogRequest.Kind.MERGE) {
+      mergeVector(call);
+      return;
+    }
     if (call.request().getKind() == LogRequest.Kind.FOLLOW) {
       Segments copy = new Segments(call.request().getSegmentsList());
       followers.put(call.request().getSender(), new Follower(copy, loop.nanoTime()));
@@ -74,6 +78,26 @@ final class LogServer {
       }
     }
     answerCall(call);
+  }
+
+  private void mergeVector(Call call) {
+    Segments own = log.files.getSegments();
+    Segments source = new Segments(call.request().getSegmentsList());
+    List<Chunk> copied =
+        SiteVector.decode(call.request().getVector()).chunks().stream()
+            .takeWhile(chunk -> source.findContaining(chunk).filter(segment -> own.getCopiedEnd(segment) >= chunk.getEnd()).isPresent())
+            .toList();
+    LogReply.Builder reply = LogReply.newBuilder().setCallId(call.request().getCallId());
+    var _ =
+        log.mergeVector(SiteVector.of(copied))
+            .thenApply(sum -> reply.setSum(sum).setMergedCount(copied.size()))
+            .exceptionally(_ -> reply.setRefused(true))
+            .thenAccept(result -> call.connection().sendBulk(result.build().toByteArray()));
+  }
+
+  boolean isResponsive(String followerId) {
+    Follower follower = followers.get(followerId);
+    return follower != null && loop.nanoTime() - follower.lastRequestNanos() <= MAX_SILENCE.toNanos();
   }
 
   void answerWaitingCalls() {
@@ -105,7 +129,7 @@ final class LogServer {
 
   private static Optional<LogSegment> selectRange(LogRequest request, Segments own) {
     return switch (request.getKind()) {
-      case DESCRIBE, UNRECOGNIZED -> Optional.empty();
+      case DESCRIBE, MERGE, UNRECOGNIZED -> Optional.empty();
       case REPAIR -> request.getSegmentsList().stream().findFirst();
       case FETCH, FOLLOW ->
           own.findMissingRange(new Segments(request.getSegmentsList()))
@@ -127,9 +151,8 @@ final class LogServer {
   }
 
   private boolean haveFollowersCopied(Segments own) {
-    return followers.values().stream()
-        .allMatch(follower ->
-            loop.nanoTime() - follower.lastRequestNanos() > MAX_SILENCE.toNanos()
-                || Segments.AGE_ORDER.compare(follower.segments(), own) >= 0);
+    return followers.entrySet().stream()
+        .filter(entry -> isResponsive(entry.getKey()))
+        .allMatch(entry -> Segments.AGE_ORDER.compare(entry.getValue().segments(), own) >= 0);
   }
 }

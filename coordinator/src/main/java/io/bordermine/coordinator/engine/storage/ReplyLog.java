@@ -295,6 +295,14 @@ public final class ReplyLog {
     return submitRead(() -> files.readPayload(chunk)).exceptionally(_ -> Optional.empty());
   }
 
+  /** Returns one reply that equals the sum of those of {@code vector}. */
+  CompletableFuture<Reply> mergeVector(SiteVector vector) {
+    Executor workers = runtime.backgroundWorkers();
+    return vector.chunks().size() == 1
+        ? readPayload(vector.chunks().getFirst(), Reply.parser(), workers)
+        : readVector(vector, workers).thenApplyAsync(sum -> sum.encode().build(), workers);
+  }
+
   /** Returns the sum of the replies of {@code vector}, which {@code executor} decodes. */
   public CompletableFuture<CountChanges> readVector(SiteVector vector, Executor executor) {
     ReplySum sum = new ReplySum(Runnable::run);

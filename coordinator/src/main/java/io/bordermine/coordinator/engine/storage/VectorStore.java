@@ -210,16 +210,18 @@ public final class VectorStore {
     if (sites.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return sites.stream().anyMatch(unflushedSites::contains) ? flushRecords() : lastFlush;
+    if (sites.stream().anyMatch(unflushedSites::contains)) {
+      unflushedSites.clear();
+      lastFlush = flushRecords();
+    }
+    return lastFlush;
   }
 
   /**
    * Completes when the disk has all records, and the followers have them or have had their time.
    */
   public CompletableFuture<Void> flushRecords() {
-    unflushedSites.clear();
-    lastFlush = replicator.flushRecords();
-    return lastFlush;
+    return replicator.flushRecords();
   }
 
   /** Completes when all earlier writes have failed or are durable. */
@@ -258,6 +260,16 @@ public final class VectorStore {
   /** Returns the sum of the replies of {@code vector}. Any thread may call it. */
   public CompletableFuture<CountChanges> readVector(SiteVector vector, Executor executor) {
     return log.readVector(vector, executor);
+  }
+
+  /** Adds up {@code vector}, or the start of it that a follower has copied. */
+  public CompletableFuture<MergedPrefix> mergePrefix(SiteVector vector) {
+    return replicator.mergePrefix(vector);
+  }
+
+  /** Returns how many merges leave half of the cores of each merging coordinator idle. */
+  public int getMergeConcurrency() {
+    return Math.max(1, context.runtime().parallelism() / 2) * Math.max(1, replicator.listResponsiveFollowers().size());
   }
 
   /** Ends the term. Later records are dropped. */

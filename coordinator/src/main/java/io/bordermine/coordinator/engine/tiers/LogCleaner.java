@@ -110,7 +110,7 @@ final class LogCleaner {
     var _ =
         Futures.runForEach(
                 selectValues(values, roundBytes),
-                Math.max(1, context.runtime().parallelism() / 2),
+                vectors.getMergeConcurrency(),
                 value -> value.rewriter().get().handleAsync((_, _) -> true, context.loop()))
             .thenComposeAsync(_ -> deleteSegments(oldestOffset, failureCount), context.loop())
             .whenCompleteAsync(
@@ -209,15 +209,7 @@ final class LogCleaner {
         || writers.stream().noneMatch(writer -> writer.getTier().equals(tier))) {
       return CompletableFuture.completedFuture(null);
     }
-    SiteVector vector = contribution.vector();
-    Executor workers = context.runtime().backgroundWorkers();
-    CompletableFuture<Reply> merged =
-        vector.chunks().size() == 1
-            ? vectors.loadReply(vector.chunks().getFirst())
-            : vectors
-                .readVector(vector, workers)
-                .thenApplyAsync(sum -> sum.encode().build(), workers);
-    return merged.thenComposeAsync(
-        report -> repair.replaceVector(tier, site, vector, report), context.loop());
+    return vectors.mergePrefix(contribution.vector()).thenComposeAsync(
+        merged -> repair.replaceVector(tier, site, merged.prefix(), merged.sum()), context.loop());
   }
 }
