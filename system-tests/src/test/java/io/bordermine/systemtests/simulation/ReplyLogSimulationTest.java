@@ -80,7 +80,6 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
       }
     }
     long writtenBytes = cluster.getLeader().machine.getDisk().getWrittenBytes();
-    System.out.printf("%s, %d files, %d bytes written%n", bytes, maxFileCount, writtenBytes);
     assertTrue(writtenBytes > 200 * SEGMENT_BYTES, writtenBytes + " bytes were written");
     assertTrue(bytes.getMax() <= 12 * SEGMENT_BYTES, bytes::toString);
     assertTrue(maxFileCount <= 12, maxFileCount + " files");

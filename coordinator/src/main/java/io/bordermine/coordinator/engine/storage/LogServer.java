@@ -81,18 +81,23 @@ final class LogServer {
   }
 
   private void mergeVector(Call call) {
-    Segments own = log.files.getSegments();
-    Segments source = new Segments(call.request().getSegmentsList());
-    List<Chunk> copied =
-        SiteVector.decode(call.request().getVector()).chunks().stream()
-            .takeWhile(chunk -> source.findContaining(chunk).filter(segment -> own.getCopiedEnd(segment) >= chunk.getEnd()).isPresent())
-            .toList();
+    List<Chunk> copied = listCopiedChunks(call.request());
     LogReply.Builder reply = LogReply.newBuilder().setCallId(call.request().getCallId());
     var _ =
         log.mergeVector(SiteVector.of(copied))
-            .thenApply(sum -> reply.setSum(sum).setMergedCount(copied.size()))
+            .thenApply(sum ->
+                // Another leader may have replaced the records meanwhile.
+                reply.setSum(sum).setMergedCount(copied.size()).setRefused(listCopiedChunks(call.request()).size() < copied.size()))
             .exceptionally(_ -> reply.setRefused(true))
             .thenAccept(result -> call.connection().sendBulk(result.build().toByteArray()));
+  }
+
+  private List<Chunk> listCopiedChunks(LogRequest request) {
+    Segments own = log.files.getSegments();
+    Segments source = new Segments(request.getSegmentsList());
+    return SiteVector.decode(request.getVector()).chunks().stream()
+        .takeWhile(chunk -> source.findContaining(chunk).filter(segment -> own.getCopiedEnd(segment) >= chunk.getEnd()).isPresent())
+        .toList();
   }
 
   boolean isResponsive(String followerId) {

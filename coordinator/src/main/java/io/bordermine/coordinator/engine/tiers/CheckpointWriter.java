@@ -42,6 +42,7 @@ final class CheckpointWriter {
   private Backlog backlog = Backlog.NONE;
   private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
   private long nextSaveNanos;
+  private boolean closed;
 
   CheckpointWriter(EngineContext context, VectorStore vectors, Tier tier, Backlog checkpoint) {
     this.context = context;
@@ -92,7 +93,7 @@ final class CheckpointWriter {
 
   /** Saves everything again, so that no earlier record is needed. The result never fails. */
   CompletableFuture<Void> saveAgain() {
-    if (!saving.isDone() || tier.getCounts().getPlan().getVersion().isEmpty()) {
+    if (closed || !saving.isDone() || tier.getCounts().getPlan().getVersion().isEmpty()) {
       return saving;
     }
     version = PlanVersion.EMPTY;
@@ -100,6 +101,11 @@ final class CheckpointWriter {
     otherChains = Map.of();
     saving = saveSums();
     return saving;
+  }
+
+  /** A later manifest would bring the deleted tier back. */
+  void close() {
+    closed = true;
   }
 
   private void saveTier(boolean withManifest) {

@@ -163,7 +163,9 @@ final class TierStorage {
 
   void deleteTier(Tier tier) {
     repair.removeTier(tier);
-    if (writers.remove(tier.getId()) != null) {
+    CheckpointWriter writer = writers.remove(tier.getId());
+    if (writer != null) {
+      writer.close();
       saveTierIds();
     }
   }

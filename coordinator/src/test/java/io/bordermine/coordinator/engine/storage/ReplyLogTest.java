@@ -1,0 +1,183 @@
+package io.bordermine.coordinator.engine.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.context.EngineMetrics;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.protocol.wire.LogRecord;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.simulation.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ReplyLogTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int SEGMENT_BYTES = 100;
+
+  /** One coordinator's log. Each record has its number in both the header and the payload. */
+  private static final class Fixture {
+    final Simulation simulation;
+    final SimulatedNode node;
+    NodeRuntime runtime;
+    ReplyLog log;
+
+    Fixture(long seed) throws IOException {
+      simulation = new Simulation(seed);
+      node = simulation.addNode("coordinator");
+      runtime = node.start();
+      log = openLog(runtime);
+    }
+
+    private static ReplyLog openLog(NodeRuntime runtime) throws IOException {
+      ReplyLog opened = new ReplyLog(runtime, SEGMENT_BYTES, new SimpleMeterRegistry());
+      opened.startEpoch(1);
+      return opened;
+    }
+
+    void restart() throws IOException {
+      runtime = node.start();
+      log = openLog(runtime);
+    }
+
+    List<Chunk> appendRecords(long first, long last) {
+      return LongStream.rangeClosed(first, last)
+          .mapToObj(number ->
+              log.appendRecord(
+                  LogRecord.newBuilder().setTierId(number).build(),
+                  Reply.newBuilder().setRequestId(number).build()))
+          .toList();
+    }
+
+    void syncWrites() {
+      simulation.waitFor(log.syncWrites(), TIMEOUT);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    /** Returns the number in the payload; 0 if it cannot be read. */
+    long readNumber(Chunk chunk) {
+      return simulation.waitFor(
+          log.readPayload(chunk, Reply.parser(), runtime.workers())
+              .handle((reply, failure) -> failure == null ? reply.getRequestId() : 0),
+          TIMEOUT);
+    }
+
+    List<Long> readNumbers() {
+      List<Long> numbers = new ArrayList<>();
+      for (LogEntry entry : simulation.waitFor(log.readEntries(0, 1000), TIMEOUT)) {
+        long number = readNumber(entry.chunk());
+        if (number != 0) {
+          assertEquals(entry.header().getTierId(), number);
+          numbers.add(number);
+        }
+      }
+      return numbers;
+    }
+  }
+
+  private static List<Long> listNumbers(long first, long last) {
+    return LongStream.rangeClosed(first, last).boxed().toList();
+  }
+
+  @Test
+  void powerLossAtAnyDiskOperationLeavesAPrefixWithAllSyncedRecords() throws IOException {
+    for (int seed = 0; seed < 300; seed++) {
+      Fixture fixture = new Fixture(seed);
+      fixture.appendRecords(1, 5);
+      fixture.syncWrites();
+      fixture.node.getDisk().scheduleFault(seed % 20, fixture.node::losePower);
+      fixture.appendRecords(6, 15);
+      fixture.simulation.runFor(Duration.ofMillis(500));
+      fixture.node.losePower();
+      fixture.restart();
+      int count = fixture.readNumbers().size();
+      assertTrue(count >= 5, "seed " + seed);
+      fixture.appendRecords(count + 1, count + 3);
+      fixture.syncWrites();
+      assertEquals(listNumbers(1, count + 3), fixture.readNumbers(), "seed " + seed);
+    }
+  }
+
+  @Test
+  void corruptionOfAnyByteLosesRecordsOfOneSegmentAndAltersNone() throws IOException {
+    Fixture fixture = new Fixture(1);
+    List<Chunk> chunks = fixture.appendRecords(1, 9);
+    fixture.syncWrites();
+    SimulatedDisk disk = fixture.node.getDisk();
+    SimulatedDisk.Snapshot intact = disk.takeSnapshot();
+    assertEquals(3, intact.files().size());
+    for (Map.Entry<String, byte[]> file : intact.files().entrySet()) {
+      for (int offset = 0; offset < file.getValue().length; offset++) {
+        fixture.node.crash();
+        disk.restoreSnapshot(intact);
+        disk.corruptFile(file.getKey(), offset);
+        fixture.restart();
+        int count = fixture.readNumbers().size();
+        assertTrue(count >= 6 && count <= 8, count + " records");
+        for (Chunk chunk : chunks.subList(0, 6)) {
+          assertEquals(
+              fixture.readNumber(chunk) != 0, fixture.log.isReadable(SiteVector.of(List.of(chunk))));
+        }
+      }
+    }
+  }
+
+  @Test
+  void fullDiskLosesOnlyItsOwnRecordsAndLeavesNoFile() throws IOException {
+    Fixture fixture = new Fixture(1);
+    SiteVector earlier = SiteVector.of(fixture.appendRecords(1, 3));
+    fixture.syncWrites();
+    fixture.node.getDisk().setFull(true);
+    for (int number = 4; number <= 20; number++) {
+      SiteVector lost = SiteVector.of(fixture.appendRecords(number, number));
+      fixture.syncWrites();
+      assertFalse(fixture.log.isReadable(earlier.append(lost)));
+    }
+    assertEquals(1, fixture.node.getDisk().takeSnapshot().files().size());
+    fixture.node.getDisk().setFull(false);
+    SiteVector later = SiteVector.of(fixture.appendRecords(21, 22));
+    fixture.syncWrites();
+    assertTrue(fixture.log.isReadable(earlier.append(later)));
+    assertEquals(List.of(1L, 2L, 3L, 21L, 22L), fixture.readNumbers());
+  }
+
+  @Test
+  void retainedVectorOutlastsDeletionUntilItsReadEnds() throws IOException {
+    Fixture fixture = new Fixture(1);
+    VectorStore vectors =
+        new VectorStore(
+            new EngineContext(
+                fixture.runtime,
+                EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA),
+                EngineMetrics.register(new SimpleMeterRegistry()),
+                () -> {}),
+            new LogReplicator(fixture.runtime, fixture.log, "coordinator", List.of(), Optional::empty));
+    SiteVector vector = SiteVector.of(fixture.appendRecords(1, 9).subList(4, 5));
+    fixture.syncWrites();
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    vectors.retainUntil(vector, read);
+    vectors.deleteBefore(vectors.getEndOffset() - 1);
+    fixture.syncWrites();
+    assertEquals(listNumbers(4, 9), fixture.readNumbers());
+
+    read.complete(null);
+    fixture.syncWrites();
+    vectors.deleteBefore(vectors.getEndOffset() - 1);
+    fixture.syncWrites();
+    assertEquals(listNumbers(7, 9), fixture.readNumbers());
+    assertFalse(vectors.isReadable(vector));
+  }
+}
