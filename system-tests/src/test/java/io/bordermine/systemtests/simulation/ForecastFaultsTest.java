@@ -1,7 +1,11 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.node.NodeTuning;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.workload.history.CheckReport;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -22,18 +26,56 @@ class ForecastFaultsTest {
     assertTrue(appliedCount >= counts.size());
   }
 
+  @Test
+  void newLeaderAppliesTheForecastsOfItsPredecessor() {
+    SeededRuns.runSeeds(8, ForecastFaultsTest::runFailover);
+  }
+
+  /** Only large plans get forecasts, and only for dates with more than a few small batches. */
+  private static Shape drawShape(SplittableRandom random) {
+    return Stream.generate(() -> Shape.drawRandom(random, 3, 100_000))
+        .filter(drawn ->
+            drawn.tuning().border().smallBatchBaskets() == 1
+                && drawn.tuning().engine().tuning().largePlanSize() <= 8)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static CheckReport.Totals runFailover(long seed) {
+    Shape drawn = drawShape(new SplittableRandom(~seed));
+    NodeTuning tuning =
+        new NodeTuning(
+            EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA).withTuning(SimulatedTuning.createEngineTuning(8, 512)),
+            drawn.tuning().log(), drawn.tuning().border(), 1 << 24);
+    var cluster = new SimulatedCluster(seed, new Shape(3, 0, 3, null, tuning));
+    Counter applied = cluster.meters.counter("applied.forecasts");
+    cluster.simulation.getNetwork().addTap(new ForecastCounter(applied));
+    var client = new RecordingClient(cluster);
+    var workload = new RandomWorkload(cluster, client, false);
+    workload.loadWindows(cluster.sites);
+    cluster.sites.forEach(site -> workload.loadOldDates(site, NIGHT_COUNT));
+    client.queryCounts("0.05");
+    // These refreshes make the cleaner move the forecasts.
+    for (int batch = 0; batch < 100; batch++) {
+      client.insertBatch(batch % 3, "item-0");
+      client.queryCounts("0.05");
+      cluster.simulation.runFor(Duration.ofMillis(500));
+    }
+    long forecastCount = cluster.sumCounter("bordermine.cross.site.replies", "task", "forecast");
+    cluster.getLeader().machine.losePower();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertEquals(forecastCount, cluster.sumCounter("bordermine.cross.site.replies", "task", "forecast"));
+    cluster.sites.forEach(workload::expireOldestDate);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    client.queryCounts("0.05");
+    assertTrue(applied.count() >= 3, applied.count() + " applied forecasts");
+    return client.checkHistory();
+  }
+
   /** Returns the number of applied forecasts. */
   private static double runNights(long seed) {
     var random = new SplittableRandom(~seed);
-    // Only large plans get forecasts, and only for dates with more than a few small batches.
-    Shape shape =
-        Stream.generate(() -> Shape.drawRandom(random, 3, 100_000))
-            .filter(drawn ->
-                drawn.tuning().border().smallBatchBaskets() == 1
-                    && drawn.tuning().engine().tuning().largePlanSize() <= 8)
-            .findFirst()
-            .orElseThrow();
-    var cluster = new SimulatedCluster(seed, shape);
+    var cluster = new SimulatedCluster(seed, drawShape(random));
     Counter applied = cluster.meters.counter("applied.forecasts");
     cluster.simulation.getNetwork().addTap(new ForecastCounter(applied));
     var client = new RecordingClient(cluster);
