@@ -32,9 +32,6 @@ final class LogCleaner {
    */
   private static final double MAX_SIZE_RATIO = 1.6;
 
-  /** Above this multiple, refreshes have to wait. */
-  private static final double OVERDUE_SIZE_RATIO = 1.7;
-
   private static final long MIN_SEGMENT_COUNT = 4;
 
   /** A round writes about this fraction of the live bytes, which are stored twice until it ends. */
@@ -78,8 +75,9 @@ final class LogCleaner {
 
   void startRoundIfDue() {
     if (running) {
+      // The garbage of an evicted tier is no reason to delay refreshes.
       vectors.setCleaningOverdue(
-          !vectors.hasFailedRecently() && vectors.getLogBytes() > computeLimit(OVERDUE_SIZE_RATIO));
+          !vectors.hasFailedRecently() && vectors.getLogBytes() > computeMaxLogBytes() && computeOwedBytes() > liveBytes / 4);
     } else if (!closed
         && context.nanoTime() >= nextRoundNanos
         && (vectors.getEndOffset() >= dueEndOffset
@@ -93,8 +91,12 @@ final class LogCleaner {
     closed = true;
   }
 
-  private long computeLimit(double sizeRatio) {
-    return (long) (sizeRatio * liveBytes) + MIN_SEGMENT_COUNT * context.tuning().logSegmentBytes();
+  private long computeMaxLogBytes() {
+    return (long) (MAX_SIZE_RATIO * liveBytes) + MIN_SEGMENT_COUNT * context.tuning().logSegmentBytes();
+  }
+
+  private long computeOwedBytes() {
+    return REWRITE_RATIO * (vectors.getRefreshBytes() - paidRefreshBytes);
   }
 
   private void startRound() {
@@ -127,9 +129,9 @@ final class LogCleaner {
     if (logBytes <= liveBytes + MIN_SEGMENT_COUNT * context.tuning().logSegmentBytes() / 2) {
       paidRefreshBytes = vectors.getRefreshBytes();
     }
-    long owedBytes = REWRITE_RATIO * (vectors.getRefreshBytes() - paidRefreshBytes);
+    long owedBytes = computeOwedBytes();
     boolean isTooLarge =
-        vectors.getEndOffset() - findOldestOffset(values) > computeLimit(MAX_SIZE_RATIO);
+        vectors.getEndOffset() - findOldestOffset(values) > computeMaxLogBytes();
     long budget = isTooLarge ? 2 * roundBytes : Math.min(owedBytes, 2 * roundBytes);
     values.sort(Comparator.comparingLong(LiveValue::oldestOffset));
     List<LiveValue> selected = new ArrayList<>();
@@ -182,24 +184,22 @@ final class LogCleaner {
             if (!vectors.isReadable(contribution.vector())) {
               repair.addLostVector(tier, site);
             } else if (!contribution.vector().isEmpty()) {
-              values.add(describeVector(contribution.vector(), () -> mergeVector(tier, site)));
+              values.add(describeVector(tier, contribution.vector(), () -> mergeVector(tier, site)));
             }
             vectors
                 .findForecast(tier.getId(), site)
                 .filter(forecast -> !forecast.isObsoleteAt(contribution.state().position()))
                 .ifPresent(forecast ->
                     values.add(
-                        describeVector(
-                            forecast.getChanges(), () -> vectors.moveForecast(forecast))));
+                        describeVector(tier, forecast.getChanges(), () -> vectors.moveForecast(forecast))));
           });
     }
     return values;
   }
 
-  private static LiveValue describeVector(
-      SiteVector vector, Supplier<CompletableFuture<?>> rewriter) {
-    return new LiveValue(
-        vector.oldestOffset(), vector.maxChunkBytes(), vector.chunks().size(), rewriter);
+  /** The replies of a tier in construction have no counts in common, so they merge to their sum. */
+  private static LiveValue describeVector(Tier tier, SiteVector vector, Supplier<CompletableFuture<?>> rewriter) {
+    return new LiveValue(vector.oldestOffset(), tier.isServing() ? vector.maxChunkBytes() : vector.countBytes(), vector.chunks().size(), rewriter);
   }
 
   private CompletableFuture<Void> mergeVector(Tier tier, Site site) {
