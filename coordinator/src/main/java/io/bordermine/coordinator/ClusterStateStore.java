@@ -26,10 +26,11 @@ public interface ClusterStateStore {
   void subscribe(Executor executor, Listener listener);
 
   /**
-   * Merges {@code cut} into the published cut. The future completes when the result is durable and
-   * this coordinator is confirmed to have led, at some time after the call, without interruption
-   * since the {@code onLeading} event that carried {@code term}. It fails if that is not so or if
-   * the membership version differs. Concurrent calls share writes.
+   * Merges {@code cut} into the published cut, and confirms the uncertain sites that it names. The
+   * future completes when the result is durable and this coordinator is confirmed to have led, at
+   * some time after the call, without interruption since the {@code onLeading} event that carried
+   * {@code term}. It fails if that is not so or if the membership version differs. Concurrent calls
+   * share writes.
    */
   CompletableFuture<Void> publish(long term, long membershipVersion, Cut cut);
 
@@ -64,10 +65,15 @@ public interface ClusterStateStore {
 
   /**
    * Reports the last heartbeat of each copy that this coordinator can reach. The leader and the
-   * followers call it about once a second. It lets a follower that reaches more sites take over,
-   * and lets a new cluster answer before every site has started.
+   * followers call it about once a second. It lets a follower that reaches more sites take over.
    */
   void reportCopies(List<CopyStatus> copies);
+
+  /**
+   * Reports the same heartbeats while sites are uncertain. They may show that no publication was
+   * lost, so that a new or restarted cluster answers before every site has started.
+   */
+  void reportEvidence(List<CopyStatus> copies);
 
   /** Returns which nodes hold the copies of {@code site}; empty if it is not a member. */
   Optional<SiteAssignment> findAssignment(String site);
@@ -88,8 +94,14 @@ public interface ClusterStateStore {
    *
    * @param uncertainSites the members that a lost disk may have published above {@code published}.
    *     Nothing may be published until each of them has reported its position.
+   * @param diskProven whether sites have shown, after the start of the term, that no entry was lost
    */
-  record LeaderState(long term, Membership membership, Cut published, Set<String> uncertainSites) {
+  record LeaderState(
+      long term,
+      Membership membership,
+      Cut published,
+      Set<String> uncertainSites,
+      boolean diskProven) {
     public boolean possiblyStale() {
       return !uncertainSites.isEmpty();
     }

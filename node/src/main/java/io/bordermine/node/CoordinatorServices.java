@@ -17,6 +17,7 @@ public record CoordinatorServices(
     CoordinatorStore store, MiningEngine engine, MembershipService membership) {
   public static CoordinatorServices start(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
+    store.setFoundingSites(context.cluster().foundingSites());
     NodeRuntime runtime = context.platform().createRuntime("engine");
     var engine = new MiningEngine(runtime, context.tuning().engine(), store, context.metrics());
     engine.start();

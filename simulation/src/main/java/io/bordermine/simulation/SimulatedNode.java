@@ -44,6 +44,11 @@ public final class SimulatedNode {
     return sharedMemory.mount(() -> owner != null && owner.isRunning());
   }
 
+  /** Returns the disk behind {@link #mountSharedMemory}. */
+  public SimulatedDisk getSharedMemory() {
+    return sharedMemory;
+  }
+
   /** Starts a new process. The runtimes of earlier processes stay inert. */
   public NodeRuntime start() {
     if (process != null) {

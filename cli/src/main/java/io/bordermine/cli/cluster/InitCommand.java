@@ -95,12 +95,17 @@ final class InitCommand implements Callable<Integer> {
         .sites()
         .forEach((id, siteHosts) ->
             sites.add(layout.addSite(id, siteHosts, packing.getOrDefault(id, pack))));
-    return ClusterConfiguration.create(
-        previous.map(ClusterConfiguration::clusterId).orElse(UUID.randomUUID().toString()),
-        Deployment.CREDENTIALS_DIRECTORY + "/" + Credentials.AUTHORITY_FILE,
+    ClusterSettings settings =
         settingsOptions.applyTo(
-            previous.map(ClusterConfiguration::settings).orElse(ClusterSettings.DEFAULT)),
-        layout.listProcesses(),
-        sites);
+            previous.map(ClusterConfiguration::settings).orElse(ClusterSettings.DEFAULT));
+    return previous
+        .map(cluster -> cluster.withTopology(layout.listProcesses(), sites).withSettings(settings))
+        .orElseGet(() ->
+            ClusterConfiguration.create(
+                UUID.randomUUID().toString(),
+                Deployment.CREDENTIALS_DIRECTORY + "/" + Credentials.AUTHORITY_FILE,
+                settings,
+                layout.listProcesses(),
+                sites));
   }
 }

@@ -82,7 +82,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     directory = new SiteDirectory(runtime.loop(), children, epochs, store);
     dispatcher = new RequestDispatcher(context);
     prober = new Prober(context, directory, dispatcher);
-    publisher = new CutPublisher(directory, prober, store);
+    publisher = new CutPublisher(runtime.loop(), directory, prober, store);
     tiers =
         new TierManager(
             context,

@@ -76,6 +76,8 @@ public final class ChildRegistry {
         .filter(assignment ->
             status.getHealth() != CopyHealth.REPLICATING
                 || status.hasNewerAssignment()
+                || (assignment.getRememberLeadership()
+                    && status.getLastLeadershipId() != assignment.getLeadershipId())
                 || status.getInquiryId() != assignment.getInquiryId()
                 || status.getEpoch() != assignment.getEpoch())
         .ifPresent(copy.link()::sendAssignment);

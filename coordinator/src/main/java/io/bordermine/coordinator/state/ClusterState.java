@@ -27,11 +27,13 @@ final class ClusterState {
           new Members(new Membership(0, List.of()), List.of(), Map.of(), List.of()),
           new SitePosition[0],
           Set.of(),
+          LeadershipHistory.EMPTY,
           DocumentSet.EMPTY);
 
   private final Members members;
   private final SitePosition[] positions;
   private final Set<String> uncertainSites;
+  private final LeadershipHistory leaderships;
   private final DocumentSet documents;
 
   /** The part that a publish does not change. {@code indexes} refers to {@code sites}. */
@@ -45,7 +47,9 @@ final class ClusterState {
       Members members,
       SitePosition[] positions,
       Set<String> uncertainSites,
+      LeadershipHistory leaderships,
       DocumentSet documents) {
+    this.leaderships = leaderships;
     this.members = members;
     this.positions = positions;
     this.uncertainSites = uncertainSites;
@@ -101,6 +105,10 @@ final class ClusterState {
     return members.events;
   }
 
+  LeadershipHistory getLeaderships() {
+    return leaderships;
+  }
+
   DocumentSet getDocuments() {
     return documents;
   }
@@ -153,6 +161,8 @@ final class ClusterState {
             .addAllEvents(members.events)
             .addAllSites(members.sites)
             .addAllUncertainSites(uncertainSites)
+            .addAllLeadershipIds(leaderships.ids())
+            .setAwaitingEcho(leaderships.awaitingEcho())
             .setDocuments(documents.toSnapshot());
     for (int index = 0; index < positions.length; index++) {
       snapshot.addSiteIndexes(index).addPositions(Positions.encode(positions[index]));
@@ -174,7 +184,11 @@ final class ClusterState {
     nextUncertainSites.addAll(change.getUncertainSitesList());
     change.getConfirmedSitesList().forEach(nextUncertainSites::remove);
     return new ClusterState(
-        nextMembers, nextPositions, nextUncertainSites, documents.applyChange(change));
+        nextMembers,
+        nextPositions,
+        nextUncertainSites,
+        leaderships.applyChange(change),
+        documents.applyChange(change));
   }
 
   private SitePosition getRetainedPosition(SiteRecord site) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -45,7 +47,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private final List<SiteNodes> initialSites;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private volatile @Nullable LeaderTerm leaderTerm;
-  private volatile long leadershipId;
+  private volatile Set<String> foundingSites = Set.of();
   private boolean membershipComplete;
 
   private record Subscription(Executor executor, Listener listener) {}
@@ -175,23 +177,28 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
                 .distinct()
                 .filter(site -> state.findSite(site).isPresent())
                 .count());
-    if (!state.getUncertainSites().isEmpty()) {
-      loop.execute(() -> confirmFirstStart(copies));
-    }
   }
 
-  private void confirmFirstStart(List<CopyStatus> copies) {
-    LeaderTerm current = leaderTerm;
-    if (current != null && FirstStart.isProven(log.getState(), leadershipId, copies)) {
-      current.submitCommand(CoordinatorStore::createConfirmation, new CompletableFuture<>());
-    }
+  @Override
+  public void reportEvidence(List<CopyStatus> copies) {
+    loop.execute(() -> {
+      if (leaderTerm != null) {
+        leaderTerm.recordEvidence(copies, foundingSites);
+      }
+    });
+  }
+
+  /** Sets the sites that the cluster was created with. Its first start waits for most of them. */
+  public void setFoundingSites(List<String> sites) {
+    foundingSites = Set.copyOf(sites);
   }
 
   @Override
   public Optional<SiteAssignment> findAssignment(String site) {
+    LeaderTerm current = leaderTerm;
     return log.getState()
         .findAssignment(site)
-        .map(assignment -> assignment.toBuilder().setLeadershipId(leadershipId).build());
+        .map(assignment -> current == null ? assignment : current.describeLeadership(assignment));
   }
 
   public DocumentStore getDocuments() {
@@ -237,11 +244,13 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   }
 
   CompletableFuture<Void> confirmCut() {
-    return submitCommand(CoordinatorStore::createConfirmation);
+    return submitCommand(
+        state -> StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList()));
   }
 
-  private static StateChange.Builder createConfirmation(ClusterState state) {
-    return StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList());
+  CompletableFuture<Set<String>> listUncertainMembers() {
+    return CompletableFuture.supplyAsync(
+        () -> requireTerm().getLeaderState().uncertainSites(), loop);
   }
 
   CompletableFuture<Void> changeMembership(Function<MembershipEditor, StateChange.Builder> edit) {
@@ -303,10 +312,16 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
 
   private final class RoleHandler implements StateLog.RoleListener {
     @Override
-    public void onLeading(long term, boolean possiblyStale) {
-      leadershipId = random.nextLong() | 1;
+    public void onLeading(long term, LogProof proof) {
       leaderTerm =
-          new LeaderTerm(loop, log, term, possiblyStale, () -> announceLeadership(subscriptions));
+          new LeaderTerm(
+              loop,
+              log,
+              term,
+              random.nextLong() | 1,
+              proof,
+              () -> announceLeadership(subscriptions));
+      leaderTerm.logLeadership();
       announceLeadership(subscriptions);
       initializeMembership();
       documents.deleteUnusedAttachments(leaderTerm);

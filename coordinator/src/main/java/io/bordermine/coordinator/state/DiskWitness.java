@@ -1,9 +1,12 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.RunRecord;
 import io.bordermine.runtime.Disk;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,9 +55,20 @@ final class DiskWitness {
     }
   }
 
-  /** Returns whether the disk holds all that was passed to the last run's witness. */
-  boolean isDiskCurrent() {
-    return diskCurrent;
+  /** Returns the evidence of this coordinator, which may have applied a verified leader's entry. */
+  LogProof getProof(boolean verifiedByLeader) {
+    return verifiedByLeader
+        ? LogProof.COMPLETE
+        : diskCurrent ? LogProof.WITNESSED : LogProof.POSSIBLY_STALE;
+  }
+
+  /**
+   * Returns the evidence of a leader that a peer with {@code voterProof} has elected. An entry is
+   * lost only if both of its holders lose it before either has caught up, and every majority
+   * includes one of them.
+   */
+  static LogProof combineProofs(LogProof ownProof, LogProof voterProof) {
+    return Collections.min(List.of(ownProof, voterProof));
   }
 
   /** Records that the log up to {@code logEnd} is complete. Must precede its acknowledgement. */

@@ -1,18 +1,21 @@
 package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -26,14 +29,20 @@ import org.slf4j.LoggerFactory;
 final class LeaderTerm {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
 
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long ANY_MEMBERSHIP_VERSION = -1;
+
   private final EventLoop loop;
   private final StateLog log;
   private final long term;
-  private final Runnable onMembershipChange;
+  private final long leadershipId;
+  private final CutCertainty certainty;
+  private final Runnable onStateChange;
   private final Queue<Command> commands = new ArrayDeque<>();
   private final List<Publication> publications = new ArrayList<>();
   private List<CompletableFuture<Void>> inFlight = List.of();
-  private boolean possiblyStale;
+  private boolean loggingLeadership;
+  private volatile boolean leadershipAnnounced;
   private boolean ended;
 
   private record Command(
@@ -41,13 +50,80 @@ final class LeaderTerm {
 
   private record Publication(long membershipVersion, Cut cut, CompletableFuture<Void> result) {}
 
+  /**
+   * {@code onStateChange} runs when {@link #getLeaderState} changes other than by a publication.
+   */
   LeaderTerm(
-      EventLoop loop, StateLog log, long term, boolean possiblyStale, Runnable onMembershipChange) {
+      EventLoop loop,
+      StateLog log,
+      long term,
+      long leadershipId,
+      LogProof proof,
+      Runnable onStateChange) {
     this.loop = loop;
     this.log = log;
     this.term = term;
-    this.possiblyStale = possiblyStale;
-    this.onMembershipChange = onMembershipChange;
+    this.leadershipId = leadershipId;
+    this.onStateChange = onStateChange;
+    certainty = new CutCertainty(proof, log.getState().getLeaderships());
+    leadershipAnnounced = proof == LogProof.POSSIBLY_STALE;
+  }
+
+  /** Adds the id of this leadership to {@code assignment}. Any thread may call it. */
+  SiteAssignment describeLeadership(SiteAssignment assignment) {
+    return assignment.toBuilder()
+        .setLeadershipId(leadershipId)
+        .setRememberLeadership(leadershipAnnounced)
+        .build();
+  }
+
+  /** Logs the id of this leadership, unless that would overwrite echoes that are still needed. */
+  void logLeadership() {
+    if (loggingLeadership
+        || ended
+        || certainty.getProof() == LogProof.WITNESSED
+        || !log.getState().isInitialized()) {
+      return;
+    }
+    loggingLeadership = true;
+    leadershipAnnounced |= certainty.getProof() == LogProof.POSSIBLY_STALE;
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    submitCommand(_ -> StateChange.newBuilder().addLeadershipIds(leadershipId), result);
+    Tasks.addCallbacks(
+        result,
+        loop,
+        _ -> leadershipAnnounced = true,
+        _ ->
+            loop.schedule(
+                RETRY_DELAY,
+                () -> {
+                  loggingLeadership = false;
+                  logLeadership();
+                }));
+  }
+
+  /** Uses the last heartbeats of the reachable copies to rule out a lost publication. */
+  void recordEvidence(List<CopyStatus> reports, Set<String> foundingSites) {
+    ClusterState state = log.getState();
+    LogProof previous = certainty.getProof();
+    certainty.recordEchoes(state, reports);
+    announceProofChange(previous);
+    List<String> uncertainFounders =
+        foundingSites.stream().filter(state.getUncertainSites()::contains).sorted().toList();
+    if (!uncertainFounders.isEmpty()
+        && commands.isEmpty()
+        && FirstStart.isProven(state, foundingSites, leadershipId, reports)) {
+      submitCommand(
+          _ -> StateChange.newBuilder().addAllConfirmedSites(uncertainFounders),
+          new CompletableFuture<>());
+    }
+  }
+
+  private void announceProofChange(LogProof previous) {
+    if (previous == LogProof.WITNESSED && certainty.getProof() != previous) {
+      logLeadership();
+      onStateChange.run();
+    }
   }
 
   long getTerm() {
@@ -56,12 +132,17 @@ final class LeaderTerm {
 
   ClusterStateStore.LeaderState getLeaderState() {
     ClusterState state = log.getState();
-    Set<String> uncertainSites = new TreeSet<>(state.getMembership().getSites());
-    if (!possiblyStale) {
-      uncertainSites.retainAll(state.getUncertainSites());
-    }
     return new ClusterStateStore.LeaderState(
-        term, state.getMembership(), state.getPublishedCut(), uncertainSites);
+        term,
+        state.getMembership(),
+        state.getPublishedCut(),
+        certainty.listUncertainMembers(state),
+        certainty.isProvenByEchoes());
+  }
+
+  /** Completes when this coordinator has led at some time after the call. */
+  void confirmLeadership(CompletableFuture<Void> result) {
+    publishCut(ANY_MEMBERSHIP_VERSION, Cut.EMPTY, result);
   }
 
   void publishCut(long membershipVersion, Cut cut, CompletableFuture<Void> result) {
@@ -99,8 +180,7 @@ final class LeaderTerm {
     while (inFlight.isEmpty() && !commands.isEmpty()) {
       Command command = commands.remove();
       try {
-        StateChange.Builder change = command.createChange.apply(log.getState());
-        appendChange(change, List.of(command.result), change.getConfirmedSitesCount() > 0);
+        appendChange(command.createChange.apply(log.getState()), List.of(command.result), false);
       } catch (BordermineException e) {
         command.result.completeExceptionally(e);
       }
@@ -116,7 +196,8 @@ final class LeaderTerm {
     List<Cut> cuts = new ArrayList<>();
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (Publication publication : publications) {
-      if (publication.membershipVersion == version) {
+      if (publication.membershipVersion == version
+          || publication.membershipVersion == ANY_MEMBERSHIP_VERSION) {
         cuts.add(publication.cut);
         results.add(publication.result);
       } else {
@@ -128,37 +209,28 @@ final class LeaderTerm {
     }
     publications.clear();
     if (!cuts.isEmpty()) {
-      // The engine publishes only after every uncertain site has reported its position.
-      Set<String> confirmed =
-          possiblyStale || !state.getUncertainSites().isEmpty()
-              ? getLeaderState().uncertainSites()
-              : Set.of();
-      appendChange(state.createPublication(cuts).addAllConfirmedSites(confirmed), results, false);
+      StateChange.Builder change = state.createPublication(cuts);
+      if (!certainty.isCertain(state)) {
+        // Only a stored position confirms a site, and a cut may name only some sites.
+        cuts.stream()
+            .flatMap(cut -> cut.positions().keySet().stream())
+            .distinct()
+            .filter(site -> certainty.isUncertain(state, site))
+            .forEach(change::addConfirmedSites);
+      }
+      appendChange(change, results, true);
     }
-  }
-
-  /** Logs this leader's doubt with {@code change}, so that it binds every later leader. */
-  private void markSitesUncertain(StateChange.Builder change) {
-    ClusterState next = log.getState().applyChange(change.build());
-    Set<String> confirmed = Set.copyOf(change.getConfirmedSitesList());
-    next.streamKnownSites()
-        .filter(site -> !next.getUncertainSites().contains(site) && !confirmed.contains(site))
-        .forEach(change::addUncertainSites);
   }
 
   private void appendChange(
-      StateChange.Builder builder,
-      List<CompletableFuture<Void>> results,
-      boolean announceConfirmation) {
-    if (possiblyStale) {
-      markSitesUncertain(builder);
-    }
+      StateChange.Builder builder, List<CompletableFuture<Void>> results, boolean publication) {
+    certainty.describeDoubt(log.getState(), builder);
     inFlight = results;
     StateChange change = builder.setTerm(term).setVerified(true).build();
     Tasks.addCallbacks(
         log.appendChange(change),
         loop,
-        _ -> finishAppend(() -> confirmChange(change, results, announceConfirmation)),
+        _ -> finishAppend(() -> confirmChange(change, results, publication)),
         error ->
             finishAppend(() -> {
               String message = "the coordinator state cannot be written: " + error.getMessage();
@@ -176,13 +248,18 @@ final class LeaderTerm {
   }
 
   private void confirmChange(
-      StateChange change, List<CompletableFuture<Void>> results, boolean announceConfirmation) {
-    possiblyStale &= change.getConfirmedSitesCount() == 0;
+      StateChange change, List<CompletableFuture<Void>> results, boolean publication) {
+    LogProof previous = certainty.getProof();
+    certainty.recordChange(log.getState(), change, publication);
+    announceProofChange(previous);
+    if (change.getEventsCount() > 0) {
+      logLeadership();
+    }
     for (MembershipEvent event : change.getEventsList()) {
       LOGGER.info("Membership version {}: {}", event.getVersion(), event.getDescription());
     }
-    if (announceConfirmation || change.getEventsCount() > 0) {
-      onMembershipChange.run();
+    if ((!publication && change.getConfirmedSitesCount() > 0) || change.getEventsCount() > 0) {
+      onStateChange.run();
     }
     results.forEach(result -> result.complete(null));
   }

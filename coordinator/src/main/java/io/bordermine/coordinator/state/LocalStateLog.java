@@ -93,7 +93,7 @@ final class LocalStateLog implements StateLog {
 
   @Override
   public void start(RoleListener listener) {
-    runtime.loop().execute(() -> listener.onLeading(1, !witness.isDiskCurrent()));
+    runtime.loop().execute(() -> listener.onLeading(1, witness.getProof(false)));
   }
 
   @Override
@@ -112,6 +112,7 @@ final class LocalStateLog implements StateLog {
         && change.getPositionsCount()
                 + change.getUncertainSitesCount()
                 + change.getConfirmedSitesCount()
+                + change.getLeadershipIdsCount()
             == 0) {
       return CompletableFuture.completedFuture(null);
     }

@@ -11,6 +11,7 @@ import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipService {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration FAILOVER_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Covers the timeout of the connections to a coordinator that lost power. */
+  private static final Duration RECONNECTION_TIME = Duration.ofSeconds(12);
 
   private final EventLoop loop;
   private final CoordinatorStore store;
@@ -59,9 +64,42 @@ public final class MembershipService {
     return changeMembership(editor -> editor.retireSite(site));
   }
 
-  /** Accepts the stored cut as the last published one, without waiting for uncertain sites. */
+  /**
+   * Accepts the stored cut as the last published one at the uncertain sites that are absent. Those
+   * that run get {@link #CONFIRMATION_TIMEOUT} to report their positions first.
+   */
   public CompletableFuture<Snapshot> confirmCut() {
-    return store.confirmCut().thenCompose(_ -> readMembership());
+    return waitForRunningSites(loop.nanoTime() + CONFIRMATION_TIMEOUT.toNanos())
+        .thenCompose(_ -> store.confirmCut())
+        .thenCompose(_ -> readMembership());
+  }
+
+  private CompletableFuture<Void> waitForRunningSites(long deadlineNanos) {
+    return store
+        .listUncertainMembers()
+        .thenCombine(engine.getStatus(), this::expectsReport)
+        .thenCompose(expected ->
+            expected && loop.nanoTime() - deadlineNanos < 0
+                ? createDelay(FAILOVER_CHECK_INTERVAL)
+                    .thenCompose(_ -> waitForRunningSites(deadlineNanos))
+                : CompletableFuture.completedFuture(null));
+  }
+
+  /** Running sites may not yet have connected to a coordinator that has just started. */
+  private boolean expectsReport(Set<String> uncertainSites, EngineStatus status) {
+    boolean connecting = getLeadershipMillis() < RECONNECTION_TIME.toMillis();
+    return status.sites().stream()
+        .filter(site -> uncertainSites.contains(site.site()))
+        .anyMatch(site ->
+            connecting || site.copies().stream().anyMatch(EngineStatus.NodeStatus::connected));
+  }
+
+  private CompletableFuture<Void> createDelay(Duration delay) {
+    return CompletableFuture.runAsync(() -> {}, task -> loop.schedule(delay, task));
+  }
+
+  private long getLeadershipMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - leadershipStartNanos);
   }
 
   /** Forgets the published position of {@code site}, which joins again as a new member. */
@@ -78,9 +116,7 @@ public final class MembershipService {
   public CompletableFuture<Snapshot> replaceNode(
       String site, String nodeId, @Nullable NodeEndpoint replacement) {
     Supplier<CompletableFuture<Snapshot>> retryLater =
-        () ->
-            CompletableFuture.runAsync(() -> {}, task -> loop.schedule(CHECK_INTERVAL, task))
-                .thenCompose(_ -> replaceNode(site, nodeId, replacement));
+        () -> createDelay(CHECK_INTERVAL).thenCompose(_ -> replaceNode(site, nodeId, replacement));
     return observeSite(site)
         .thenCompose(observation -> {
           if (observation.isReplacementInProgress()) {
@@ -126,7 +162,7 @@ public final class MembershipService {
         new SiteReports(
             record.getAssignment().getEpoch(),
             status.map(EngineStatus.SiteStatus::copies).orElse(List.of()),
-            TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - leadershipStartNanos)),
+            getLeadershipMillis()),
         status.filter(EngineStatus.SiteStatus::epochVerified).isPresent(),
         status.map(EngineStatus.SiteStatus::latest).orElse(SitePosition.ORIGIN));
   }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.PeerReply;
 import io.bordermine.coordinator.state.wire.PeerRequest;
 import io.bordermine.coordinator.state.wire.PeerStatus;
@@ -167,13 +168,10 @@ final class RaftNode implements Closeable {
         : Optional.empty();
   }
 
-  /**
-   * An entry is lost only if both of its holders lose it before either has caught up. Every
-   * majority then includes a coordinator that is not verified.
-   */
-  boolean isPossiblyStale(long term) {
-    return stateMachine.getLastVerifiedEntry().getTerm() != term
-        && !(isVerified() && transport.hasVerifiedVote(term));
+  LogProof getLeaderProof(long term) {
+    return stateMachine.getLastVerifiedEntry().getTerm() == term
+        ? LogProof.COMPLETE
+        : DiskWitness.combineProofs(getProof(), transport.getVoterProof(term));
   }
 
   Optional<String> getLeaderId() {
@@ -228,7 +226,7 @@ final class RaftNode implements Closeable {
   }
 
   private void updateWitness() throws IOException {
-    if (isVerified()) {
+    if (getProof() != LogProof.POSSIBLY_STALE) {
       witness.recordProgress(readPosition());
     }
   }
@@ -239,7 +237,7 @@ final class RaftNode implements Closeable {
     }
     PeerReply.Builder reply =
         PeerReply.newBuilder()
-            .setVerified(isVerified())
+            .setProof(getProof())
             .setPayload(transport.handleRequest(server, request));
     updateWitness();
     return reply;
@@ -317,7 +315,7 @@ final class RaftNode implements Closeable {
           appendChange(
                   StateChange.newBuilder()
                       .setTerm(term)
-                      .setVerified(!isPossiblyStale(term))
+                      .setVerified(getLeaderProof(term) == LogProof.COMPLETE)
                       .build())
               .whenComplete((_, _) -> catchUpEntryInFlight.set(false));
     }
@@ -336,9 +334,8 @@ final class RaftNode implements Closeable {
     return gate.isAboveFence(toPosition(0, stateMachine.getLastAppliedTermIndex()));
   }
 
-  private boolean isVerified() {
-    return witness.isDiskCurrent()
-        || gate.isAboveFence(toPosition(0, stateMachine.getLastVerifiedEntry()));
+  private LogProof getProof() {
+    return witness.getProof(gate.isAboveFence(toPosition(0, stateMachine.getLastVerifiedEntry())));
   }
 
   private RaftPosition readPosition() {

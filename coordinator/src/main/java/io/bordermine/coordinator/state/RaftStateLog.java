@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Cancellable;
@@ -154,13 +155,9 @@ final class RaftStateLog implements StateLog {
           });
           reportedLeadership = leadership;
           leadership.ifPresent(current -> {
-            boolean possiblyStale = current.node().isPossiblyStale(current.term());
-            LOGGER.info(
-                "{} leads in term {} (possiblyStale={})",
-                settings.id(),
-                current.term(),
-                possiblyStale);
-            recipient.onLeading(current.term(), possiblyStale);
+            LogProof proof = current.node().getLeaderProof(current.term());
+            LOGGER.info("{} leads in term {} (log: {})", settings.id(), current.term(), proof);
+            recipient.onLeading(current.term(), proof);
           });
         });
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.PeerReply;
 import io.bordermine.coordinator.state.wire.PeerRequest;
 import io.bordermine.protocol.wire.NodeEndpoint;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -53,9 +53,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final RecoveryGate gate;
   private final Map<String, PeerChannel> channels = new HashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
-  private final AtomicLong verifiedVoteTerm = new AtomicLong();
+
   private final AtomicBoolean voteRequested = new AtomicBoolean();
   private volatile boolean closed;
+  private long votedTerm;
+  private LogProof voterProof = LogProof.POSSIBLY_STALE;
 
   RaftTransport(NodeRuntime runtime, List<NodeEndpoint> peers, RecoveryGate gate) {
     this.gate = gate;
@@ -64,9 +66,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             peer.getId(), new PeerChannel(runtime, peer, PeerChannel.RAFT_SERVICE, CALL_TIMEOUT)));
   }
 
-  /** Returns whether a peer that knew its log to be complete voted for this one in {@code term}. */
-  boolean hasVerifiedVote(long term) {
-    return verifiedVoteTerm.get() == term;
+  /** Returns the best evidence of the peers that voted for this one in {@code term}. */
+  synchronized LogProof getVoterProof(long term) {
+    return votedTerm == term ? voterProof : LogProof.POSSIBLY_STALE;
+  }
+
+  private synchronized void recordVote(long term, LogProof proof) {
+    if (term > votedTerm || (term == votedTerm && proof.compareTo(voterProof) > 0)) {
+      votedTerm = term;
+      voterProof = proof;
+    }
   }
 
   /** Returns whether the server has requested a vote since the last call. */
@@ -158,8 +167,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     PeerReply reply =
         callPeer(peerId, PeerRequest.newBuilder().setRequestVote(encodeMessage(request)));
     var vote = RequestVoteReplyProto.parseFrom(reply.getPayload().toByteArray());
-    if (!request.getPreVote() && vote.getServerReply().getSuccess() && reply.getVerified()) {
-      verifiedVoteTerm.accumulateAndGet(request.getCandidateTerm(), Math::max);
+    if (!request.getPreVote() && vote.getServerReply().getSuccess()) {
+      recordVote(request.getCandidateTerm(), reply.getProof());
     }
     // Ratis ignores a voter that reports an empty log, so it would elect nobody after the loss of
     // two disks. The voter's fence already covers that case.

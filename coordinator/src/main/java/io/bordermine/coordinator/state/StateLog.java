@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.StateChange;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,7 @@ interface StateLog {
 
   /** Receives changes of leadership. */
   interface RoleListener {
-    void onLeading(long term, boolean possiblyStale);
+    void onLeading(long term, LogProof proof);
 
     void onFollowing();
   }

@@ -47,6 +47,7 @@ class FailoverTest {
             group.members.stream()
                 .allMatch(member -> member.getStore().getState().getPublishedCut().equals(cut)));
       }
+      long leadershipId = StoreFixtures.getLeadershipId(leader.getStore());
       backups.keySet().forEach(Member::stop);
       waitUntil(() -> leader.findState().isEmpty());
       for (var backup : backups.entrySet()) {
@@ -55,9 +56,10 @@ class FailoverTest {
         }
         backup.getKey().start();
       }
-      LeaderState state =
-          RaftGroupFixture.waitForValue(() -> group.findLeader().flatMap(Member::findState));
-      assertEquals(oldDisks, state.possiblyStale());
+      Member successor = group.waitForLeader();
+      assertTrue(successor.findState().orElseThrow().possiblyStale());
+      successor.getStore().reportEvidence(StoreFixtures.createEchoes(leadershipId));
+      assertEquals(oldDisks, !successor.getStore().listUncertainMembers().join().isEmpty());
     }
   }
 

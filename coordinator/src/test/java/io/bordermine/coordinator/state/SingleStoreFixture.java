@@ -24,6 +24,9 @@ final class SingleStoreFixture {
   CoordinatorStore store;
   StoreFixtures.RoleRecorder recorder;
 
+  /** What the first site has last heard, and reports after a restart. */
+  long echoedLeadershipId;
+
   SingleStoreFixture(long seed, int siteCount) throws IOException {
     this(seed, siteCount, null);
   }
@@ -45,6 +48,9 @@ final class SingleStoreFixture {
     var created = new StoreFixtures.RoleRecorder(store);
     recorder = created;
     simulation.waitUntil(() -> created.findState().isPresent(), TIMEOUT);
+    store.reportEvidence(StoreFixtures.createEchoes(echoedLeadershipId));
+    simulation.runFor(Duration.ofSeconds(1));
+    echoedLeadershipId = StoreFixtures.getLeadershipId(store);
   }
 
   LeaderState getState() {

@@ -4,12 +4,15 @@ import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Sites, cuts and a listener for the tests of this package. */
 final class StoreFixtures {
@@ -50,6 +53,26 @@ final class StoreFixtures {
 
   static List<SiteNodes> createSites(int count) {
     return IntStream.range(0, count).mapToObj(index -> createSite(getSiteId(index))).toList();
+  }
+
+  /** Returns the heartbeats of both copies of the first site, which echo {@code leadershipId}. */
+  static List<CopyStatus> createEchoes(long leadershipId) {
+    return Stream.of("-primary", "-replica")
+        .map(role ->
+            CopyStatus.newBuilder()
+                .setSite(getSiteId(0))
+                .setNode(getSiteId(0) + role)
+                .setLastLeadershipId(leadershipId)
+                .build())
+        .toList();
+  }
+
+  static long getLeadershipId(CoordinatorStore store) {
+    return store
+        .findAssignment(getSiteId(0))
+        .filter(SiteAssignment::getRememberLeadership)
+        .map(SiteAssignment::getLeadershipId)
+        .orElse(0L);
   }
 
   /** Returns a cut with the first {@code siteCount} sites at {@code sequence}. */

@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site is either at its last published position or named as uncertain. */
 class UncertainSitesTest {
@@ -23,6 +25,8 @@ class UncertainSitesTest {
 
   private SingleStoreFixture createPublishedFixture() throws IOException {
     var fixture = new SingleStoreFixture(1, 2, memory);
+    // The engine confirms the sites before its first answer.
+    fixture.publishCut(createCut(2, 0));
     fixture.publishCut(createCut(2, 5));
     return fixture;
   }
@@ -121,5 +125,26 @@ class UncertainSitesTest {
             .findAny()
             .orElseThrow();
     assertArrayEquals(expected, disk.takeSnapshot().files().get(quarantined));
+  }
+
+  @Test
+  void publicationConfirmsOnlyTheSitesThatItNames() throws IOException {
+    SingleStoreFixture fixture = createPublishedFixture();
+    memory.wipe();
+    fixture.restartStore();
+    fixture.publishCut(createCut(1, 6));
+    fixture.restartStore();
+    assertEquals(Set.of("site-1"), fixture.getState().uncertainSites());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 42})
+  void currentDiskIsUncertainUnlessASiteEchoesAKnownLeadership(long echo) throws IOException {
+    SingleStoreFixture fixture = createPublishedFixture();
+    fixture.echoedLeadershipId = echo;
+    fixture.restartStore();
+    assertEquals(ALL_SITES, fixture.getState().uncertainSites());
+    fixture.restartStore();
+    assertEquals(ALL_SITES, fixture.getState().uncertainSites());
   }
 }

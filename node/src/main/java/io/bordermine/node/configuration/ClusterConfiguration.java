@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caFile the authority's certificate, which enables TLS; the credentials of the processes
  *     are in the same directory
+ * @param foundingSites the sites that the cluster was created with; empty if they are unknown
  */
 public record ClusterConfiguration(
     int formatVersion,
@@ -29,7 +30,8 @@ public record ClusterConfiguration(
     @Nullable String caFile,
     ClusterSettings settings,
     List<ProcessConfiguration> processes,
-    List<SiteConfiguration> sites) {
+    List<SiteConfiguration> sites,
+    List<String> foundingSites) {
   public static final String FILE_NAME = "cluster.json";
   private static final int FORMAT_VERSION = 1;
 
@@ -43,6 +45,7 @@ public record ClusterConfiguration(
         "queryUrls is " + queryUrls + ", expected " + listQueryUrls(processes));
   }
 
+  /** Returns the configuration of a new cluster. */
   public static ClusterConfiguration create(
       String clusterId,
       @Nullable String caFile,
@@ -50,7 +53,14 @@ public record ClusterConfiguration(
       List<ProcessConfiguration> processes,
       List<SiteConfiguration> sites) {
     return new ClusterConfiguration(
-        FORMAT_VERSION, clusterId, listQueryUrls(processes), caFile, settings, processes, sites);
+        FORMAT_VERSION,
+        clusterId,
+        listQueryUrls(processes),
+        caFile,
+        settings,
+        processes,
+        sites,
+        sites.stream().map(SiteConfiguration::id).toList());
   }
 
   public static ClusterConfiguration readFile(Path file) {
@@ -59,11 +69,20 @@ public record ClusterConfiguration(
 
   public ClusterConfiguration withTopology(
       List<ProcessConfiguration> newProcesses, List<SiteConfiguration> newSites) {
-    return create(clusterId, caFile, settings, newProcesses, newSites);
+    return new ClusterConfiguration(
+        formatVersion,
+        clusterId,
+        listQueryUrls(newProcesses),
+        caFile,
+        settings,
+        newProcesses,
+        newSites,
+        foundingSites);
   }
 
   public ClusterConfiguration withSettings(ClusterSettings newSettings) {
-    return create(clusterId, caFile, newSettings, processes, sites);
+    return new ClusterConfiguration(
+        formatVersion, clusterId, queryUrls, caFile, newSettings, processes, sites, foundingSites);
   }
 
   /** Returns the cluster file for a value of {@code --cluster}, which may be its directory. */

@@ -27,6 +27,7 @@ final class RoleController {
   private final WriteQueue writes;
   private final AssignmentFile file;
   private final NodeSurvey survey;
+  private final LeadershipRecord leadership;
   private Cancellable surveyListener = () -> {};
   private volatile SiteAssignment stored = AssignmentFile.UNKNOWN;
 
@@ -55,10 +56,12 @@ final class RoleController {
     this.writes = writes;
     settings = copy.settings();
     file = new AssignmentFile(copy.runtime().disk());
+    leadership = new LeadershipRecord(copy.runtime().disk(), copy.queue());
     survey = new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), settings.getSite());
   }
 
   void startRecovery() {
+    leadership.startRecovery();
     surveyListener = survey.answerRequests(this::createReport);
     updateDisk(
         "recover the log",
@@ -81,6 +84,9 @@ final class RoleController {
   /** Handles a coordinator's message, which may be a delayed one from a former leader. */
   void announceAssignment(SiteAssignment message) {
     coordinatorEpoch = message.getEpoch();
+    if (message.getRememberLeadership()) {
+      leadership.setLeadershipId(message.getLeadershipId());
+    }
     if (inquiryId != message.getInquiryId()) {
       inquiryId = message.getInquiryId();
       copy.state().notifyListeners();
@@ -104,7 +110,8 @@ final class RoleController {
             && published.sequence() > publishedRecord.sequence())) {
       publishedRecord = published;
     }
-    SiteAssignment assignment = message.toBuilder().clearPublished().clearLeadershipId().build();
+    SiteAssignment assignment =
+        message.toBuilder().clearPublished().clearLeadershipId().clearRememberLeadership().build();
     if (supersedesAssignment(assignment, announced)) {
       announced = assignment;
       if (settings.isSpareIn(getAssignment())) {
@@ -152,6 +159,7 @@ final class RoleController {
   void describeAssignment(CopyStatus.Builder status) {
     status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
     status.setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
+    status.setLastLeadershipId(leadership.getLeadershipId());
     if (!status.hasCommitted()
         && phase != Phase.UPDATING_DISK
         && hasHistory()

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.RaftModel.DurableState;
 import io.bordermine.coordinator.state.RaftModel.RaftEntry;
+import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.RaftPosition;
@@ -48,13 +49,13 @@ final class RaftModelNode implements StateLog {
   private RaftEntry committed = RaftEntry.NONE;
   private String leaderId = "";
   private long lastContactNanos;
-  private long verifiedVoteTerm;
+  private Vote electingVote = new Vote(0, false, LogProof.POSSIBLY_STALE);
   private long leadingTerm;
   private @Nullable RoleListener listener;
 
   private record PendingAppend(RaftEntry entry, CompletableFuture<Void> result) {}
 
-  private record Vote(long term, boolean granted, boolean verified) {}
+  private record Vote(long term, boolean granted, LogProof proof) {}
 
   private interface ReplyHandler<T> {
     void handleReply(T reply) throws IOException;
@@ -138,7 +139,7 @@ final class RaftModelNode implements StateLog {
             appendChange(
                 StateChange.newBuilder()
                     .setTerm(leadingTerm)
-                    .setVerified(!isPossiblyStale())
+                    .setVerified(getLeaderProof() == LogProof.COMPLETE)
                     .build());
       } else if (policy.takeTransferDecision(channel.peerId)) {
         group.startElection(channel.peerId);
@@ -208,11 +209,11 @@ final class RaftModelNode implements StateLog {
   private Vote handleVoteRequest(
       String candidateId, long term, RaftEntry lastEntry, boolean preVote) throws IOException {
     if (!gate.allowsCandidate(lastEntry.getPositionInTerm(term))) {
-      return new Vote(gate.getFenceTerm(), false, false);
+      return new Vote(gate.getFenceTerm(), false, LogProof.POSSIBLY_STALE);
     }
     boolean eligible = term >= durable.term() && !durable.lastEntry().isAfter(lastEntry);
     if (preVote) {
-      return new Vote(durable.term(), eligible && leaderId.isEmpty(), false);
+      return new Vote(durable.term(), eligible && leaderId.isEmpty(), LogProof.POSSIBLY_STALE);
     }
     adoptTerm(term);
     boolean granted = eligible && List.of("", candidateId).contains(durable.votedFor());
@@ -220,13 +221,13 @@ final class RaftModelNode implements StateLog {
       persistState(new DurableState(term, candidateId, durable.lastEntry()));
       lastContactNanos = runtime.loop().nanoTime();
     }
-    return new Vote(durable.term(), granted, isVerified());
+    return new Vote(durable.term(), granted, getProof());
   }
 
   private void startLeading(Vote vote) {
     leaderId = id;
     lastContactNanos = runtime.loop().nanoTime();
-    verifiedVoteTerm = vote.verified() ? vote.term() : 0;
+    electingVote = vote;
     var _ = appendChange(StateChange.newBuilder().setTerm(vote.term()).build());
   }
 
@@ -285,16 +286,16 @@ final class RaftModelNode implements StateLog {
     if (entry.isAfter(committed)) {
       committed = entry;
     }
-    if (isVerified()) {
+    if (getProof() != LogProof.POSSIBLY_STALE) {
       witness.recordProgress(readPosition());
     }
     if (isLeader() && leadingTerm == 0) {
       leadingTerm = durable.term();
       long term = leadingTerm;
-      boolean possiblyStale = isPossiblyStale();
+      LogProof proof = getLeaderProof();
       LoggerFactory.getLogger(RaftModelNode.class)
-          .info("{} leads in term {} (possiblyStale={})", id, term, possiblyStale);
-      runtime.loop().execute(() -> requireNonNull(listener).onLeading(term, possiblyStale));
+          .info("{} leads in term {} (log: {})", id, term, proof);
+      runtime.loop().execute(() -> requireNonNull(listener).onLeading(term, proof));
     }
     while (!appends.isEmpty() && !appends.element().entry().isAfter(committed)) {
       appends.remove().result().complete(null);
@@ -361,13 +362,16 @@ final class RaftModelNode implements StateLog {
     return leaderId.equals(id);
   }
 
-  private boolean isVerified() {
-    return witness.isDiskCurrent() || gate.isAboveFence(committed.lastVerified());
+  private LogProof getProof() {
+    return witness.getProof(gate.isAboveFence(committed.lastVerified()));
   }
 
-  private boolean isPossiblyStale() {
-    return committed.lastVerified().getLastEntryTerm() != durable.term()
-        && !(isVerified() && verifiedVoteTerm == durable.term());
+  private LogProof getLeaderProof() {
+    return committed.lastVerified().getLastEntryTerm() == durable.term()
+        ? LogProof.COMPLETE
+        : DiskWitness.combineProofs(
+            getProof(),
+            electingVote.term() == durable.term() ? electingVote.proof() : LogProof.POSSIBLY_STALE);
   }
 
   @Override

@@ -279,7 +279,7 @@ final class SimulatedCluster {
     processes.add(
         new ProcessConfiguration(
             host, role, URI.create("https://" + host + ":1"), 2, null, host, host + ".pid"));
-    configuration = null;
+
     starters.put(
         host,
         () -> {
@@ -303,6 +303,7 @@ final class SimulatedCluster {
   }
 
   private ClusterConfiguration getConfiguration() {
+
     if (configuration == null) {
       configuration =
           ClusterConfiguration.create(
@@ -310,9 +311,15 @@ final class SimulatedCluster {
               "ca.pem",
               new ClusterSettings(shape.windowDays(), null, false, 1, null),
               List.copyOf(processes),
-              sites.stream().map(Site::toConfiguration).toList());
+              listSiteConfigurations());
+    } else if (configuration.processes().size() < processes.size()) {
+      configuration = configuration.withTopology(List.copyOf(processes), listSiteConfigurations());
     }
     return configuration;
+  }
+
+  private List<SiteConfiguration> listSiteConfigurations() {
+    return sites.stream().map(Site::toConfiguration).toList();
   }
 
   final class Copy {

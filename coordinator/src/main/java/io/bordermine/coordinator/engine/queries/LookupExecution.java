@@ -205,7 +205,13 @@ public final class LookupExecution extends Execution {
     positions.put(site.getName(), position);
     countsBySite.put(
         site.getName(), widenCounts(SiteState.NONE, position, _ -> new SiteReport.Interval(0, 0)));
-    if (source.isEmpty() || counted.position().sequence() > position.sequence()) {
+    // After the loss of the membership log, no version shows that an answered cut predates a
+    // restore.
+    boolean sameHistory =
+        answeredCut == null
+            || position.equals(counted.position())
+            || position.equals(site.getVerified().getPosition());
+    if (source.isEmpty() || !sameHistory || counted.position().sequence() > position.sequence()) {
       return () -> CompletableFuture.completedFuture(null);
     }
     Supplier<CompletableFuture<SiteReport>> reader =

@@ -1,10 +1,12 @@
 package io.bordermine.coordinator.engine.sites;
 
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * Makes cuts durable before clients see them, and knows the lowest cut that a new query may get.
  */
 public final class CutPublisher {
+  private final EventLoop loop;
   private final SiteDirectory directory;
   private final Prober prober;
   private final ClusterStateStore store;
@@ -21,11 +24,18 @@ public final class CutPublisher {
   /** Sites that may have been published at a higher sequence than the stored cut says. */
   private final Set<Site> uncertainSites = new LinkedHashSet<>();
 
+  /**
+   * Formerly uncertain sites whose positions the store may lack. Each publication includes them.
+   */
+  private final Set<Site> unconfirmedSites = new LinkedHashSet<>();
+
   private Cut published = Cut.EMPTY;
   private long term;
   private long cutTimeMillis;
 
-  public CutPublisher(SiteDirectory directory, Prober prober, ClusterStateStore store) {
+  public CutPublisher(
+      EventLoop loop, SiteDirectory directory, Prober prober, ClusterStateStore store) {
+    this.loop = loop;
     this.directory = directory;
     this.prober = prober;
     this.store = store;
@@ -43,10 +53,18 @@ public final class CutPublisher {
                     previousSites.contains(site)
                         ? published.getPosition(site.getName())
                         : SitePosition.ORIGIN));
+    unconfirmedSites.retainAll(Set.copyOf(directory.getSites()));
+    // After `confirm-cut`, no later answer may be below what such a site has already reported.
+    List<Site> confirmed =
+        directory.getSites().stream()
+            .filter(site ->
+                uncertainSites.contains(site) && !state.uncertainSites().contains(site.getName()))
+            .toList();
     uncertainSites.clear();
     directory.getSites().stream()
         .filter(site -> state.uncertainSites().contains(site.getName()))
         .forEach(uncertainSites::add);
+    confirmSites(confirmed);
   }
 
   /** Returns a cut that includes every cut that a client has seen. Valid once it is certain. */
@@ -76,17 +94,45 @@ public final class CutPublisher {
 
   /** Raises the published cut at each uncertain site that has been verified far enough. */
   public void resolveUncertainSites() {
-    List<Site> resolved = uncertainSites.stream().filter(Site::hasVerifiedLogEnd).toList();
-    if (!resolved.isEmpty()) {
-      resolved.forEach(uncertainSites::remove);
-      published =
-          published.merge(
-              SiteDirectory.createCut(resolved, site -> site.getVerified().getPosition()));
+    if (uncertainSites.isEmpty()) {
+      return;
     }
+    store.reportEvidence(
+        directory.getSites().stream()
+            .flatMap(site -> site.getCopies().stream().filter(site::isReachable))
+            .map(SiteCopy::status)
+            .toList());
+    confirmSites(uncertainSites.stream().filter(Site::hasVerifiedLogEnd).toList());
     for (Site site : uncertainSites) {
       prober.preferNewestCopy(site);
       prober.markChanged(site);
     }
+  }
+
+  private void confirmSites(List<Site> sites) {
+    if (!sites.isEmpty()) {
+      sites.forEach(uncertainSites::remove);
+      unconfirmedSites.addAll(sites);
+      published =
+          published.merge(SiteDirectory.createCut(sites, site -> site.getVerified().getPosition()));
+      var _ = storeCut(Cut.EMPTY);
+    }
+  }
+
+  private CompletableFuture<Void> storeCut(Cut cut) {
+    long version = directory.getMembership().version();
+    if (unconfirmedSites.isEmpty()) {
+      return store.publish(term, version, cut);
+    }
+    List<Site> sites = List.copyOf(unconfirmedSites);
+    CompletableFuture<Void> result =
+        store.publish(
+            term,
+            version,
+            cut.merge(
+                SiteDirectory.createCut(sites, site -> published.getPosition(site.getName()))));
+    loop.whenComplete(result, _ -> sites.forEach(unconfirmedSites::remove), _ -> {});
+    return result;
   }
 
   /** Publishes a cut of some or all sites that was current at {@code timeMillis}. */
@@ -97,8 +143,7 @@ public final class CutPublisher {
     if (cut.positions().size() == directory.getSites().size()) {
       cutTimeMillis = Math.max(cutTimeMillis, timeMillis);
     }
-    return store
-        .publish(term, directory.getMembership().version(), cut)
+    return storeCut(cut)
         .handle((_, failure) -> {
           if (failure != null) {
             throw new BordermineException(

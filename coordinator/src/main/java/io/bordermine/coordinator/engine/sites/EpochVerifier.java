@@ -24,6 +24,7 @@ public final class EpochVerifier {
   private final Function<String, Collection<SiteCopy>> copiesBySite;
   private Map<String, Inquiry> inquiries = new HashMap<>();
   private Set<String> knownSites = Set.of();
+  private boolean diskProven;
 
   /** Nodes echo the id, which tells their reports from heartbeats that an aggregator delayed. */
   private record Inquiry(long id, Membership.Member member) {}
@@ -39,7 +40,7 @@ public final class EpochVerifier {
     for (Membership.Member member : state.membership().members()) {
       String site = member.site();
       boolean unverified =
-          knownSites.isEmpty()
+          knownSites.isEmpty() || (state.diskProven() && !diskProven)
               ? state.uncertainSites().contains(site)
               : inquiries.containsKey(site) || !knownSites.contains(site);
       // Two nodes can form no other pair.
@@ -48,6 +49,7 @@ public final class EpochVerifier {
       }
     }
     inquiries = next;
+    diskProven = state.diskProven();
     knownSites = Set.copyOf(state.membership().getSites());
   }
 

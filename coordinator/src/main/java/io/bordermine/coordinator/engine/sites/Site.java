@@ -191,11 +191,15 @@ public final class Site {
 
   public boolean isServing(SiteCopy copy) {
     // After the loss of a coordinator's disk, the epoch alone does not exclude a removed node.
-    return copy.isConnected()
+    return isReachable(copy)
         && (member.nodes().isEmpty() || member.nodes().contains(copy.getNode()))
         && copy.status().hasCommitted()
         && isEpochVerified()
-        && copy.status().getEpoch() >= member.epoch()
+        && copy.status().getEpoch() >= member.epoch();
+  }
+
+  boolean isReachable(SiteCopy copy) {
+    return copy.isConnected()
         && loop.nanoTime() - copy.heardNanos() < UNREACHABLE_SILENCE.toNanos();
   }
 }
