@@ -315,6 +315,37 @@ paths:
           description: The result does not exist
           content: {application/json: {schema: {$ref: "#/components/schemas/DeleteReply"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      tags: [coordinator]
+      summary: List the documents that a backup holds
+      responses:
+        "200":
+          description: The catalog, the site groups and the saved results, by name
+          content: {application/json: {schema: {type: object, properties: {documents: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/document:
+    get:
+      tags: [coordinator]
+      summary: Download one document for a backup
+      parameters: [{name: name, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The document with its rows
+          content: {application/zip: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      tags: [coordinator]
+      summary: Restore one document
+      parameters: [{name: replace, in: query, schema: {type: boolean, default: false}}]
+      requestBody:
+        required: true
+        content: {application/zip: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: restored is false if the cluster kept a different document of that name
+          content: {application/json: {schema: {type: object, properties: {name: {type: string}, restored: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/catalog/levels:
     get:
       tags: [coordinator]
@@ -828,7 +859,15 @@ components:
     SaveRequest:
       type: object
       required: [resultId]
-      properties: {resultId: {type: string}, replace: {type: boolean, default: false}}
+      properties:
+        resultId: {type: string}
+        replace: {type: boolean, default: false}
+        view: {$ref: "#/components/schemas/SavedView"}
+    SavedView:
+      description: Also has the filters, sort and order of the download of its type.
+      type: object
+      properties: {type: {type: string, enum: [itemsets, rules, substitutes], default: itemsets}}
+      additionalProperties: true
     SavedResult:
       description: Also has the fields of its Answer or Comparison, except itemsets, cutAgeMs and hasIntervals.
       type: object
@@ -837,6 +876,8 @@ components:
         name: {type: string}
         resultId: {type: string}
         savedAt: {type: string, format: date-time}
+        editable: {type: boolean, description: Whether this token may replace or delete it.}
+        view: {$ref: "#/components/schemas/SavedView"}
         query: {$ref: "#/components/schemas/Query"}
       additionalProperties: true
     SavedResults: {type: object, properties: {savedResults: {type: array, items: {$ref: "#/components/schemas/SavedResult"}}}}

@@ -37,3 +37,23 @@ Three stores in one process on one disk, one run at a load average near 40, whil
 |---|---|---|---|
 | 20,000 of 2 KB | 5.3 s | 5.9 s | 11 / 52 ms |
 | 50 of 20 MiB | 4.4 s | 9.6 s | 10 / 57 ms |
+
+## Readiness, reads and backups
+
+Replacing the three disks in turn lost 96 of 100 saved results, because readiness looked only at the Raft log. It now also needs each
+document's attachment, unless both peers are known to lack it: a file that is lost for good must not keep the cluster unready.
+
+A read of a document waits for an empty log entry, which it shares with concurrent reads and publications. A lease would save the round trip, but
+a paused process cannot know that its lease has run out between the check and the reply. Queries confirm leadership by their publication, so only
+their refusals of a name take the extra entry.
+
+Verifying a whole attachment before a download would have doubled its cost. The stream instead fetches a peer's copy at the corrupt chunk and
+continues there. `ValueFiles` also never counted its discards, so a discarded file was not copied again until someone read it.
+
+The id of a saved result was its document's version, which an old disk hands out again. It is now 63 random bits.
+
+| Backup | Verdict |
+|---|---|
+| Copy a coordinator's directory | Restores an old membership and cut too, and needs a stopped node |
+| One archive over HTTP | Gigabytes in one request, which a failover restarts |
+| One file for each document (chosen) | Each request can be repeated, and a restore merges into a cluster that is in use |

@@ -51,3 +51,38 @@ lost, more new sites are added than existed, and every old site is off, the clus
 The first design made a single coordinator exit when both copies of its state were corrupt, so that no catalog vanishes unnoticed.
 `FaultHistoryTest` corrupts most files of that disk and expects recovery without an operator, and it failed. An exit protects
 nothing that a rename does not: the files are now kept under another name, and the start is that of an empty disk.
+
+## Three ways back, found by reading the code
+
+Random faults had found nothing, because the simulation never combined a scope with an old disk, never added sites to the configuration,
+and never restored `/dev/shm`.
+
+**A scoped publication confirmed every site** and stored only its own. The engine knew the others' positions, but only in memory. A
+publication now confirms the sites that it names, and the engine publishes each reported position at once. `confirm-cut` had the same gap,
+and a second: run just after a start, it also confirmed sites that were about to report. The first guess, 5 s for them to connect, failed
+in the simulation: after a power loss, sites notice the dead connection only after 10 s. It waits 12 s from the start of the leadership.
+
+**New sites made an old cluster look new.** The coordinator's view of the script equals a first start with one site off, so the evidence
+has to be elsewhere.
+
+| Evidence | Verdict |
+|---|---|
+| A record of an earlier run in `/dev/shm` | Passes the script, but a lost disk usually comes with a reboot |
+| `foundingSites` in `cluster.json`, and all sites if it is absent | Wrong for each file that an earlier release wrote |
+| `foundingSites`, and no inference if it is absent (chosen) | A handwritten file's first start waits for every site, or for `confirm-cut` |
+
+**A former host** has a disk and a shared-memory record that agree. Only the sites have seen the run in between. Each leadership now logs a
+random id, and each site node stores and echoes the last one. A witnessed log starts with all sites uncertain, in memory only. Both copies of one site
+that echo a known id clear that; an unknown id turns it into logged doubt; if all sites run, their positions settle it without either.
+
+- Holding back publications until the echo needs a timer for a site with one copy, and gives no message that names a site.
+- Sending the new id at once overwrites the evidence, so a witnessed leader sends it only after the verdict.
+- Echoes in memory only would make `cluster stop` and `start` wait for an absent site.
+- A witnessed leader of three logs `awaiting_echo`, because its entries would otherwise verify its successor.
+
+What remains: a leadership that publishes and dies before any site has stored its id, followed by a return to a former host; and a site that was
+added on a lost disk, and is added again while it is off and after the first answer.
+
+The changed timing made seed 13 of the restore scenario find an older fault. A count at an answer's cut from before a restore was bounded
+with the restored site's vector, and got the upper bound -7. Membership versions repeat when the membership log is lost, so the count now compares
+chain hashes before it uses a vector.

@@ -19,6 +19,10 @@ def test_compares_and_saves_a_group_by_level(client: Client) -> None:
     client.insert_baskets([[1, 3], [2, 3]], site="site-001", batch_id="scope-2", date=monday)
     catalog = pd.DataFrame({"code": [1, 2, 3], "aisle": ["café", "café", "bakery"]})
     client.replace_catalog(catalog, levels="aisle")
+    exported = client.get_catalog()
+    client.replace_catalog(catalog[["code"]])
+    client.replace_catalog(exported)
+    client.replace_catalog(catalog)
     assert client.get_catalog()["aisle"].tolist() == catalog["aisle"].tolist()
     assert client.search_catalog("CAFE", level="aisle")["code"].tolist() == ["café"]
     client.set_site_group("Île de France", ["site-000"])
@@ -41,6 +45,19 @@ def test_compares_and_saves_a_group_by_level(client: Client) -> None:
         saved.fetch_itemsets()
     with pytest.raises(InvalidInputError, match="no site groups"):
         client.run_query(min_count=1, scope=scope)
+
+
+def test_saved_result_keeps_its_view(client: Client) -> None:
+    client.insert_baskets([["a", "b"], ["a"], ["c"]], site="site-000", batch_id="view")
+    view = {"type": "rules", "min_confidence": 0.9, "include": ["b"]}
+    client.save_result("rules", client.run_query(min_count=1), view=view)
+
+    saved = client.get_saved_result("rules")
+    assert saved.view == view
+    assert saved.fetch_rules()["antecedents"].tolist() == [frozenset("b")]
+    assert len(saved.fetch_rules(min_confidence=0)) == 2
+    assert set(saved.fetch_itemsets()["itemsets"]) == {frozenset("b"), frozenset("ab")}
+    assert client.delete_saved_result("rules")
 
 
 def test_filter_may_exceed_a_url(client: Client) -> None:

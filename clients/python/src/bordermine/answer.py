@@ -1,6 +1,7 @@
 """One answer of a query, and its itemsets and rules as data frames."""
 
 import gc
+from collections.abc import Mapping
 from dataclasses import asdict, dataclass, field
 from itertools import pairwise
 from typing import Any, Unpack, cast
@@ -10,6 +11,7 @@ import pyarrow
 import pyarrow.parquet
 
 from bordermine.records import (
+    Filters,
     ResultOptions,
     RuleOptions,
     Scope,
@@ -22,6 +24,7 @@ from bordermine.transport import NodeGroup
 
 # The server is silent while it generates rules.
 _READ_TIMEOUT_SECONDS = 300.0
+_FILTER_NAMES = frozenset(Filters.__annotations__)
 # The names that mlxtend uses.
 _COLUMN_NAMES = {"items": "itemsets", "antecedent": "antecedents", "consequent": "consequents"}
 
@@ -57,6 +60,9 @@ class Answer:
     scope: Scope
     catalog_version: int | None
     base: ComparisonBase | None
+    #: The ``type`` of rows and the options that a saved result was saved with. They are the
+    #: defaults of the method that fetches that type.
+    view: dict[str, Any] = field(default_factory=dict)
 
     def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> pd.DataFrame:
         """Download the itemsets, by default by descending count.
@@ -67,7 +73,7 @@ class Answer:
         ``itemsets``, ``base_count``, ``count``, ``base_support``, ``support``, ``change``,
         ``ratio`` and ``p_value``.
         """
-        frame = self._fetch_frame(f"/v1/results/{self.result_id}", encode_options(options))
+        frame = self._fetch_frame("itemsets", options)
         if self.is_exact and self.base is None:
             frame.insert(0, "support", frame.pop("support"))
         return frame
@@ -78,7 +84,7 @@ class Answer:
         An approximate answer has two columns for each number, such as ``lift_lower_bound`` and
         ``lift_upper_bound``.
         """
-        return self._fetch_frame(f"/v1/results/{self.result_id}/rules", encode_options(options))
+        return self._fetch_frame("rules", options)
 
     def fetch_substitutes(self, **options: Unpack[SubstituteOptions]) -> pd.DataFrame:
         """Download the result of ``find_substitutes``, the likeliest substitutes first.
@@ -86,14 +92,16 @@ class Answer:
         The columns are ``itemsets``, ``item_count``, ``count``, ``expected_count``, ``lift`` and
         ``p_value``. If a count is masked or lacks a site, each number has two bounds instead.
         """
-        path = f"/v1/results/{self.result_id}/substitutes"
-        return self._fetch_frame(path, encode_options(options))
+        return self._fetch_frame("substitutes", options)
 
-    def _fetch_frame(self, path: str, parameters: dict[str, Any]) -> pd.DataFrame:
+    def _fetch_frame(self, row_type: str, options: Mapping[str, Any]) -> pd.DataFrame:
+        defaults = dict(self.view)
+        if defaults.pop("type", "itemsets") != row_type:
+            defaults = {name: defaults[name] for name in _FILTER_NAMES.intersection(defaults)}
         body = self._coordinators.fetch_bytes(
             "POST",
-            path,
-            json=parameters | {"format": "parquet"},
+            f"/v1/results/{self.result_id}" + ("" if row_type == "itemsets" else f"/{row_type}"),
+            json=encode_options(defaults | dict(options)) | {"format": "parquet"},
             read_timeout=_READ_TIMEOUT_SECONDS,
         )
         table = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(body)).read()
@@ -131,6 +139,7 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         base=ComparisonBase(_parse_scope(base), base["basketCount"], base["minCount"], base["cut"])
         if base
         else None,
+        view=decode_names(line.get("view", {})),
     )
 
 

@@ -1,6 +1,6 @@
 """What the coordinators store for analysts: the catalog, site groups and saved results."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 from urllib.parse import quote
 
@@ -33,8 +33,18 @@ class DocumentClient:
         reply = self._coordinators.fetch_json("GET", "/v1/catalog/search", params=params)
         return _convert_items(reply["items"])
 
-    def replace_catalog(self, frame: pd.DataFrame, *, levels: str | Sequence[str] = ()) -> None:
-        """Upload the columns ``code``, ``levels`` and, where present, ``name`` and ``category``."""
+    def replace_catalog(
+        self, frame: pd.DataFrame, *, levels: str | Sequence[str] | None = None
+    ) -> None:
+        """Upload the columns ``code``, ``levels`` and, where present, ``name`` and ``category``.
+
+        By default, ``levels`` are the columns that are levels of the current catalog or of the
+        catalog that ``frame`` came from.
+        """
+        if levels is None:
+            current = self._coordinators.fetch_json("GET", "/v1/catalog/levels")["levels"]
+            known = {level["name"] for level in current}.union(frame.attrs.get("levels", ()))
+            levels = sorted(known.intersection(frame.columns))
         items: list[dict[str, Any]] = [
             {"code": code} for code in read_text_column(frame, "code", required=True)
         ]
@@ -59,9 +69,21 @@ class DocumentClient:
         """Return whether the group existed."""
         return bool(self._request_entry("DELETE", "site-groups", name)["deleted"])
 
-    def save_result(self, name: str, answer: Answer, *, replace: bool = False) -> Answer:
-        """Keep an answer or a comparison until it is deleted, and return the saved copy."""
+    def save_result(
+        self,
+        name: str,
+        answer: Answer,
+        *,
+        replace: bool = False,
+        view: Mapping[str, Any] | None = None,
+    ) -> Answer:
+        """Keep an answer or a comparison until it is deleted, and return the saved copy.
+
+        ``view`` has a ``type`` of rows and the options to fetch them with by default, such as
+        ``{"type": "rules", "min_lift": 2}``. Only the author or an administrator may replace.
+        """
         body = {"resultId": answer.result_id, "replace": replace}
+        body |= encode_options({"view": (answer.view if view is None else view) or None})
         reply = self._request_entry(
             "PUT", "saved-results", name, json=body, read_timeout=_SAVE_TIMEOUT_SECONDS
         )
@@ -103,7 +125,9 @@ class DocumentClient:
 
 def _convert_items(items: list[dict[str, Any]]) -> pd.DataFrame:
     levels = {level for item in items for level in item.get("levels", ())}
-    return pd.DataFrame(
-        [item.get("levels", {}) | item for item in items],
-        columns=_ITEM_COLUMNS + sorted(levels.difference(_ITEM_COLUMNS)),
+    level_columns = sorted(levels.difference(_ITEM_COLUMNS))
+    frame = pd.DataFrame(
+        [item.get("levels", {}) | item for item in items], columns=_ITEM_COLUMNS + level_columns
     )
+    frame.attrs["levels"] = level_columns
+    return frame

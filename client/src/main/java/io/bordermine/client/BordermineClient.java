@@ -281,7 +281,16 @@ public final class BordermineClient implements AutoCloseable {
 
   /** Saves a result, and returns its description. The {@code resultId} there does not expire. */
   public JsonNode saveResult(String name, String resultId, boolean replace) {
-    return getSavedResults().putEntry(name, Map.of("resultId", resultId, "replace", replace));
+    return saveResult(name, resultId, replace, Map.of());
+  }
+
+  /** Also saves {@code view}: a {@code type} of rows and the parameters of their download. */
+  public JsonNode saveResult(String name, String resultId, boolean replace, Map<String, ?> view) {
+    Map<String, Object> fields = new HashMap<>(Map.of("resultId", resultId, "replace", replace));
+    if (!view.isEmpty()) {
+      fields.put("view", view);
+    }
+    return getSavedResults().putEntry(name, fields);
   }
 
   public NamedCollection getSavedResults() {

@@ -8,8 +8,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Named documents that are as durable as the membership. Methods are thread-safe and do not block.
- * Reads return this coordinator's state. Changes fail with {@code UNAVAILABLE} on a follower, and
- * with {@code LIMIT_EXCEEDED} above a limit; one that fails otherwise may still take effect.
+ * Reads return this coordinator's state, which is current after {@link #confirmLeadership}. Changes
+ * fail with {@code UNAVAILABLE} on a follower, and with {@code LIMIT_EXCEEDED} above a limit; one
+ * that fails otherwise may still take effect.
  */
 public interface DocumentStore {
   String CATALOG_NAME = "catalog";
@@ -17,6 +18,12 @@ public interface DocumentStore {
 
   /** Limits the names and contents of all documents, which every snapshot repeats. */
   int MAX_TOTAL_BYTES = 16 << 20;
+
+  /**
+   * Completes when this coordinator has led at some time after the call, so that later reads
+   * include every change that was confirmed before it. Concurrent calls share a log entry.
+   */
+  CompletableFuture<Void> confirmLeadership();
 
   Optional<Document> findDocument(String name);
 
@@ -33,13 +40,26 @@ public interface DocumentStore {
    */
   CompletableFuture<Document> saveDocument(String name, byte[] content, InputStream attachment);
 
+  /**
+   * Creates or replaces a document that shares the attachment of {@code source}, and keeps its id
+   * if it has the same name. Fails with {@code UNAVAILABLE} if that attachment has been deleted.
+   */
+  CompletableFuture<Document> copyDocument(Document source, String name, byte[] content);
+
+  /**
+   * Saves a document from a backup, with its id unless another document has that id.
+   *
+   * @param attachment is not read if the document has none
+   */
+  CompletableFuture<Document> restoreDocument(Document document, InputStream attachment);
+
   /** Deletes a document, if it exists, and its attachment. */
   CompletableFuture<Void> deleteDocument(String name);
 
   /**
    * Opens the attachment of {@code document}, after fetching it from a peer if necessary. Fails
-   * with {@code UNAVAILABLE} if no reachable coordinator has it. Reads block, and throw on
-   * corruption.
+   * with {@code UNAVAILABLE} if no reachable coordinator has it. Reads block. They continue from a
+   * peer's copy after a corrupt chunk, and fail in the same way if there is none.
    */
   CompletableFuture<InputStream> openAttachment(Document document);
 
@@ -47,7 +67,8 @@ public interface DocumentStore {
    * One version of a document.
    *
    * @param version exceeds that of every earlier document, deleted or not
+   * @param id identifies the content even after the loss of a disk, unlike {@code version}
    * @param attachmentKey empty if the document has no attachment
    */
-  record Document(String name, long version, ByteString content, String attachmentKey) {}
+  record Document(String name, long version, long id, ByteString content, String attachmentKey) {}
 }

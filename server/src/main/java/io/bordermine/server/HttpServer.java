@@ -10,6 +10,8 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.ExceptionHandler;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson3;
 import io.micrometer.core.instrument.Gauge;
@@ -166,9 +168,7 @@ public final class HttpServer implements AutoCloseable {
     config.exception(HttpResponseException.class, errorHandler);
     config.options("*", guard::addResponseHeaders);
     for (Routes.Route route : routes.toList()) {
-      config.addHttpHandler(
-          route.method(),
-          route.path(),
+      Handler handler =
           context -> {
             context.attribute(ROUTE_ATTRIBUTE, route.method() + " " + route.path());
             try {
@@ -177,7 +177,12 @@ public final class HttpServer implements AutoCloseable {
               // Javalin would end a committed response normally, and send an empty 500 otherwise.
               throw new IllegalStateException(e);
             }
-          });
+          };
+      config.addHttpHandler(route.method(), route.path(), handler);
+      if (route.method().equals(HandlerType.GET)) {
+        // Javalin would answer HEAD with 200, without the guard and the handler.
+        config.addHttpHandler(HandlerType.HEAD, route.path(), handler);
+      }
     }
   }
 

@@ -71,6 +71,13 @@ final class HttpServerTest {
   }
 
   @Test
+  void headRequestHasTheStatusOfAGetRequest() throws IOException {
+    assertResponse(sendRequest("HEAD /health/ready", "localhost", "Accept: */*"), "HTTP/1.1 503");
+    assertResponse(sendRequest("HEAD /metrics", "page.invalid", "Accept: */*"), "HTTP/1.1 403");
+    assertResponse(sendRequest("HEAD /metrics", "localhost", "Accept: */*"), "HTTP/1.1 200");
+  }
+
+  @Test
   void convertsFailuresToJsonErrors() throws IOException {
     assertResponse(
         sendGet("/unavailable"),

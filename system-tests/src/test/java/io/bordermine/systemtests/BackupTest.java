@@ -3,17 +3,22 @@ package io.bordermine.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -93,6 +98,62 @@ class BackupTest {
       }
       Files.move(target, directory.resolve("earlier-backup"));
       Commands.runBordermine(backup).assertFailure(1, "is a spare");
+    }
+  }
+
+  @Test
+  void documentsReturnAfterEveryCoordinatorLosesItsDisk(@TempDir Path directory) throws Exception {
+    try (var cluster =
+            ClusterFixture.startCluster(
+                directory, "--sites=1", "--coordinators=3", "--no-count-ahead");
+        BordermineClient client = cluster.createClient()) {
+      client.insertBatch(SITE, "first", null, TWO_BASKETS);
+      var item = Map.of("code", "1", "levels", Map.of("aisle", "dairy"));
+      client.callCoordinator(
+          new ApiRequest("PUT", "/v1/catalog", RequestBody.ofJson(Map.of("items", List.of(item)))));
+      client.getSiteGroups().putEntry("north", Map.of("sites", List.of(SITE)));
+      String resultId = client.runQuery(Map.of("minCount", 1), _ -> {}).resultId();
+      client.saveResult("copy", resultId, false);
+      String savedId =
+          client
+              .saveResult("week 1", resultId, false, Map.of("type", "rules"))
+              .path("resultId")
+              .asString();
+      Supplier<List<String>> readDocuments =
+          () ->
+              Stream.of("catalog", "site-groups", "saved-results", "results/" + savedId)
+                  .map(path ->
+                      client.callCoordinator(
+                          ApiRequest.createGet("/v1/" + path),
+                          body -> new String(body.readAllBytes(), UTF_8)))
+                  .toList();
+      List<String> expected = readDocuments.get();
+      String clusterOption = "--cluster=" + cluster.getClusterFile();
+      Path backup = directory.resolve("backup");
+      Commands.runBordermine("backup", clusterOption, "--id=coordinator-0", backup).assertSuccess();
+
+      for (int index = 0; index < 3; index++) {
+        cluster.killProcess("coordinator-" + index);
+        cluster.wipeDisk("coordinator-" + index);
+      }
+      cluster.startProcesses();
+      client.getSiteGroups().putEntry("north", Map.of("sites", List.of(SITE)));
+      Object[] restore = {"restore", clusterOption, "--id=coordinator-1", backup};
+      assertEquals(
+          "coordinators: restored the catalog, 1 site groups and 2 saved results",
+          Commands.runBordermine(restore).assertSuccess().strip());
+      assertEquals(expected, readDocuments.get());
+
+      client.saveResult("week 1", savedId, true, Map.of("kind", "closed"));
+      Commands.runBordermine(restore).assertSuccess();
+      assertNotEquals(expected, readDocuments.get());
+      Commands.runBordermine("restore", clusterOption, "--id=coordinator-1", "--replace", backup)
+          .assertSuccess();
+      assertEquals(expected, readDocuments.get());
+
+      Path file = backup.resolve("1.zip");
+      Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
+      Commands.runBordermine(restore).assertFailure(2, "1.zip is corrupt");
     }
   }
 }

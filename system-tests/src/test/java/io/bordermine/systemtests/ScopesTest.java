@@ -2,6 +2,7 @@ package io.bordermine.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -303,6 +304,25 @@ final class ScopesTest {
         client.callCoordinator(
             ApiRequest.createGet("/v1/catalog/search", Map.of("text", "drinks")));
     assertEquals(List.of("drinks", "ale", "tea"), reply.findValuesAsString("code"));
+  }
+
+  @Test
+  void savedRulesKeepTheirConditionsAndOrder() throws Exception {
+    String expected =
+        runCommand(
+                "rules",
+                "--min-count=1",
+                "--consequent=tea",
+                "--sort=support",
+                "--order=asc",
+                "--format=csv",
+                "--save=view")
+            .assertSuccess();
+    assertEquals(expected, runCommand("rules", "--saved=view", "--format=csv").assertSuccess());
+    assertNotEquals(
+        expected,
+        runCommand("rules", "--saved=view", "--consequent=jam", "--format=csv").assertSuccess());
+    assertTrue(client.getSavedResults().deleteEntry("view"));
   }
 
   @Test

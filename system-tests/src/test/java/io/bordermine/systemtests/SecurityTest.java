@@ -211,8 +211,9 @@ final class SecurityTest {
           ? Set.of("ingestion-site-000")
           : Set.of();
     }
-    return method.equals("GET")
-            || path.matches("/v1/(queries|watch|counts|comparisons|(saved-)?results/.*)")
+    return (method.equals("GET") && !path.startsWith("/v1/backup"))
+            || path.matches(
+                "/v1/(queries|watch|counts|comparisons|substitutes|(saved-)?results/.*)")
         ? Set.of("analyst")
         : Set.of();
   }

@@ -1,8 +1,10 @@
 package io.bordermine.cli.backup;
 
+import io.bordermine.client.BordermineClient;
 import io.bordermine.site.replication.SiteBackup;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,16 +15,28 @@ import picocli.CommandLine.Spec;
 /** The command {@code backup}. */
 @Command(
     name = "backup",
-    description = "Copies and verifies a site's log. The node may be running.")
+    description =
+        "Copies and verifies a site's log, or the coordinators' catalog, site groups and saved results.")
 public final class BackupCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
-  @Mixin private SiteSelection selection;
+  @Mixin private NodeSelection selection;
 
   @Parameters(paramLabel = "DIR", description = "The backup directory, which must not exist.")
   private Path outputDirectory;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (selection.isCoordinator()) {
+      try (BordermineClient client = selection.createClient()) {
+        List<String> names = new DocumentBackup(client, outputDirectory).writeBackup();
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "coordinators: %s, in %s%n",
+                DocumentBackup.describeDocuments(names), outputDirectory);
+      }
+      return 0;
+    }
     SiteBackup.Result result =
         selection.createBackup().copyLog(selection.resolveLogDirectory(), outputDirectory);
     selection.printTail(result.tail(), outputDirectory);

@@ -1,29 +1,70 @@
 package io.bordermine.cli.backup;
 
+import io.bordermine.client.BordermineClient;
+import io.bordermine.core.Validation;
 import io.bordermine.site.log.LogBackup;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The command {@code restore}. */
 @Command(
     name = "restore",
     description =
-        "Verifies a backup and copies it to a stopped node that has no directory for the site.")
+        "Verifies a backup and copies it to a stopped node that has no directory for the site, or to the running coordinators.")
 public final class RestoreCommand implements Callable<Integer> {
-  @Mixin private SiteSelection selection;
+  @Spec private CommandSpec spec;
+  @Mixin private NodeSelection selection;
+
+  @Option(
+      names = "--replace",
+      description = "For a coordinator: also replace documents that differ from the backup's.")
+  private boolean replace;
 
   @Parameters(paramLabel = "DIR", description = "A directory that `backup` wrote.")
   private Path backupDirectory;
 
   @Override
   public Integer call() throws IOException {
+    if (selection.isCoordinator()) {
+      restoreDocuments();
+      return 0;
+    }
+    Validation.checkArgument(
+        !replace, "--replace needs a coordinator; a site's log is never replaced");
     Path target = selection.resolveLogDirectory();
     selection.printTail(
         LogBackup.copyLog(selection.resolveSite(), backupDirectory, target), target);
     return 0;
+  }
+
+  private void restoreDocuments() throws IOException {
+    try (BordermineClient client = selection.createClient()) {
+      List<String> restoredNames = new ArrayList<>();
+      new DocumentBackup(client, backupDirectory)
+          .restoreBackup(replace)
+          .forEach((name, restored) -> {
+            if (restored) {
+              restoredNames.add(name);
+            } else {
+              spec.commandLine()
+                  .getErr()
+                  .printf(
+                      "warning: kept the cluster's %s, which differs from the backup's; --replace overwrites it%n",
+                      name);
+            }
+          });
+      spec.commandLine()
+          .getOut()
+          .println("coordinators: restored " + DocumentBackup.describeDocuments(restoredNames));
+    }
   }
 }

@@ -1,2 +1,2 @@
-/** The {@code backup} and {@code restore} commands, which run on a site's own machine. */
+/** The {@code backup} and {@code restore} commands. */
 package io.bordermine.cli.backup;

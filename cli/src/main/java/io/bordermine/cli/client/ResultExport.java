@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -59,7 +61,8 @@ final class ResultExport {
   @Option(
       names = "--save",
       paramLabel = "NAME",
-      description = "Keep the whole result in the cluster under this name.")
+      description =
+          "Keep the whole result in the cluster under this name, with its filters and order.")
   private @Nullable String saveName;
 
   @Option(names = "--replace", description = "Let --save replace an existing result.")
@@ -73,6 +76,9 @@ final class ResultExport {
 
   @Mixin private OutputOptions output;
   @Mixin private ConnectionOptions connection;
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
 
   private @Nullable QueryAnswer lastAnswer;
 
@@ -123,11 +129,15 @@ final class ResultExport {
     try (BordermineClient client = connection.createClient()) {
       Function<String, List<byte[]>> download =
           resultId ->
-              downloadResult(client, saveIfRequested(client, resultId), type, downloadFields);
+              downloadResult(
+                  client,
+                  saveIfRequested(client, resultId, SavedViews.createView(type, downloadFields)),
+                  type,
+                  downloadFields);
       try {
         writeBlocks(
             BordermineClient.repeatIfExpired(
-                () -> download.apply(obtainResult(client, type, fields))));
+                () -> download.apply(obtainResult(client, type, fields, downloadFields))));
       } catch (BordermineException e) {
         if (approximateAllowed
             && lastAnswer != null
@@ -139,8 +149,12 @@ final class ResultExport {
     }
   }
 
-  /** Returns the id of the result. */
-  private String obtainResult(BordermineClient client, RowType type, Map<String, Object> fields) {
+  /** Returns the id of the result, and adds the view of a saved one to {@code downloadFields}. */
+  private String obtainResult(
+      BordermineClient client,
+      RowType type,
+      Map<String, Object> fields,
+      Map<String, Object> downloadFields) {
     if (savedName == null && (type == RowType.ITEMSETS || type == RowType.RULES)) {
       fields.put("heartbeats", true);
       fields.put("stopWhenConverged", stopWhenConverged);
@@ -163,6 +177,11 @@ final class ResultExport {
                 savedName,
                 answer.has("base") ? "compare" : answer.has("item") ? "substitutes" : "query"));
     System.err.println(AnswerSummary.formatAnswer(QueryAnswer.parseJson(answer)));
+    if (answer.has("view")) {
+      System.err.println("saved view: " + answer.path("view"));
+      SavedViews.applyView(
+          answer.path("view"), type, spec.commandLine().getParseResult(), downloadFields);
+    }
     if (answer.has("base")) {
       System.err.println("base: " + AnswerSummary.formatBaskets(answer.path("base")));
     }
@@ -177,11 +196,12 @@ final class ResultExport {
   }
 
   /** Returns the id of the saved copy, or else {@code resultId}. */
-  private String saveIfRequested(BordermineClient client, String resultId) {
+  private String saveIfRequested(
+      BordermineClient client, String resultId, Map<String, Object> view) {
     if (saveName == null) {
       return resultId;
     }
-    JsonNode saved = client.saveResult(saveName, resultId, replace);
+    JsonNode saved = client.saveResult(saveName, resultId, replace, view);
     System.err.println("saved as '" + saveName + "'");
     return saved.path("resultId").asString();
   }
@@ -199,7 +219,9 @@ final class ResultExport {
           "Showing at most " + TERMINAL_ROW_COUNT + " rows; pass --limit or --output for more.");
     }
     String path = "/v1/results/" + resultId + type.getPathSuffix();
-    if (type == RowType.ITEMSETS) {
+    if (type == RowType.ITEMSETS
+        && !parameters.containsKey("sort")
+        && !parameters.containsKey("order")) {
       Map<String, Object> ranked = new HashMap<>(allParameters);
       ranked.put("sort", "rank");
       try {

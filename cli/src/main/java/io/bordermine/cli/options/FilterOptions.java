@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Option;
 
 /** The conditions that an itemset must meet to be listed. */
@@ -65,6 +66,10 @@ public final class FilterOptions {
     Map<String, Object> fields = new HashMap<>(listAllFields());
     fields.entrySet().removeAll(new FilterOptions().listAllFields().entrySet());
     return fields;
+  }
+
+  public static Set<String> listFieldNames() {
+    return new FilterOptions().listAllFields().keySet();
   }
 
   private Map<String, Object> listAllFields() {

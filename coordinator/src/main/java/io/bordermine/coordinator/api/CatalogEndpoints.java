@@ -49,13 +49,16 @@ final class CatalogEndpoints {
     store
         .findDocument(DocumentStore.CATALOG_NAME)
         .filter(document -> document.version() != decoded.version())
-        .ifPresent(document -> {
-          StoredCatalog stored =
-              Documents.decodeContent(
-                  document, StoredCatalog.class, StoredCatalog::version, FORMAT_VERSION);
-          decoded = new VersionedCatalog(document.version(), new ItemCatalog(stored.items()));
-        });
+        .ifPresent(document ->
+            decoded = new VersionedCatalog(document.version(), decodeCatalog(document)));
     return decoded;
+  }
+
+  static ItemCatalog decodeCatalog(DocumentStore.Document document) {
+    return new ItemCatalog(
+        Documents.decodeContent(
+                document, StoredCatalog.class, StoredCatalog::version, FORMAT_VERSION)
+            .items());
   }
 
   void handleGet(Context context) {

@@ -21,6 +21,7 @@ public final class QueryApi implements AutoCloseable {
   private final QueryEngine engine;
   private final DocumentStore documents;
   private final LeaderRouter router;
+  private final DocumentRouter documentRouter;
   private final Limits limits;
   private final MeterRegistry metrics;
   private final AuditLog audit;
@@ -71,6 +72,7 @@ public final class QueryApi implements AutoCloseable {
     this.engine = engine;
     this.documents = documents;
     this.router = router;
+    documentRouter = new DocumentRouter(router, documents);
     this.limits = limits;
     this.metrics = metrics;
     audit = new AuditLog(dataDirectory.resolve("audit.log"));
@@ -107,19 +109,20 @@ public final class QueryApi implements AutoCloseable {
     routes.post(
         "/v1/queries",
         Access.ANALYST,
-        router.requireLeader(limitConcurrency("queries", query::handleQuery)));
+        documentRouter.requireLeader(limitConcurrency("queries", query::handleQuery)));
     routes.post(
         "/v1/watch",
         Access.ANALYST,
-        router.requireLeader(limitConcurrency("watches", watch::handleWatch)));
+        documentRouter.requireLeader(limitConcurrency("watches", watch::handleWatch)));
     routes.post(
         "/v1/counts",
         Access.ANALYST,
-        router.requireLeader(limitConcurrency("count requests", counts::handleCounts)));
+        documentRouter.requireLeader(limitConcurrency("count requests", counts::handleCounts)));
     routes.post(
         "/v1/comparisons",
         Access.ANALYST,
-        router.requireLeader(limitConcurrency("comparisons", comparisons::handleComparison)));
+        documentRouter.requireLeader(
+            limitConcurrency("comparisons", comparisons::handleComparison)));
     routes.post(
         "/v1/substitutes",
         Access.ANALYST,
@@ -131,6 +134,7 @@ public final class QueryApi implements AutoCloseable {
     registerResultRoutes(routes, services);
     registerCatalogRoutes(routes, scopes.catalogs());
     registerSiteGroupRoutes(routes, scopes.groups());
+    registerBackupRoutes(routes);
   }
 
   private void registerResultRoutes(Routes routes, ApiServices services) {
@@ -151,32 +155,57 @@ public final class QueryApi implements AutoCloseable {
     routes.get(
         "/v1/saved-results",
         Access.ANALYST,
-        router.requireLeader(limitConcurrency("listings", saved::handleList)));
-    routes.get(path, Access.ANALYST, router.requireLeader(saved::handleGet));
+        documentRouter.requireCurrentLeader(limitConcurrency("listings", saved::handleList)));
+    routes.get(path, Access.ANALYST, documentRouter.requireCurrentLeader(saved::handleGet));
     routes.put(
-        path, Access.ANALYST, router.requireLeader(limitConcurrency("saves", saved::handlePut)));
-    routes.delete(path, Access.ANALYST, router.requireLeader(saved::handleDelete));
+        path,
+        Access.ANALYST,
+        documentRouter.requireCurrentLeader(limitConcurrency("saves", saved::handlePut)));
+    routes.delete(path, Access.ANALYST, documentRouter.requireCurrentLeader(saved::handleDelete));
+  }
+
+  private void registerBackupRoutes(Routes routes) {
+    var backup = new BackupEndpoints(documents);
+    routes.get(
+        "/v1/backup",
+        Access.ADMINISTRATOR,
+        documentRouter.requireCurrentLeader(backup::handleList));
+    routes.get(
+        "/v1/backup/document",
+        Access.ADMINISTRATOR,
+        documentRouter.requireCurrentLeader(backup::handleGet));
+    routes.put(
+        "/v1/backup/document",
+        Access.ADMINISTRATOR,
+        documentRouter.requireCurrentLeader(backup::handlePut));
   }
 
   private void registerSiteGroupRoutes(Routes routes, SiteGroupEndpoints groups) {
     String path = "/v1/site-groups/{name}";
-    routes.get("/v1/site-groups", Access.ANALYST, router.requireLeader(groups::handleList));
-    routes.get(path, Access.ANALYST, router.requireLeader(groups::handleGet));
-    routes.put(path, Access.ADMINISTRATOR, router.requireLeader(groups::handlePut));
-    routes.delete(path, Access.ADMINISTRATOR, router.requireLeader(groups::handleDelete));
+    routes.get(
+        "/v1/site-groups", Access.ANALYST, documentRouter.requireCurrentLeader(groups::handleList));
+    routes.get(path, Access.ANALYST, documentRouter.requireCurrentLeader(groups::handleGet));
+    routes.put(path, Access.ADMINISTRATOR, documentRouter.requireCurrentLeader(groups::handlePut));
+    routes.delete(
+        path, Access.ADMINISTRATOR, documentRouter.requireCurrentLeader(groups::handleDelete));
   }
 
   private void registerCatalogRoutes(Routes routes, CatalogEndpoints catalog) {
-    routes.get("/v1/catalog/levels", Access.ANALYST, router.requireLeader(catalog::handleLevels));
+    routes.get(
+        "/v1/catalog/levels",
+        Access.ANALYST,
+        documentRouter.requireCurrentLeader(catalog::handleLevels));
     routes.get(
         "/v1/catalog/search",
         Access.ANALYST,
-        router.requireLeader(limitConcurrency("catalog searches", catalog::handleSearch)));
-    routes.get("/v1/catalog", Access.ANALYST, router.requireLeader(catalog::handleGet));
+        documentRouter.requireCurrentLeader(
+            limitConcurrency("catalog searches", catalog::handleSearch)));
+    routes.get(
+        "/v1/catalog", Access.ANALYST, documentRouter.requireCurrentLeader(catalog::handleGet));
     routes.put(
         "/v1/catalog",
         Access.ADMINISTRATOR,
-        router.requireLeader(
+        documentRouter.requireCurrentLeader(
             new ResourceLimit(1, "concurrent catalog upload").limitHandler(catalog::handlePut)));
   }
 

@@ -9,6 +9,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
+import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -44,12 +46,11 @@ final class SavedResultEndpoints {
 
   void handleList(Context context) {
     Requests.rejectQueryParameters(context);
-    Disclosure disclosure = services.disclosure().getDisclosure(context);
     context.json(
         Map.of(
             "savedResults",
             store.listDocuments(SavedResults.DOCUMENT_PREFIX).stream()
-                .flatMap(document -> findDescription(document, disclosure).stream())
+                .flatMap(document -> findDescription(context, document).stream())
                 .map(description ->
                     ResultDescription.removeFields(description, List.of("cut", "membership")))
                 .iterator()));
@@ -66,9 +67,35 @@ final class SavedResultEndpoints {
   }
 
   void handleDelete(Context context) throws InterruptedException, ExecutionException {
-    findDocument(Documents.readName(context))
-        .ifPresent(document -> getDescription(context, document));
-    Documents.handleDelete(context, store, SavedResults.DOCUMENT_PREFIX);
+    String name = Documents.readName(context);
+    reserveName(name);
+    try {
+      findDocument(name)
+          .ifPresent(document -> checkEditable(context, getDescription(context, document)));
+      Documents.handleDelete(context, store, SavedResults.DOCUMENT_PREFIX);
+    } finally {
+      pendingNames.remove(name);
+    }
+  }
+
+  private void reserveName(String name) {
+    if (!pendingNames.add(name)) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED, "another request is changing saved result '" + name + "'");
+    }
+  }
+
+  private static void checkEditable(Context context, ObjectNode description) {
+    if (!description.path("editable").asBoolean()) {
+      throw new BordermineException(
+          ErrorCode.PERMISSION_DENIED,
+          "only the token that saved '%s', or an administrator token, may replace or delete it"
+              .formatted(context.pathParam("name")));
+    }
+  }
+
+  private static String formatSerial(Token token) {
+    return token.serial().toString(16);
   }
 
   void handlePut(Context context) throws IOException, InterruptedException, ExecutionException {
@@ -76,33 +103,37 @@ final class SavedResultEndpoints {
     RequestParameters parameters = RequestParameters.readBody(context);
     String resultId = parameters.findText("resultId").orElse("");
     boolean replace = parameters.getBoolean("replace");
+    JsonNode view = parameters.findField("view").orElse(null);
     parameters.rejectUnknownNames();
     Validation.checkArgument(!resultId.isEmpty(), "resultId is required");
-    if (!pendingNames.add(name)) {
-      throw new BordermineException(
-          ErrorCode.OVERLOADED, "another request is saving '" + name + "'");
-    }
+    reserveName(name);
     try {
       Optional<DocumentStore.Document> existing = findDocument(name);
       if (existing.isPresent()) {
         ObjectNode description = getDescription(context, existing.get());
-        if (SavedResults.decodeDocument(existing.get()).sourceResultId().equals(resultId)) {
+        SavedResults.StoredResult stored = SavedResults.decodeDocument(existing.get());
+        boolean sameRows =
+            stored.sourceResultId().equals(resultId)
+                || SavedResults.getResultId(existing.get()).equals(resultId);
+        if (sameRows && String.valueOf(view).equals(String.valueOf(stored.view()))) {
           context.json(description);
           return;
         }
         Validation.checkArgument(
             replace,
             "saved result '%s' exists; choose another name, or replace it".formatted(name));
+        checkEditable(context, description);
       }
       context.json(
           getDescription(
-              context, saveResult(context, SavedResults.DOCUMENT_PREFIX + name, resultId)));
+              context, saveResult(context, SavedResults.DOCUMENT_PREFIX + name, resultId, view)));
     } finally {
       pendingNames.remove(name);
     }
   }
 
-  private DocumentStore.Document saveResult(Context context, String documentName, String resultId)
+  private DocumentStore.Document saveResult(
+      Context context, String documentName, String resultId, @Nullable JsonNode view)
       throws IOException, InterruptedException, ExecutionException {
     ClientConnection connection = ClientConnection.of(context);
     try (ResultStore.Lease lease = saved.findResult(resultId, connection);
@@ -111,17 +142,29 @@ final class SavedResultEndpoints {
         throw SavedResults.createExpiredError(resultId);
       }
       Result result = lease.getResult();
+      if (view != null) {
+        SavedView.checkView(view, result, services.scopes().catalogs().getCatalog().items());
+      }
       ObjectNode description =
           ResultDescription.describeResult(
                   lease,
                   result.applyDisclosure(services.disclosure().getDisclosure(context)),
                   session)
-              .remove(List.of("name", "resultId", "hasIntervals"))
+              .remove(List.of("name", "resultId", "hasIntervals", "view"))
               .put("savedAt", ResultDescription.formatCurrentTime());
       byte[] content =
           Documents.encodeContent(
-              new SavedResults.StoredResult(SavedResults.FORMAT_VERSION, resultId, description));
+              new SavedResults.StoredResult(
+                  SavedResults.FORMAT_VERSION,
+                  resultId,
+                  description,
+                  Requests.findToken(context).map(SavedResultEndpoints::formatSerial).orElse(null),
+                  view));
       checkLimits(documentName, content.length);
+      Optional<DocumentStore.Document> source = saved.findDocument(resultId);
+      if (source.isPresent()) {
+        return store.copyDocument(source.get(), documentName, content).get();
+      }
       var counter = new SubsetCounter(services.engine(), connection, Disclosure.UNRESTRICTED);
       ItemsetTable subsets =
           result.subsetSource() == null
@@ -158,7 +201,7 @@ final class SavedResultEndpoints {
 
   /** Fails with {@code PERMISSION_DENIED} if the client may not read the result. */
   private ObjectNode getDescription(Context context, DocumentStore.Document document) {
-    return findDescription(document, services.disclosure().getDisclosure(context))
+    return findDescription(context, document)
         .orElseThrow(() ->
             new BordermineException(
                 ErrorCode.PERMISSION_DENIED,
@@ -167,9 +210,18 @@ final class SavedResultEndpoints {
   }
 
   /** Below the lowest permitted threshold, even the number of itemsets reveals small counts. */
-  private static Optional<ObjectNode> findDescription(
-      DocumentStore.Document document, Disclosure disclosure) {
-    ObjectNode description = SavedResults.describeDocument(document);
+  private Optional<ObjectNode> findDescription(Context context, DocumentStore.Document document) {
+    Disclosure disclosure = services.disclosure().getDisclosure(context);
+    SavedResults.StoredResult stored = SavedResults.decodeDocument(document);
+    ObjectNode description =
+        SavedResults.describeDocument(document, stored)
+            .put(
+                "editable",
+                Requests.findToken(context)
+                    .map(token ->
+                        token.role() == Token.Role.ADMINISTRATOR
+                            || formatSerial(token).equals(stored.authorSerial()))
+                    .orElse(true));
     if (description.has("unlistedUpperBound")) {
       description.put(
           "unlistedUpperBound",

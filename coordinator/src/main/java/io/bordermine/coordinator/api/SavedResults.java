@@ -12,25 +12,37 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Finds retained results, and loads saved ones from their documents on demand. */
 record SavedResults(DocumentStore store, ResultStore results) {
   static final String DOCUMENT_PREFIX = "saved-results/";
-  static final int FORMAT_VERSION = 1;
 
-  /**
-   * No coordinator id has a dot. The document's version follows, so an id never changes its rows.
-   */
+  /** Version 1 has no author and no view. */
+  static final int FORMAT_VERSION = 2;
+
+  /** No coordinator id has a dot. The document's id follows, so an id never changes its rows. */
   private static final String ID_PREFIX = "saved.";
 
   /**
    * The content of a document, whose attachment has the rows.
    *
    * @param sourceResultId identifies a repeated request
+   * @param authorSerial the serial of the token that saved it, if it had one
+   * @param view the type of rows and the download parameters that clients show it with
    */
-  record StoredResult(int version, String sourceResultId, ObjectNode description) {}
+  record StoredResult(
+      int version,
+      String sourceResultId,
+      ObjectNode description,
+      @Nullable String authorSerial,
+      @Nullable JsonNode view) {
+    StoredResult {
+      view = view == null || view.isNull() ? null : view;
+    }
+  }
 
   static boolean isSavedId(String resultId) {
     return resultId.startsWith(ID_PREFIX);
@@ -41,12 +53,27 @@ record SavedResults(DocumentStore store, ResultStore results) {
         document, StoredResult.class, StoredResult::version, FORMAT_VERSION);
   }
 
-  static ObjectNode describeDocument(DocumentStore.Document document) {
-    return JsonMapper.shared()
-        .createObjectNode()
-        .put("name", document.name().substring(DOCUMENT_PREFIX.length()))
-        .put("resultId", ID_PREFIX + document.version())
-        .setAll(decodeDocument(document).description());
+  static ObjectNode describeDocument(DocumentStore.Document document, StoredResult stored) {
+    ObjectNode description =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("name", document.name().substring(DOCUMENT_PREFIX.length()))
+            .put("resultId", getResultId(document))
+            .setAll(stored.description());
+    return stored.view() == null ? description : description.set("view", stored.view());
+  }
+
+  static String getResultId(DocumentStore.Document document) {
+    return ID_PREFIX + document.id();
+  }
+
+  /** Returns a document that has the rows of {@code resultId}. */
+  Optional<DocumentStore.Document> findDocument(String resultId) {
+    return store.listDocuments(DOCUMENT_PREFIX).stream()
+        .filter(saved ->
+            resultId.equals(
+                isSavedId(resultId) ? getResultId(saved) : decodeDocument(saved).sourceResultId()))
+        .findFirst();
   }
 
   static BordermineException createExpiredError(String resultId) {
@@ -67,14 +94,14 @@ record SavedResults(DocumentStore store, ResultStore results) {
       // The sets of watches are in the same store, under ids without an underscore.
       return resultId.contains("_") ? results.findResult(resultId) : null;
     }
-    Optional<DocumentStore.Document> document =
-        store.listDocuments(DOCUMENT_PREFIX).stream()
-            .filter(saved -> resultId.equals(ID_PREFIX + saved.version()))
-            .findFirst();
+    connection.awaitResult(store.confirmLeadership());
+    Optional<DocumentStore.Document> document = findDocument(resultId);
     if (document.isEmpty()) {
       return null;
     }
-    ResultStore.Lease loaded = results.findResult(resultId);
+    // The description changes with the version.
+    String cacheId = resultId + "." + document.get().version();
+    ResultStore.Lease loaded = results.findResult(cacheId);
     if (loaded != null) {
       return loaded;
     }
@@ -84,8 +111,8 @@ record SavedResults(DocumentStore store, ResultStore results) {
             new BufferedInputStream(
                 connection.awaitResult(store.openAttachment(document.get()))))) {
       return results.addResult(
-          resultId,
-          describeDocument(document.get()).toString(),
+          cacheId,
+          describeDocument(document.get(), decodeDocument(document.get())).toString(),
           Runnable::run,
           writer -> ResultArchive.decodeResult(input, writer));
     }

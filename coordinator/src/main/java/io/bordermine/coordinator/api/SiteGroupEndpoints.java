@@ -14,7 +14,7 @@ import java.util.concurrent.ExecutionException;
 
 /** Serves {@code /v1/site-groups}. */
 record SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
-  private static final String PREFIX = "site-groups/";
+  static final String PREFIX = "site-groups/";
   private static final int FORMAT_VERSION = 1;
 
   private record StoredGroup(int version, List<String> sites) {}
@@ -30,7 +30,7 @@ record SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
     return store.listDocuments(PREFIX).stream().map(SiteGroupEndpoints::decodeGroup).toList();
   }
 
-  private static SiteGroup decodeGroup(DocumentStore.Document document) {
+  static SiteGroup decodeGroup(DocumentStore.Document document) {
     return new SiteGroup(
         document.name().substring(PREFIX.length()),
         Documents.decodeContent(document, StoredGroup.class, StoredGroup::version, FORMAT_VERSION)

@@ -10,9 +10,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The immutable attachments of documents, in files outside the state log. Thread-safe. */
 final class AttachmentStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttachmentStore.class);
   private static final Duration MIN_COPY_TIMEOUT = Duration.ofMinutes(1);
 
   /** About 1 Mbit/s. */
@@ -64,28 +67,59 @@ final class AttachmentStore {
     return writer.submitOperation(() -> Tasks.runAsync(Runnable::run, write));
   }
 
-  CompletableFuture<InputStream> openAttachment(String key) {
-    return CompletableFuture.completedFuture(key)
-        .thenComposeAsync(replicator::fetchIfAbsent, runtime.diskExecutor())
-        .thenCompose(_ -> Tasks.supplyAsync(runtime.diskExecutor(), () -> files.openValue(key)))
-        .thenApply(reader ->
-            new ChunkStream(
-                reader.orElseThrow(() ->
-                    new BordermineException(
-                        ErrorCode.UNAVAILABLE, "no reachable coordinator has attachment " + key))));
+  /** Returns whether this disk lacks an attachment that a peer may still have. Does not block. */
+  boolean isAwaitingCopy(String key) {
+    return !files.containsKey(key) && !replicator.isAbsentOnAllPeers(key);
   }
 
-  private static final class ChunkStream extends InputStream {
-    private final ValueFiles.ChunkReader reader;
-    private InputStream chunk = nullInputStream();
+  CompletableFuture<InputStream> openAttachment(String key, String documentName) {
+    return CompletableFuture.completedFuture(key)
+        .thenComposeAsync(replicator::fetchIfAbsent, runtime.diskExecutor())
+        .thenCompose(_ ->
+            Tasks.supplyAsync(runtime.diskExecutor(), () -> new ChunkStream(key, documentName)));
+  }
 
-    ChunkStream(ValueFiles.ChunkReader reader) {
-      this.reader = reader;
+  private final class ChunkStream extends InputStream {
+    private final String key;
+    private final String documentName;
+    private ValueFiles.ChunkReader reader;
+    private InputStream chunk = nullInputStream();
+    private long nextChunkIndex;
+
+    ChunkStream(String key, String documentName) throws IOException {
+      this.key = key;
+      this.documentName = documentName;
+      reader = openReader();
+    }
+
+    private ValueFiles.ChunkReader openReader() throws IOException {
+      return files
+          .openValue(key)
+          .orElseThrow(() ->
+              new BordermineException(
+                  ErrorCode.UNAVAILABLE,
+                  "no reachable coordinator has an intact file of %s; if all of them run, restore it from a backup"
+                      .formatted(documentName)));
+    }
+
+    private byte[] readChunk() throws IOException {
+      try {
+        return reader.readChunk();
+      } catch (IOException e) {
+        // The reader has discarded a corrupt file, so that a peer's replaces it.
+        LOGGER.warn("Cannot read the file of {}: {}", documentName, e.getMessage());
+        reader.close();
+        replicator.fetchIfAbsent(key).join();
+        reader = openReader();
+        reader.seekChunk(nextChunkIndex);
+        return reader.readChunk();
+      }
     }
 
     private InputStream getUnreadChunk() throws IOException {
       if (chunk.available() == 0) {
-        chunk = new ByteArrayInputStream(reader.readChunk());
+        chunk = new ByteArrayInputStream(readChunk());
+        nextChunkIndex++;
       }
       return chunk;
     }

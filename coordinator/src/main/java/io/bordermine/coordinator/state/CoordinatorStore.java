@@ -216,7 +216,8 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
         .or(() ->
             log.getState().isInitialized()
                 ? Optional.empty()
-                : Optional.of("the first membership is not stored yet"));
+                : Optional.of("the first membership is not stored yet"))
+        .or(documents::findProblem);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.state;
 
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.DocumentStore.Document;
 import io.bordermine.coordinator.state.wire.DocumentChange;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.coordinator.state.wire.StoredDocument;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
 final class DocumentService implements DocumentStore {
   /** Publications pass between the entries of a document, after 0.1 s at 10 Mbit/s. */
   private static final int MAX_ENTRY_BYTES = 128 << 10;
+
+  /** Above the versions that serve as the ids of the documents of earlier releases. */
+  private static final long MIN_RANDOM_ID = 1L << 40;
 
   private final NodeRuntime runtime;
   private final StateLog log;
@@ -52,6 +56,32 @@ final class DocumentService implements DocumentStore {
   }
 
   @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return CompletableFuture.supplyAsync(requireTerm, runtime.loop())
+        .thenCompose(term -> {
+          CompletableFuture<Void> result = new CompletableFuture<>();
+          runtime.loop().execute(() -> term.confirmLeadership(result));
+          return result;
+        });
+  }
+
+  /** Returns why this coordinator lacks something that was confirmed as saved. */
+  Optional<String> findProblem() {
+    List<String> names =
+        getDocuments().byName().values().stream()
+            .filter(document ->
+                !document.getAttachmentKey().isEmpty()
+                    && attachments.isAwaitingCopy(document.getAttachmentKey()))
+            .map(StoredDocument::getName)
+            .toList();
+    return names.stream()
+        .findFirst()
+        .map(name ->
+            "this coordinator is copying the files of %d documents from its peers, such as %s"
+                .formatted(names.size(), name));
+  }
+
+  @Override
   public Optional<Document> findDocument(String name) {
     return getDocuments().findDocument(name).map(DocumentService::toDocument);
   }
@@ -66,25 +96,64 @@ final class DocumentService implements DocumentStore {
 
   @Override
   public CompletableFuture<Document> saveDocument(String name, byte[] content) {
-    var document =
-        StoredDocument.newBuilder().setName(name).setContent(ByteString.copyFrom(content));
+    var document = createDocument(name, ByteString.copyFrom(content));
     return runAsLeader(term -> logDocument(term, document));
   }
 
   @Override
   public CompletableFuture<Document> saveDocument(
       String name, byte[] content, InputStream attachment) {
-    var document =
-        StoredDocument.newBuilder().setName(name).setContent(ByteString.copyFrom(content));
+    var document = createDocument(name, ByteString.copyFrom(content));
     return runAsLeader(term -> {
       String key = new UUID(runtime.random().nextLong(), runtime.random().nextLong()).toString();
-      checkLimits(document.setAttachmentKey(key).build());
-      unfinishedKeys.add(key);
-      return attachments
-          .saveAttachment(term, key, attachment)
-          .thenCompose(_ -> logDocument(term, document))
-          .whenComplete((_, _) -> unfinishedKeys.remove(key));
+      return logWithAttachment(term, document.setAttachmentKey(key), attachment);
     });
+  }
+
+  @Override
+  public CompletableFuture<Document> copyDocument(Document source, String name, byte[] content) {
+    var document =
+        createDocument(name, ByteString.copyFrom(content))
+            .setAttachmentKey(source.attachmentKey())
+            .setId(source.name().equals(name) ? source.id() : 0);
+    return runAsLeader(term ->
+        changes.submitOperation(() -> {
+          if (!selectUnusedKeys(Stream.of(source.attachmentKey())).isEmpty()) {
+            throw new BordermineException(
+                ErrorCode.UNAVAILABLE, "document " + source.name() + " was deleted concurrently");
+          }
+          return logEntries(term, document);
+        }));
+  }
+
+  @Override
+  public CompletableFuture<Document> restoreDocument(Document source, InputStream attachment) {
+    var document =
+        createDocument(source.name(), source.content())
+            .setAttachmentKey(source.attachmentKey())
+            .setId(source.id());
+    return runAsLeader(term ->
+        source.attachmentKey().isEmpty()
+            ? logDocument(term, document)
+            : logWithAttachment(term, document, attachment));
+  }
+
+  private static StoredDocument.Builder createDocument(String name, ByteString content) {
+    return StoredDocument.newBuilder().setName(name).setContent(content);
+  }
+
+  private CompletableFuture<Document> logWithAttachment(
+      LeaderTerm term, StoredDocument.Builder document, InputStream attachment) {
+    String key = document.getAttachmentKey();
+    checkLimits(document.build());
+    if (!unfinishedKeys.add(key)) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED, "another request is storing the file of " + document.getName());
+    }
+    return attachments
+        .saveAttachment(term, key, attachment)
+        .thenCompose(_ -> logDocument(term, document))
+        .whenComplete((_, _) -> unfinishedKeys.remove(key));
   }
 
   @Override
@@ -96,42 +165,51 @@ final class DocumentService implements DocumentStore {
 
   @Override
   public CompletableFuture<InputStream> openAttachment(Document document) {
-    return attachments.openAttachment(document.attachmentKey());
+    return attachments.openAttachment(document.attachmentKey(), document.name());
   }
 
   private <T> CompletableFuture<T> runAsLeader(Function<LeaderTerm, CompletableFuture<T>> change) {
     return CompletableFuture.supplyAsync(requireTerm, runtime.loop())
-        .thenCompose(
-            term -> change.apply(term).whenComplete((_, _) -> deleteUnusedAttachments(term)));
+        .thenComposeAsync(
+            term -> change.apply(term).whenComplete((_, _) -> deleteUnusedAttachments(term)),
+            runtime.loop());
   }
 
   private CompletableFuture<Document> logDocument(LeaderTerm term, StoredDocument.Builder builder) {
-    return changes.submitOperation(() -> {
-      checkLimits(builder.build());
-      ByteString content = builder.getContent();
-      CompletableFuture<Void> staging = CompletableFuture.completedFuture(null);
-      int lastOffset = (content.size() - 1) / MAX_ENTRY_BYTES * MAX_ENTRY_BYTES;
-      for (int offset = 0; offset < lastOffset; offset += MAX_ENTRY_BYTES) {
-        var part =
-            DocumentChange.newBuilder()
-                .setStagedOffset(offset)
-                .setStagedContent(content.substring(offset, offset + MAX_ENTRY_BYTES));
-        staging = staging.thenCompose(_ -> logChange(term, part));
-      }
-      Supplier<StateChange.Builder> createLastChange =
-          () -> {
-            builder.setVersion(getDocuments().lastVersion() + 1);
-            return StateChange.newBuilder()
-                .setDocuments(
-                    DocumentChange.newBuilder()
-                        .setStagedOffset(lastOffset)
-                        .addSaved(builder.clone().setContent(content.substring(lastOffset)))
-                        .setLastVersion(builder.getVersion()));
-          };
-      return staging
-          .thenCompose(_ -> submitCommand(term, createLastChange))
-          .thenApply(_ -> toDocument(builder.build()));
-    });
+    return changes.submitOperation(() -> logEntries(term, builder));
+  }
+
+  private CompletableFuture<Document> logEntries(LeaderTerm term, StoredDocument.Builder builder) {
+    if (builder.getId() == 0
+        || getDocuments().byName().values().stream()
+            .anyMatch(other ->
+                getId(other) == builder.getId() && !other.getName().equals(builder.getName()))) {
+      builder.setId(runtime.random().nextLong(MIN_RANDOM_ID, Long.MAX_VALUE));
+    }
+    checkLimits(builder.build());
+    ByteString content = builder.getContent();
+    CompletableFuture<Void> staging = CompletableFuture.completedFuture(null);
+    int lastOffset = (content.size() - 1) / MAX_ENTRY_BYTES * MAX_ENTRY_BYTES;
+    for (int offset = 0; offset < lastOffset; offset += MAX_ENTRY_BYTES) {
+      var part =
+          DocumentChange.newBuilder()
+              .setStagedOffset(offset)
+              .setStagedContent(content.substring(offset, offset + MAX_ENTRY_BYTES));
+      staging = staging.thenCompose(_ -> logChange(term, part));
+    }
+    Supplier<StateChange.Builder> createLastChange =
+        () -> {
+          builder.setVersion(getDocuments().lastVersion() + 1);
+          return StateChange.newBuilder()
+              .setDocuments(
+                  DocumentChange.newBuilder()
+                      .setStagedOffset(lastOffset)
+                      .addSaved(builder.clone().setContent(content.substring(lastOffset)))
+                      .setLastVersion(builder.getVersion()));
+        };
+    return staging
+        .thenCompose(_ -> submitCommand(term, createLastChange))
+        .thenApply(_ -> toDocument(builder.build()));
   }
 
   private void checkLimits(StoredDocument document) {
@@ -171,12 +249,15 @@ final class DocumentService implements DocumentStore {
             .thenCompose(keys ->
                 keys.isEmpty()
                     ? CompletableFuture.completedFuture(keys)
-                    : submitCommand(term, StateChange::newBuilder)
-                        .thenApply(_ -> selectUnusedKeys(keys.stream())))
-            .thenAccept(keys ->
-                keys.forEach(key -> {
-                  var _ = attachments.deleteAttachment(term, key);
-                }));
+                    : submitCommand(term, StateChange::newBuilder).thenApply(_ -> keys))
+            // On the loop, so that no restore of one of these keys starts in between.
+            .thenAcceptAsync(
+                keys ->
+                    selectUnusedKeys(keys.stream().filter(key -> !unfinishedKeys.contains(key)))
+                        .forEach(key -> {
+                          var _ = attachments.deleteAttachment(term, key);
+                        }),
+                runtime.loop());
   }
 
   private List<String> selectUnusedKeys(Stream<String> keys) {
@@ -206,6 +287,14 @@ final class DocumentService implements DocumentStore {
 
   private static Document toDocument(StoredDocument stored) {
     return new Document(
-        stored.getName(), stored.getVersion(), stored.getContent(), stored.getAttachmentKey());
+        stored.getName(),
+        stored.getVersion(),
+        getId(stored),
+        stored.getContent(),
+        stored.getAttachmentKey());
+  }
+
+  private static long getId(StoredDocument stored) {
+    return stored.getId() == 0 ? stored.getVersion() : stored.getId();
   }
 }

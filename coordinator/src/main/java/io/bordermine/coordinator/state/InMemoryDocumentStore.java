@@ -2,6 +2,7 @@ package io.bordermine.coordinator.state;
 
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.DocumentStore.Document;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -10,12 +11,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Documents without durability, for an API that runs without a coordinator group. */
-public final class InMemoryDocumentStore implements DocumentStore {
+public class InMemoryDocumentStore implements DocumentStore {
   private final SortedMap<String, Document> documentsByName = new TreeMap<>();
-  private final Map<String, ByteString> attachmentsByName = new HashMap<>();
+  private final Map<String, ByteString> attachmentsByKey = new HashMap<>();
   private long lastVersion;
 
   @Override
@@ -32,32 +34,56 @@ public final class InMemoryDocumentStore implements DocumentStore {
 
   @Override
   public CompletableFuture<Document> saveDocument(String name, byte[] content) {
-    return saveDocument(name, content, InputStream.nullInputStream());
+    return copyDocument(new Document("", 0, 0, ByteString.EMPTY, ""), name, content);
   }
 
   @Override
   public synchronized CompletableFuture<Document> saveDocument(
       String name, byte[] content, InputStream attachment) {
-    try {
-      attachmentsByName.put(name, ByteString.readFrom(attachment));
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-    var document = new Document(name, ++lastVersion, ByteString.copyFrom(content), name);
+    long id = lastVersion + 1;
+    return restoreDocument(
+        new Document(name, 0, id, ByteString.copyFrom(content), new UUID(0, id).toString()),
+        attachment);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Document> copyDocument(
+      Document source, String name, byte[] content) {
+    long id = source.name().equals(name) ? source.id() : lastVersion + 1;
+    var document =
+        new Document(name, ++lastVersion, id, ByteString.copyFrom(content), source.attachmentKey());
     documentsByName.put(name, document);
     return CompletableFuture.completedFuture(document);
   }
 
   @Override
+  public synchronized CompletableFuture<Document> restoreDocument(
+      Document document, InputStream attachment) {
+    try {
+      attachmentsByKey.put(document.attachmentKey(), ByteString.readFrom(attachment));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return copyDocument(document, document.name(), document.content().toByteArray());
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public synchronized CompletableFuture<Void> deleteDocument(String name) {
     documentsByName.remove(name);
-    attachmentsByName.remove(name);
+    attachmentsByKey
+        .keySet()
+        .retainAll(documentsByName.values().stream().map(Document::attachmentKey).toList());
     return CompletableFuture.completedFuture(null);
   }
 
   @Override
   public synchronized CompletableFuture<InputStream> openAttachment(Document document) {
     return CompletableFuture.completedFuture(
-        attachmentsByName.getOrDefault(document.name(), ByteString.EMPTY).newInput());
+        attachmentsByKey.getOrDefault(document.attachmentKey(), ByteString.EMPTY).newInput());
   }
 }

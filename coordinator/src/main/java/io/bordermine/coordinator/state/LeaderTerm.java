@@ -142,7 +142,11 @@ final class LeaderTerm {
 
   /** Completes when this coordinator has led at some time after the call. */
   void confirmLeadership(CompletableFuture<Void> result) {
-    publishCut(ANY_MEMBERSHIP_VERSION, Cut.EMPTY, result);
+    if (ended) {
+      failRequest(result, describeEnd());
+    } else {
+      publishCut(ANY_MEMBERSHIP_VERSION, Cut.EMPTY, result);
+    }
   }
 
   void publishCut(long membershipVersion, Cut cut, CompletableFuture<Void> result) {
@@ -153,7 +157,7 @@ final class LeaderTerm {
   void submitCommand(
       Function<ClusterState, StateChange.Builder> createChange, CompletableFuture<Void> result) {
     if (ended) {
-      failRequest(result, "this coordinator's leadership in term " + term + " has ended");
+      failRequest(result, describeEnd());
       return;
     }
     commands.add(new Command(createChange, result));
@@ -166,10 +170,14 @@ final class LeaderTerm {
 
   void end() {
     ended = true;
-    String message = "this coordinator's leadership in term " + term + " has ended";
+    String message = describeEnd();
     inFlight.forEach(result -> failRequest(result, message));
     commands.forEach(command -> failRequest(command.result, message));
     publications.forEach(publication -> failRequest(publication.result, message));
+  }
+
+  private String describeEnd() {
+    return "this coordinator's leadership in term " + term + " has ended";
   }
 
   static void failRequest(CompletableFuture<Void> result, String message) {

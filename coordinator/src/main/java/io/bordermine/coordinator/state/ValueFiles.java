@@ -205,6 +205,7 @@ final class ValueFiles {
 
   private synchronized void discardCorruptValue(Entry entry) throws IOException {
     if (entries.remove(entry.header.getKey(), entry)) {
+      discardCount++;
       disk.delete(getFileName(entry.header.getKey()));
     }
   }
@@ -236,6 +237,14 @@ final class ValueFiles {
 
     ValueHeader getHeader() {
       return entry.header;
+    }
+
+    /** Moves to the chunk with {@code index}. */
+    void seekChunk(long index) {
+      offset =
+          Frames.HEADER_BYTES
+              + entry.header.getSerializedSize()
+              + index * (Frames.HEADER_BYTES + CHUNK_BYTES);
     }
 
     /**

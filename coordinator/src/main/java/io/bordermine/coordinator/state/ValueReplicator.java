@@ -131,6 +131,13 @@ final class ValueReplicator implements AutoCloseable {
         || sources.stream().anyMatch(source -> source.findValue(key).isPresent());
   }
 
+  /** Returns whether every peer is known to lack {@code key}. Does not block. */
+  boolean isAbsentOnAllPeers(String key) {
+    return sources.stream()
+        .allMatch(
+            source -> source.listed && source.isResponsive() && source.findValue(key).isEmpty());
+  }
+
   /**
    * Returns whether each responsive peer has copied {@code changeCount} changes. Does not block.
    */
@@ -153,6 +160,10 @@ final class ValueReplicator implements AutoCloseable {
     private final ValueChangesRequest.Builder cursor = ValueChangesRequest.newBuilder();
     private final Set<String> uncheckedKeys = new HashSet<>();
     private long knownDiscardCount;
+
+    /** Whether {@link #headers} has all that the peer had at its last reply. */
+    volatile boolean listed;
+
     private volatile long responsiveUntilNanos = System.nanoTime();
 
     Source(String id, PeerChannel channel) {
@@ -187,6 +198,7 @@ final class ValueReplicator implements AutoCloseable {
       ValueChanges changes =
           callPeer(PeerRequest.newBuilder().setValueChanges(cursor)).getValueChanges();
       if (changes.getProcessId() != cursor.getProcessId()) {
+        listed = false;
         headers.clear();
       }
       cursor
@@ -197,6 +209,7 @@ final class ValueReplicator implements AutoCloseable {
         headers.put(header.getKey(), header);
         uncheckedKeys.add(header.getKey());
       }
+      listed = true;
       if (knownDiscardCount < files.getDiscardCount()) {
         knownDiscardCount = files.getDiscardCount();
         uncheckedKeys.addAll(headers.keySet());

@@ -5,11 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.state.InMemoryDocumentStore;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
@@ -85,6 +88,20 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   /** The role of the following requests to a secured server. */
   volatile Token.Role role = Token.Role.ANALYST;
 
+  /** Whether the coordinator has lost its leadership without knowing it. */
+  volatile boolean deposed;
+
+  final DocumentStore documents =
+      new InMemoryDocumentStore() {
+        @Override
+        public CompletableFuture<Void> confirmLeadership() {
+          return deposed
+              ? CompletableFuture.failedFuture(
+                  new BordermineException(ErrorCode.UNAVAILABLE, "deposed"))
+              : super.confirmLeadership();
+        }
+      };
+
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final QueryApi api;
   private final HttpServer server;
@@ -105,7 +122,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
       LeaderRouter router,
       @Nullable Credentials credentials)
       throws IOException {
-    api = new QueryApi(this, new InMemoryDocumentStore(), router, directory, limits, metrics);
+    api = new QueryApi(this, documents, router, directory, limits, metrics);
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     server =
         new HttpServer(

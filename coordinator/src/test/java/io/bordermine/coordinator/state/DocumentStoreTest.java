@@ -3,6 +3,7 @@ package io.bordermine.coordinator.state;
 import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,9 +11,12 @@ import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.DocumentStore.Document;
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import io.bordermine.runtime.transport.LinkLimit;
+import io.bordermine.simulation.SimulatedDisk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +58,18 @@ class DocumentStoreTest {
       fixture.restartStore();
       assertEquals(Optional.empty(), fixture.store.getDocuments().findDocument("group/a"));
     }
+  }
+
+  @Test
+  void oldDiskReusesNoId() throws IOException {
+    var fixture = new SingleStoreFixture(1, 1);
+    SimulatedDisk.Snapshot backup = fixture.node.getDisk().takeSnapshot();
+    Document lost = fixture.waitFor(fixture.store.getDocuments().saveDocument("a", createBytes(1)));
+    fixture.node.getDisk().restoreSnapshot(backup);
+    fixture.restartStore();
+    Document saved =
+        fixture.waitFor(fixture.store.getDocuments().saveDocument("a", createBytes(2)));
+    assertNotEquals(lost.id(), saved.id());
   }
 
   @Test
@@ -149,6 +165,64 @@ class DocumentStoreTest {
       successor.deleteDocument("result").join();
       waitUntil(
           () -> group.members.stream().allMatch(member -> member.countFiles("attachment-") == 0));
+    }
+  }
+
+  private static Document saveResult(Member leader, String name, byte[] attachment) {
+    return leader
+        .getStore()
+        .getDocuments()
+        .saveDocument(name, createBytes(9), new ByteArrayInputStream(attachment))
+        .join();
+  }
+
+  @Test
+  void readyCoordinatorHasEveryAttachment() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3, new LinkLimit(0, 50))) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      for (int index = 0; index < 12; index++) {
+        saveResult(leader, "result-" + index, createBytes(2 * ValueFiles.CHUNK_BYTES));
+      }
+      Member follower = group.getOthers(leader).getFirst();
+      follower.stop();
+      follower.wipeDisk();
+      follower.start();
+      waitUntil(follower::isReady);
+      assertEquals(12, follower.countFiles("attachment-"));
+    }
+  }
+
+  @Test
+  void readContinuesFromAPeerAfterACorruptChunk() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      byte[] attachment = createBytes(3 * ValueFiles.CHUNK_BYTES);
+      Document saved = saveResult(leader, "result", attachment);
+      waitUntil(
+          () -> group.members.stream().allMatch(member -> member.countFiles("attachment-") == 1));
+      try (var files = Files.newDirectoryStream(leader.dataDirectory, "attachment-*")) {
+        Path file = files.iterator().next();
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
+      }
+      try (InputStream input = leader.getStore().getDocuments().openAttachment(saved).join()) {
+        assertArrayEquals(attachment, input.readAllBytes());
+      }
+    }
+  }
+
+  @Test
+  void isolatedLeaderCannotConfirmItsLeadership() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      leader.getStore().getDocuments().confirmLeadership().join();
+      leader.isolated = true;
+      assertThrows(
+          CompletionException.class, leader.getStore().getDocuments().confirmLeadership()::join);
     }
   }
 }

@@ -40,7 +40,7 @@ public final class EpochVerifier {
     for (Membership.Member member : state.membership().members()) {
       String site = member.site();
       boolean unverified =
-          knownSites.isEmpty() || (state.diskProven() && !diskProven)
+          (knownSites.isEmpty() || (state.diskProven() && !diskProven))
               ? state.uncertainSites().contains(site)
               : inquiries.containsKey(site) || !knownSites.contains(site);
       // Two nodes can form no other pair.

@@ -1,45 +1,61 @@
 package io.bordermine.cli.backup;
 
+import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.client.BordermineClient;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.node.process.NodeBackup;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The options that select one site copy on this machine. */
-final class SiteSelection {
+/** The options that select one site copy on this machine, or the coordinators. */
+final class NodeSelection {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
 
-  @Option(
-      names = "--cluster",
-      paramLabel = "PATH",
-      required = true,
-      defaultValue = "${env:BORDERMINE_CLUSTER}",
-      description = "cluster.json or its directory. Default: BORDERMINE_CLUSTER.")
-  private Path clusterPath;
+  @Mixin private ConnectionOptions connection;
 
-  @Option(names = "--id", paramLabel = "ID", required = true, description = "The site process.")
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      required = true,
+      description = "The site process, or any coordinator.")
   private String processId;
 
   @Option(names = "--site", paramLabel = "SITE", description = "Needed if it hosts several sites.")
   private @Nullable String site;
 
+  boolean isCoordinator() {
+    boolean coordinator =
+        ClusterConfiguration.readFile(connection.getClusterPath()).getProcess(processId).role()
+            == Role.COORDINATOR;
+    Validation.checkArgument(
+        !coordinator || site == null,
+        "--site needs a site process, but " + processId + " is a coordinator");
+    return coordinator;
+  }
+
+  BordermineClient createClient() {
+    return connection.createClient();
+  }
+
   Path resolveLogDirectory() {
-    Path clusterFile = ClusterConfiguration.resolveFile(clusterPath);
+    Path clusterFile = connection.getClusterPath();
     var process = ClusterConfiguration.readFile(clusterFile).getProcess(processId);
     return SiteConfiguration.resolveLogDirectory(
         clusterFile.toAbsolutePath().resolveSibling(process.dataDirectory()), resolveSite());
   }
 
   NodeBackup createBackup() {
-    return new NodeBackup(ClusterConfiguration.resolveFile(clusterPath), processId, resolveSite());
+    return new NodeBackup(connection.getClusterPath(), processId, resolveSite());
   }
 
   void printTail(SitePosition tail, Path directory) {
@@ -52,8 +68,7 @@ final class SiteSelection {
 
   String resolveSite() {
     List<String> hosted =
-        ClusterConfiguration.readFile(ClusterConfiguration.resolveFile(clusterPath))
-            .listHostedSiteIds(processId);
+        ClusterConfiguration.readFile(connection.getClusterPath()).listHostedSiteIds(processId);
     if (site == null ? hosted.size() != 1 : !hosted.contains(site)) {
       throw Validation.createError(
           "--site must name one of the sites of process " + processId + ": " + hosted);
