@@ -20,6 +20,7 @@ public record CoordinatorServices(
     CoordinatorStore store, MiningEngine engine, MembershipService membership) {
   public static CoordinatorServices start(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
+    store.setFoundingSites(context.cluster().foundingSites());
     NodeRuntime runtime = context.platform().createRuntime("engine");
     EngineSettings settings = context.tuning().engine();
     var log = new ReplyLog(runtime, settings.tuning().logSegmentBytes(), context.metrics());
