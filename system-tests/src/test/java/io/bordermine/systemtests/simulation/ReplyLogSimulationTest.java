@@ -169,8 +169,8 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     dropLogMessagesTo(follower);
     commitBatches(200);
     Map<String, Long> expected = client.runQuery("10%", AllowLag.UNREACHABLE).getCounts();
+    runSeconds(1); // Raft elects only a follower that has the last publication.
     long replyCount = countAdvances();
-    cluster.simulation.getNetwork().clearFaults();
     cluster.simulation.getNetwork().setDropFilter(_ -> false);
     electLeader(follower);
     assertEquals(expected, client.runQuery("10%", AllowLag.UNREACHABLE).getCounts());

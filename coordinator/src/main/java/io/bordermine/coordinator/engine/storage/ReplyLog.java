@@ -42,12 +42,18 @@ public final class ReplyLog {
   private static final int READER_COUNT = 3;
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
+  /** A segment holds the records of about this period, or a share of the log if that is more. */
+  private static final Duration SEGMENT_PERIOD = Duration.ofSeconds(30);
+
+  private static final int SEGMENTS_PER_LOG = 128;
+  private static final int MIN_SEGMENT_BYTES = 64 << 10;
+
   /** The random low bits of an epoch, which differ even if a lost disk repeats a term. */
   private static final int EPOCH_RANDOM_BITS = 24;
 
   final SegmentFiles files;
   private final NodeRuntime runtime;
-  private final long segmentBytes;
+  private final long maxSegmentBytes;
   private final Counter readBytes;
   private final SerialQueue writer;
   private final List<SerialQueue> readers;
@@ -61,6 +67,9 @@ public final class ReplyLog {
   private long epoch;
   private long endOffset;
   private long unwrittenBytes;
+  private long periodStartNanos;
+  private long periodBytes;
+  private long previousPeriodBytes;
   private long contiguousStart;
   private long writeFailureCount;
   private long lastFailureNanos;
@@ -91,10 +100,11 @@ public final class ReplyLog {
   }
 
   /** Opens the log on the disk of {@code runtime}, blocking the caller. */
-  public ReplyLog(NodeRuntime runtime, long segmentBytes, MeterRegistry registry)
+  public ReplyLog(NodeRuntime runtime, long maxSegmentBytes, MeterRegistry registry)
       throws IOException {
     this.runtime = runtime;
-    this.segmentBytes = segmentBytes;
+    this.maxSegmentBytes = maxSegmentBytes;
+    periodStartNanos = runtime.loop().nanoTime();
     files = new SegmentFiles(runtime.disk());
     readBytes = registry.counter("bordermine.reply.log.read.bytes");
     registry.gauge("bordermine.reply.log.bytes", files, own -> own.getSegments().countBytes());
@@ -128,18 +138,31 @@ public final class ReplyLog {
                 header.getSerializedSize(), payload.getSerializedSize()));
     endOffset = chunk.getEnd();
     unwrittenBytes += chunk.length();
+    periodBytes += chunk.length();
     unwrittenPayloads.put(chunk.offset(), payload);
     Append append = new Append(chunk, header, payload);
     if (!openBatch.add(append)) {
       openBatch = new Batch();
       openBatch.closed = false;
       openBatch.add(append);
-      writeBatch(openBatch, epoch);
+      writeBatch(openBatch, epoch, computeSegmentBytes());
     }
     return chunk;
   }
 
-  private void writeBatch(Batch batch, long batchEpoch) {
+  /** Returns the size of new segments, which keeps the log of a small or quiet cluster small. */
+  long computeSegmentBytes() {
+    long periodCount = (runtime.loop().nanoTime() - periodStartNanos) / SEGMENT_PERIOD.toNanos();
+    if (periodCount > 0) {
+      periodStartNanos += periodCount * SEGMENT_PERIOD.toNanos();
+      previousPeriodBytes = periodBytes / periodCount;
+      periodBytes = 0;
+    }
+    long shareBytes = (endOffset - files.getSegments().getStart()) / SEGMENTS_PER_LOG;
+    return Math.min(maxSegmentBytes, Math.max(Math.max(MIN_SEGMENT_BYTES, shareBytes), Math.max(periodBytes, previousPeriodBytes)));
+  }
+
+  private void writeBatch(Batch batch, long batchEpoch, long segmentBytes) {
     CompletableFuture<Void> written =
         submitWrite(() -> {
           List<Append> appends = batch.close();

@@ -179,6 +179,10 @@ public final class VectorStore {
     return log.files.getSegments().countBytes() + log.getUnwrittenBytes();
   }
 
+  public long computeSegmentBytes() {
+    return log.computeSegmentBytes();
+  }
+
   public long getEndOffset() {
     return log.getEndOffset();
   }

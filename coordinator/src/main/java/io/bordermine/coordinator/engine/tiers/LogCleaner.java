@@ -92,7 +92,7 @@ final class LogCleaner {
   }
 
   private long computeMaxLogBytes() {
-    return (long) (MAX_SIZE_RATIO * liveBytes) + MIN_SEGMENT_COUNT * context.tuning().logSegmentBytes();
+    return (long) (MAX_SIZE_RATIO * liveBytes) + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes();
   }
 
   private long computeOwedBytes() {
@@ -105,7 +105,7 @@ final class LogCleaner {
     long failureCount = vectors.getWriteFailureCount();
     List<LiveValue> values = listLiveValues();
     liveBytes = values.stream().mapToLong(LiveValue::byteCount).sum();
-    long roundBytes = Math.max(context.tuning().logSegmentBytes(), liveBytes / ROUNDS_PER_CYCLE);
+    long roundBytes = Math.max(vectors.computeSegmentBytes(), liveBytes / ROUNDS_PER_CYCLE);
     dueEndOffset = vectors.getEndOffset() + roundBytes;
     dueReplyCount = vectors.getReplyCount() + values.size() + context.tuning().maxChunkCount();
     long oldestOffset = findOldestOffset(values);
@@ -126,7 +126,7 @@ final class LogCleaner {
 
   private List<LiveValue> selectValues(List<LiveValue> values, long roundBytes) {
     long logBytes = vectors.getLogBytes();
-    if (logBytes <= liveBytes + MIN_SEGMENT_COUNT * context.tuning().logSegmentBytes() / 2) {
+    if (logBytes <= liveBytes + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes() / 2) {
       paidRefreshBytes = vectors.getRefreshBytes();
     }
     long owedBytes = computeOwedBytes();
