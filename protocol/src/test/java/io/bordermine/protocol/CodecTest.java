@@ -53,6 +53,26 @@ class CodecTest {
   }
 
   @Test
+  void denseDecrementsSurviveEncodingWithValuesOfAnySize() {
+    Random random = new Random(3);
+    for (int iteration = 0; iteration < 300; iteration++) {
+      long[] values = new long[random.nextInt(1 << random.nextInt(14))];
+      Arrays.setAll(
+          values, _ -> random.nextInt(20) == 0 ? random.nextInt(-300, 300) : -random.nextInt(4));
+      SparseVector expected = SparseVector.fromDense(values, 0);
+      ByteString bytes = DenseDecrements.encode(expected);
+      SparseVector actual = VectorCodec.decode(bytes);
+      assertArrayEquals(expected.keys(), actual.keys());
+      assertArrayEquals(expected.values(), actual.values());
+      if (!bytes.isEmpty()) {
+        assertThrows(
+            IllegalArgumentException.class,
+            () -> VectorCodec.decode(bytes.substring(0, bytes.size() / 2)));
+      }
+    }
+  }
+
+  @Test
   void corruptVectorsAreRejectedOrWellFormed() {
     Random random = new Random(2);
     int rejectedCount = 0;

@@ -11,6 +11,7 @@ import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class CloneCopy implements Uplink.Listener {
   private final NodeRuntime runtime;
   private final Uplink.Parents parents;
   private final Map<Long, Attempt> attempts = new HashMap<>();
+  private final Map<Long, Runnable> longPolls = new HashMap<>();
   private @Nullable Uplink uplink;
   private Uplink.@Nullable Link leaderLink;
 
@@ -50,11 +52,15 @@ final class CloneCopy implements Uplink.Listener {
       uplink = null;
       attempts.values().forEach(Attempt::cancel);
       attempts.clear();
+      longPolls.clear();
     }
   }
 
   void announceCommit() {
     if (uplink != null) {
+      List<Runnable> resumed = List.copyOf(longPolls.values());
+      longPolls.clear();
+      resumed.forEach(Runnable::run);
       uplink.sendHeartbeat();
     }
   }
@@ -84,6 +90,7 @@ final class CloneCopy implements Uplink.Listener {
     if (message.hasRequest()) {
       handleRequest(link, message.getRequest());
     } else if (message.hasCancelledRequestId()) {
+      longPolls.remove(message.getCancelledRequestId());
       Attempt attempt = attempts.remove(message.getCancelledRequestId());
       if (attempt != null) {
         attempt.cancel();
@@ -110,6 +117,8 @@ final class CloneCopy implements Uplink.Listener {
               .setReply(
                   Reply.newBuilder().setRequestId(request.getId()).addRanges(range.clearFrom()))
               .build());
+    } else if (request.getAdvance().getAwaitsCommit()) {
+      handleLongPoll(link, request);
     } else {
       Attempt running = attempts.get(request.getId());
       if (running != null && running.link.equals(link)) {
@@ -120,6 +129,18 @@ final class CloneCopy implements Uplink.Listener {
       attempts.put(request.getId(), attempt);
       attempt.start();
     }
+  }
+
+  /** The real site's log is ahead of the clone's, so it gets a refresh to the clone's head. */
+  private void handleLongPoll(Uplink.Link link, Request request) {
+    if (clone.getHead().getSequence() <= request.getRanges(0).getFrom().getSequence()) {
+      longPolls.put(request.getId(), () -> handleRequest(link, request));
+      return;
+    }
+    Request.Builder refresh = request.toBuilder();
+    refresh.getAdvanceBuilder().clearAwaitsCommit();
+    refresh.getRangesBuilder(0).setTo(clone.getHead());
+    handleRequest(link, refresh.build());
   }
 
   /** A request from its arrival until its reply is presumed to have reached the coordinator. */

@@ -251,7 +251,10 @@ final class LeaderSession implements ChildRegistry.Listener {
     }
     context.loop().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
     followClockCorrection();
-    directory.getSites().forEach(directory::updateReachability);
+    for (Site site : directory.getSites()) {
+      directory.updateReachability(site);
+      context.metrics().siteVisits().increment(site.takeVisitCount());
+    }
     if (context.hasElapsed(activeUntilNanos, IDLE_REFRESH_INTERVAL)) {
       idleRefresh = true;
       activeUntilNanos = context.nanoTime() + Site.UNREACHABLE_SILENCE.toNanos();

@@ -34,6 +34,7 @@ public final class BorderService {
   private final BorderMetrics metrics;
   private final Uplink uplink;
   private final RequestTracker requests;
+  private final LongPolls polls = new LongPolls();
   private volatile TaskRunner runner;
 
   /** The link on which a leading coordinator was last heard. */
@@ -135,10 +136,18 @@ public final class BorderService {
       // Recovery may replace operations that a running task is about to read.
       requests.refuseAll(createUnavailableRefusal());
     }
+    // A request may change the log's state, so it must not run inside this notification.
+    runtime.loop().execute(this::resumePolls);
     scheduleMaintenance();
     if (!heartbeatScheduled) {
       heartbeatScheduled = true;
       runtime.loop().schedule(HEARTBEAT_DELAY, this::sendScheduledHeartbeat);
+    }
+  }
+
+  private void resumePolls() {
+    if (!closed) {
+      polls.takePolls().forEach(poll -> handleRequest(poll.link(), poll.request()));
     }
   }
 
@@ -173,11 +182,13 @@ public final class BorderService {
   }
 
   private void handleRequest(Uplink.Link link, Request request) {
-    leaderLink = link;
     try {
       SiteRange range = confirmRange(request);
       if (request.hasProbe()) {
         requests.sendReply(link, request, Reply.newBuilder().addRanges(range));
+      } else if (request.getAdvance().getAwaitsCommit()
+          && range.getTo().getSequence() <= range.getFrom().getSequence()) {
+        polls.addPoll(link, request);
       } else {
         requests.startRequest(link, request, job -> runner.runTask(request, range, job));
       }
@@ -206,6 +217,9 @@ public final class BorderService {
       if (range.getTo().equals(range.getFrom())) {
         range.clearTo();
       }
+    }
+    if (request.getAdvance().getAwaitsCommit()) {
+      range.setTo(Positions.encode(committed));
     }
     return range.setEpoch(log.getState().epoch()).build();
   }
@@ -238,14 +252,21 @@ public final class BorderService {
         return;
       }
       switch (message.getBodyCase()) {
-        case REQUEST -> handleRequest(link, message.getRequest());
-        case CANCELLED_REQUEST_ID -> requests.cancelRequest(message.getCancelledRequestId());
+        case REQUEST -> {
+          leaderLink = link;
+          handleRequest(link, message.getRequest());
+        }
+        case CANCELLED_REQUEST_ID -> {
+          polls.cancelRequest(message.getCancelledRequestId());
+          requests.cancelRequest(message.getCancelledRequestId());
+        }
         case PLAN_CHAIN -> runner.registry.acceptChain(message.getPlanChain());
         case ASSIGNMENT -> log.assign(message.getAssignment());
         case ACTIVE_PLANS -> {
           leaderLink = link;
           log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
           runner.registry.acceptActivePlans(message.getActivePlans());
+          polls.retainPlans(message.getActivePlans());
           scheduleMaintenance();
         }
         default -> {} // A message of a newer protocol version.

@@ -43,14 +43,15 @@ public final class Call {
 
   private final EngineContext context;
   private final RequestDispatcher dispatcher;
-  private final Routing routing;
+
   private final Handler handler;
   private final Map<String, PendingSite> pendingSites = new LinkedHashMap<>();
 
   /** Links that may still work on the request although its reply is no longer needed from them. */
   private final Set<ChildLink> abandonedLinks = new LinkedHashSet<>();
 
-  private final long startNanos;
+  private Routing routing;
+  private long startNanos;
   private Request request;
   private OutgoingRequest outgoing;
   private long lastProgressNanos;
@@ -127,8 +128,27 @@ public final class Call {
   public void start() {
     if (!isComplete()) {
       dispatcher.register(request.getId(), this);
+      dispatcher.markDue(this);
       sendDueRequests();
     }
+  }
+
+  /** Sends the request once. It is neither repeated nor late until {@link #expectReply}. */
+  public void startLongPoll() {
+    dispatcher.register(request.getId(), this);
+    sendDueRequests();
+  }
+
+  /** Starts the timeouts of a long poll, because its site has something to answer. */
+  public void expectReply(Routing newRouting) {
+    routing = newRouting;
+    startNanos = context.nanoTime();
+    lastProgressNanos = startNanos;
+    for (PendingSite pending : pendingSites.values()) {
+      pending.retryNanos =
+          startNanos + (pending.lastRefusal.isEmpty() ? routing.retryDelay().toNanos() : 0);
+    }
+    start();
   }
 
   /** Repeats a background request as a foreground one, which raises its priority at the sites. */

@@ -6,14 +6,19 @@ import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Creates {@link Call}s, routes replies to them and drives their retries. */
 public final class RequestDispatcher {
   private final EngineContext context;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+
+  /** The calls whose replies are due, which leaves out the long polls of unchanged sites. */
+  private final Set<Call> dueCalls = new LinkedHashSet<>();
 
   /** By site id, the node that last answered a probe. */
   final Map<String, String> responsiveNodes = new HashMap<>();
@@ -36,13 +41,17 @@ public final class RequestDispatcher {
     calls.put(requestId, call);
   }
 
+  void markDue(Call call) {
+    dueCalls.add(call);
+  }
+
   void unregister(long requestId) {
-    calls.remove(requestId);
+    dueCalls.remove(calls.remove(requestId));
   }
 
   /** Ignores the calls that can only wait for a site's return. */
   public boolean hasOpenCalls() {
-    return calls.values().stream().anyMatch(Call::awaitsReachableSite);
+    return dueCalls.stream().anyMatch(Call::awaitsReachableSite);
   }
 
   public void deliverReply(Reply reply) {
@@ -60,8 +69,8 @@ public final class RequestDispatcher {
   }
 
   public void sendDueRequests() {
-    lateRequestCount = calls.values().stream().mapToInt(Call::countLateSites).sum();
-    calls.values().forEach(Call::sendDueRequests);
+    lateRequestCount = dueCalls.stream().mapToInt(Call::countLateSites).sum();
+    dueCalls.forEach(Call::sendDueRequests);
   }
 
   /** Stops asking a site that is no longer a member. */
@@ -78,6 +87,6 @@ public final class RequestDispatcher {
 
   /** Describes the oldest foreground request that {@code site} is late for. */
   public Optional<String> describeLateRequest(Site site) {
-    return calls.values().stream().flatMap(call -> call.describeIfLate(site).stream()).findFirst();
+    return dueCalls.stream().flatMap(call -> call.describeIfLate(site).stream()).findFirst();
   }
 }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -38,6 +39,9 @@ public final class Site {
   private List<SiteCopy> servingCopies = List.of();
 
   private long cacheExpiryNanos;
+
+  /** Every sweep reads a site's position or copies, so this measures the loop's work. */
+  private long visitCount;
 
   /** Where sites share machines, the primaries are spread evenly, so scans start there. */
   String primaryNode = "";
@@ -73,6 +77,7 @@ public final class Site {
 
   /** Returns the highest verified position. Only such positions are counted or published. */
   public VerifiedPosition getVerified() {
+    visitCount++;
     return verified;
   }
 
@@ -90,6 +95,22 @@ public final class Site {
     }
     verified.confirm(0, timeMillis);
     return verified;
+  }
+
+  /**
+   * Accepts a position that a copy has reached from {@code from}. Returns nothing if it is unknown
+   * whether that position and the verified one belong to the same log.
+   */
+  public Optional<VerifiedPosition> verifySuccessor(SitePosition from, SitePosition position) {
+    if (position.sequence() <= from.sequence()) {
+      return Optional.empty();
+    }
+    if (verified.getPosition().equals(from) || verified.getPosition().equals(position)) {
+      return Optional.of(acceptVerified(position, 0));
+    }
+    return earlierPositions.reversed().stream()
+        .filter(earlier -> earlier.getPosition().equals(position))
+        .findFirst();
   }
 
   private VerifiedPosition rememberPosition(VerifiedPosition earlier) {
@@ -165,7 +186,15 @@ public final class Site {
     return children.getCopies(getName());
   }
 
+  /** Returns the reads of this site since the last call. */
+  public long takeVisitCount() {
+    long count = visitCount;
+    visitCount = 0;
+    return count;
+  }
+
   public List<SiteCopy> getServingCopies() {
+    visitCount++;
     long now = loop.nanoTime();
     if (servingCopies.isEmpty() || now - cacheExpiryNanos >= 0) {
       cacheExpiryNanos = now + MAX_CACHE_AGE.toNanos();

@@ -53,16 +53,14 @@ final class ExpiryForecasts implements Call.Handler {
         : Optional.empty();
   }
 
-  private Optional<StoredForecast> findCurrentForecast(Site site, SitePosition position) {
+  /** A forecast stays valid when the plan grows; the expiry then carries the added itemsets. */
+  Optional<StoredForecast> findCurrentForecast(Site site, SitePosition position) {
     return vectors.findForecast(tierId, site).filter(forecast -> !forecast.isObsoleteAt(position));
   }
 
   void requestMissingForecasts(TierCounts counts, Call.Routing routing, Predicate<Site> isBusy) {
     Map<Site, Contribution> contributions = counts.getContributions();
-    cancelRequests(site ->
-        site.isUnreachable()
-            || !contributions.containsKey(site)
-            || !counts.getContribution(site).state().version().equals(counts.getSettled()));
+    cancelRequests(site -> site.isUnreachable() || !contributions.containsKey(site));
     declines.keySet().retainAll(contributions.keySet());
     contributions.forEach((site, contribution) -> {
       SiteState state = contribution.getSummedState();

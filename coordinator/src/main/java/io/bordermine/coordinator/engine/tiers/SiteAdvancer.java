@@ -13,6 +13,7 @@ import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
@@ -58,6 +59,12 @@ final class SiteAdvancer {
   private final ExpiryForecasts forecasts;
   private final Map<String, String> preferredNodes = new HashMap<>();
   private final Map<Site, Advance> advances = new LinkedHashMap<>();
+
+  /**
+   * The long polls of the sites without a known commit. Such a poll becomes an advance with one.
+   */
+  private final Map<Site, Advance> longPolls = new LinkedHashMap<>();
+
   private final Set<Site> unappliedSites = new HashSet<>();
 
   /** The sites that are free for an advance, and lack the newest version. */
@@ -65,6 +72,9 @@ final class SiteAdvancer {
 
   /** The other free sites that have verified commits to count. */
   private final Set<Site> changedSites = new LinkedHashSet<>();
+
+  /** The other free sites that have counted anything. */
+  private final Set<Site> currentSites = new LinkedHashSet<>();
 
   private Priority stepPriority = Priority.BACKGROUND;
   private Priority refreshPriority = Priority.BACKGROUND;
@@ -79,12 +89,13 @@ final class SiteAdvancer {
   /** The sites that one call asks. {@code isBulk} says that they have many changes to count. */
   private record CallKey(PlanVersion base, boolean isBulk) {}
 
+  /** {@code position} is null for a long poll, whose reply names it. */
   private record Advance(
       Call call,
       boolean isRefresh,
       boolean isBulk,
       PlanVersion version,
-      VerifiedPosition position,
+      @Nullable VerifiedPosition position,
       Optional<StoredForecast> forecast,
       long expectedBytes,
       long startNanos) {}
@@ -146,11 +157,17 @@ final class SiteAdvancer {
   void updateSite(Site site) {
     outdatedSites.remove(site);
     changedSites.remove(site);
+    currentSites.remove(site);
     Contribution contribution = counts.getContributions().get(site);
     if (contribution == null || site.isUnreachable()) {
       abandonAdvance(site);
+    } else if (longPolls.containsKey(site)) {
+      updateLongPoll(site, contribution.state().position());
     }
-    if (contribution == null || advances.containsKey(site) || unappliedSites.contains(site)) {
+    if (contribution == null
+        || advances.containsKey(site)
+        || longPolls.containsKey(site)
+        || unappliedSites.contains(site)) {
       return;
     }
     SiteState from = contribution.getSummedState();
@@ -160,7 +177,78 @@ final class SiteAdvancer {
       outdatedSites.add(site);
     } else if (!newest.isEmpty() && sequence > from.position().sequence()) {
       changedSites.add(site);
+    } else if (!from.version().isEmpty() && !site.isUnreachable()) {
+      currentSites.add(site);
     }
+  }
+
+  private void updateLongPoll(Site site, SitePosition from) {
+    Advance poll = requireNonNull(longPolls.get(site));
+    SitePosition to = site.getVerified().getPosition();
+    Optional<StoredForecast> forecast = forecasts.findForecast(site, from, to);
+    boolean lacksForecast =
+        forecast.isPresent() && getForecastId(forecast) != getForecastId(poll.forecast());
+    if (to.sequence() > from.sequence() && !lacksForecast) {
+      boolean isBulk = isBulkRange(from, to);
+      poll.call().expectReply(getRefreshRouting(isBulk));
+      longPolls.remove(site);
+      advances.put(
+          site,
+          new Advance(
+              poll.call(),
+              true,
+              isBulk,
+              poll.version(),
+              null,
+              poll.forecast(),
+              0,
+              context.nanoTime()));
+    } else if (lacksForecast || !poll.version().equals(counts.getPlan().getVersion())) {
+      abandonAdvance(site);
+    }
+  }
+
+  /**
+   * Keeps a long poll open at each current site, or none. A site then starts to count a commit at
+   * once, instead of two round trips later.
+   */
+  void setLongPolling(boolean enabled) {
+    if (!enabled || holdsCut) {
+      for (Site site : List.copyOf(longPolls.keySet())) {
+        abandonAdvance(site);
+        updateSite(site);
+      }
+    } else if (!isThrottled()) {
+      currentSites.forEach(this::startLongPoll);
+      currentSites.clear();
+    }
+  }
+
+  private void startLongPoll(Site site) {
+    SiteState from = counts.getContribution(site).state();
+    Optional<StoredForecast> forecast = forecasts.findCurrentForecast(site, from.position());
+    Call call = createRefresh(from.version(), false, true);
+    call.addSite(
+        site,
+        from.position(),
+        SitePosition.ORIGIN,
+        SiteRange.newBuilder().setForecastId(getForecastId(forecast)));
+    longPolls.put(
+        site,
+        new Advance(call, true, false, from.version(), null, forecast, 0, context.nanoTime()));
+    call.startLongPoll();
+  }
+
+  private static long getForecastId(Optional<StoredForecast> forecast) {
+    return forecast.map(StoredForecast::getId).orElse(0L);
+  }
+
+  private boolean isBulkRange(SitePosition from, SitePosition to) {
+    return to.countChangesSince(from) > context.tuning().bulkChangeCount();
+  }
+
+  private boolean isThrottled() {
+    return vectors.isBacklogged() && counts.getSettled().size() > context.tuning().largePlanSize();
   }
 
   /**
@@ -176,9 +264,7 @@ final class SiteAdvancer {
         sites.remove();
       }
     }
-    boolean isThrottled =
-        vectors.isBacklogged() && counts.getSettled().size() > context.tuning().largePlanSize();
-    if (refreshes && !holdsCut && !isThrottled) {
+    if (refreshes && !holdsCut && !isThrottled()) {
       changedSites.removeIf(site -> addAdvance(site, true, calls));
     }
     calls.values().forEach(Call::start);
@@ -192,7 +278,8 @@ final class SiteAdvancer {
     if (stepPriority != newStepPriority || refreshPriority != newRefreshPriority) {
       stepPriority = newStepPriority;
       refreshPriority = newRefreshPriority;
-      for (Advance advance : advances.values()) {
+      for (Advance advance :
+          Stream.concat(advances.values().stream(), longPolls.values().stream()).toList()) {
         if ((advance.isRefresh() ? refreshPriority : stepPriority) != Priority.BACKGROUND) {
           advance.call().prioritize();
         }
@@ -202,7 +289,7 @@ final class SiteAdvancer {
 
   /** Adds {@code site} to one of {@code calls}, or returns false if it is unreachable. */
   private boolean addAdvance(Site site, boolean refreshes, Map<CallKey, Call> calls) {
-    context.metrics().siteVisits().increment();
+
     if (site.isUnreachable()) {
       return false;
     }
@@ -211,10 +298,7 @@ final class SiteAdvancer {
     VerifiedPosition to = selectTarget(site, contribution);
     PlanVersion newest = counts.getPlan().getVersion();
     boolean isRefresh = from.version().equals(newest);
-    boolean isBulk =
-        isRefresh
-            && to.getPosition().countChangesSince(from.position())
-                > context.tuning().bulkChangeCount();
+    boolean isBulk = isRefresh && isBulkRange(from.position(), to.getPosition());
     // A site that catches up delays queries, whatever the tier's own work is.
     Priority priority =
         refreshes && from.version().isBefore(counts.getSettled()) ? Priority.WARM : stepPriority;
@@ -223,14 +307,14 @@ final class SiteAdvancer {
             new CallKey(from.version(), isBulk),
             key ->
                 isRefresh
-                    ? createRefresh(newest, isBulk, refreshPriority)
+                    ? createRefresh(newest, isBulk, false)
                     : createStep(key.base(), newest, priority));
     var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
     call.addSite(
         site,
         from.position(),
         to.getPosition(),
-        SiteRange.newBuilder().setForecastId(forecast.map(StoredForecast::getId).orElse(0L)));
+        SiteRange.newBuilder().setForecastId(getForecastId(forecast)));
     long expectedBytes = (long) REPLY_BYTES_PER_ITEMSET * (newest.size() - from.version().size());
     pendingBytes += expectedBytes;
     advances.put(
@@ -251,26 +335,40 @@ final class SiteAdvancer {
 
   /** Drops the advance of {@code site}, so that it later catches up in one step. */
   private void abandonAdvance(Site site) {
-    Advance advance = advances.remove(site);
+    Advance advance = removeAdvance(site);
     if (advance != null) {
       pendingBytes -= advance.expectedBytes();
       advance.call().removeSite(site);
     }
   }
 
+  private @Nullable Advance removeAdvance(Site site) {
+    return advances.containsKey(site) ? advances.remove(site) : longPolls.remove(site);
+  }
+
   /** Drops the advances of some sites. */
   void abandonAdvances(Predicate<Site> filter) {
-    advances.keySet().stream().filter(filter).toList().forEach(this::abandonAdvance);
+    Stream.concat(advances.keySet().stream(), longPolls.keySet().stream())
+        .filter(filter)
+        .toList()
+        .forEach(this::abandonAdvance);
   }
 
   /** The other copy would take as long for a bulk refresh, and lacks the forecast. */
-  private Call createRefresh(PlanVersion version, boolean isBulk, Priority priority) {
+  private Call.Routing getRefreshRouting(boolean isBulk) {
+    return new Call.Routing(preferredNodes, getRefreshRetryDelay(), !isBulk);
+  }
+
+  private Call createRefresh(PlanVersion version, boolean isBulk, boolean awaitsCommit) {
     return dispatcher.createCall(
-        priority
+        refreshPriority
             .createRequest()
             .setAdvance(
-                AdvanceTask.newBuilder().setBaseVersion(version.id()).setPlanVersion(version.id())),
-        new Call.Routing(preferredNodes, getRefreshRetryDelay(), !isBulk),
+                AdvanceTask.newBuilder()
+                    .setBaseVersion(version.id())
+                    .setPlanVersion(version.id())
+                    .setAwaitsCommit(awaitsCommit)),
+        getRefreshRouting(isBulk),
         new ReplyHandler());
   }
 
@@ -293,9 +391,18 @@ final class SiteAdvancer {
     @Override
     public void onReply(Reply reply, List<Site> sites) {
       Site site = sites.getFirst();
-      Advance advance = requireNonNull(advances.remove(site));
+      Advance advance = requireNonNull(removeAdvance(site));
       SiteState from = counts.getContribution(site).getSummedState();
-      SitePosition position = advance.position().getPosition();
+      Optional.ofNullable(advance.position())
+          .or(() ->
+              site.verifySuccessor(from.position(), Positions.decode(reply.getRanges(0).getTo())))
+          .ifPresentOrElse(
+              verified -> applyReply(site, advance, from, verified, reply), () -> updateSite(site));
+    }
+
+    private void applyReply(
+        Site site, Advance advance, SiteState from, VerifiedPosition verified, Reply reply) {
+      SitePosition position = verified.getPosition();
       long basketCount =
           counts.getSpace().scope().limitsDates()
               ? reply.getRanges(0).getBasketCount()
@@ -309,13 +416,10 @@ final class SiteAdvancer {
               .orElse(SiteVector.EMPTY);
       SiteVector chunk =
           vectors.saveReply(
-              tierId,
-              StoredForms.encodeAdvance(site, from, target, advance.position()),
-              reply,
-              forecast);
+              tierId, StoredForms.encodeAdvance(site, from, target, verified), reply, forecast);
       unappliedSites.add(site);
       context.continueWith(
-          counts.applyAdvance(site, target, advance.position(), reply, chunk, forecast),
+          counts.applyAdvance(site, target, verified, reply, chunk, forecast),
           _ -> {
             pendingBytes -= advance.expectedBytes();
             unappliedSites.remove(site);

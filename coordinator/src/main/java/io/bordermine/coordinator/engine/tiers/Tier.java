@@ -187,7 +187,7 @@ public final class Tier {
   void updateSites(List<Site> changed) {
     Set<Site> sites = counts.takeChangedSites();
     sites.addAll(changed);
-    context.metrics().siteVisits().increment(sites.size());
+
     for (Site site : sites) {
       Contribution contribution = counts.getContributions().get(site);
       SiteTotals previous = totalsBySite.remove(site);

@@ -224,11 +224,12 @@ public final class TierManager {
     }
     for (Tier tier : tiers.values()) {
 
-      boolean refreshes =
-          tier.isServing() && (refreshRequests.contains(tier) || followsCommits.test(tier));
+      boolean isFollowing = tier.isServing() && followsCommits.test(tier);
+      boolean refreshes = isFollowing || (tier.isServing() && refreshRequests.contains(tier));
       // A tier that has just been started has not seen its sites yet.
       tier.updateSites(List.of());
       tier.advanceSites(refreshes);
+      tier.advancer.setLongPolling(isFollowing && publisher.isCertain());
     }
     refreshRequests.clear();
   }
