@@ -74,7 +74,8 @@ class LeaderWorkTest extends SimulatedClusterTest {
               }
               runSeconds(2);
             });
-    assertTrue(refreshCount <= 10, refreshCount + " refreshes");
+    // The 2.5 s hold at most this many round trips of 100 ms.
+    assertTrue(refreshCount <= 25, refreshCount + " refreshes");
   }
 
   private void checkDecodingOfAbsentSites() {

@@ -14,7 +14,12 @@ import io.bordermine.core.plan.PlanScope;
 public record CutChanges(long inserted, long expired, long basketChange) {
   public static final CutChanges NONE = new CutChanges(0, 0, 0);
 
+  /** {@code later} may also precede {@code counted}, as the cut of an earlier answer does. */
   public static CutChanges between(SitePosition counted, SitePosition later) {
+    if (later.sequence() < counted.sequence()) {
+      CutChanges forward = between(later, counted);
+      return new CutChanges(forward.expired, forward.inserted, -forward.basketChange);
+    }
     return new CutChanges(
         Math.min(later.insertedBaskets() - counted.insertedBaskets(), later.getBasketCount()),
         Math.min(later.expiredBaskets() - counted.expiredBaskets(), counted.getBasketCount()),
