@@ -253,7 +253,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     followClockCorrection();
     for (Site site : directory.getSites()) {
       directory.updateReachability(site);
-      context.metrics().siteVisits().increment(site.takeVisitCount());
+      context.metrics().siteVisits().increment((double) site.takeVisitCount());
     }
     if (context.hasElapsed(activeUntilNanos, IDLE_REFRESH_INTERVAL)) {
       idleRefresh = true;

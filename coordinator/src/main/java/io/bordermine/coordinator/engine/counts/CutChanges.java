@@ -18,7 +18,8 @@ public record CutChanges(long inserted, long expired, long basketChange) {
   public static CutChanges between(SitePosition counted, SitePosition later) {
     if (later.sequence() < counted.sequence()) {
       CutChanges forward = between(later, counted);
-      return new CutChanges(forward.expired, forward.inserted, -forward.basketChange);
+      return new CutChanges(
+          /* inserted= */ forward.expired, /* expired= */ forward.inserted, -forward.basketChange);
     }
     return new CutChanges(
         Math.min(later.insertedBaskets() - counted.insertedBaskets(), later.getBasketCount()),
