@@ -9,6 +9,7 @@ import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,12 @@ public interface QueryEngine {
   CompletableFuture<Map<String, SiteWindow>> describeWindows(
       Scope scope, Map<String, SiteWindow> known, Duration timeout);
 
+  /** Estimates, without asking a site, a support at which a query has {@code rows}. */
+  default CompletableFuture<Optional<Double>> estimateSupport(
+      Scope scope, Restriction restriction, RowTarget rows) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   CompletableFuture<EngineStatus> getStatus();
 
   /** Receives answers on the engine's event loop, so it must not block. */
@@ -82,6 +89,14 @@ public interface QueryEngine {
       return false;
     }
   }
+
+  /**
+   * The size of a result that a search for a threshold aims at.
+   *
+   * @param maxRows the search goes on toward this size where that needs no counting
+   * @param lowestCount itemsets with a lower count are no rows
+   */
+  record RowTarget(int minRows, int maxRows, long lowestCount) {}
 
   /** Which sites an exact answer may hold at an older sequence. */
   enum AllowLag {

@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -33,6 +34,11 @@ final class QueryEndpoint {
 
   /** Few itemsets are this frequent in retail data, and dense data rarely exceeds the limit. */
   private static final double INITIAL_TOP_K_SUPPORT = 0.1;
+
+  /** Rows of a warm tier are cheap, and the filters may reject most of them. */
+  private static final long TOP_K_SPARE_RATIO = 2;
+
+  private static final int MIN_TOP_K_ROWS = 2000;
 
   private final ApiServices services;
   private final String coordinatorId;
@@ -131,7 +137,7 @@ final class QueryEndpoint {
       AtomicReference<StoredAnswer> lastAnswer = new AtomicReference<>();
       TopKSearch.findMinCount(
           topK,
-          INITIAL_TOP_K_SUPPORT * Math.min(1, fetchIncludedSupport()),
+          estimateTopSupport(topK),
           lowestMinCount,
           threshold -> {
             StoredAnswer answer =
@@ -151,6 +157,31 @@ final class QueryEndpoint {
           var session = services.workspace().openSession(connection)) {
         return session.analyzeResult(lease.getResult(), 0, ItemsetSelection::getRowCount);
       }
+    }
+
+    /** Each threshold that is too high costs a round trip to every site, or another build. */
+    private double estimateTopSupport(int topK) {
+      QueryEngine.Restriction restriction = QueryRequest.toRestriction(request.view().filter());
+      int maxRows = Math.clamp(TOP_K_SPARE_RATIO * topK, MIN_TOP_K_ROWS, Integer.MAX_VALUE);
+      Optional<Double> support = estimateSupport(restriction, topK, maxRows);
+      if (support.isPresent()) {
+        return support.get();
+      }
+      var partners = new QueryEngine.Restriction(List.of(), restriction.maxLength());
+      return estimateSupport(partners, topK, topK).orElse(INITIAL_TOP_K_SUPPORT)
+          * Math.min(1, fetchIncludedSupport());
+    }
+
+    private Optional<Double> estimateSupport(
+        QueryEngine.Restriction restriction, int minRows, int maxRows) {
+      return connection.awaitEngine(
+          services
+              .engine()
+              .estimateSupport(
+                  request.scope().engineScope(),
+                  restriction,
+                  new QueryEngine.RowTarget(minRows, maxRows, disclosure.minDisclosedCount())),
+          stream::keepAlive);
     }
 
     /** Returns the support of the included items, which no match exceeds. It is above 0. */

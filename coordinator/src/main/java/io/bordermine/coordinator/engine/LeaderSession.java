@@ -21,6 +21,7 @@ import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.coordinator.engine.tiers.StandbyTiers;
+import io.bordermine.coordinator.engine.tiers.Templates;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierManager;
 import io.bordermine.coordinator.routing.ChildLink;
@@ -145,6 +146,10 @@ final class LeaderSession implements ChildRegistry.Listener {
   /** Returns the sites that must report before anything is published. Any thread may call it. */
   List<String> getUncertainSites() {
     return uncertainSites;
+  }
+
+  Templates getTemplates() {
+    return tiers.getTemplates();
   }
 
   EngineStatus getStatus() {

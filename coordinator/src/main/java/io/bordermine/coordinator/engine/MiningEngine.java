@@ -6,6 +6,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.queries.ClientRequest;
 import io.bordermine.coordinator.engine.queries.Execution;
 import io.bordermine.coordinator.engine.queries.LookupExecution;
@@ -197,6 +198,23 @@ public final class MiningEngine implements QueryEngine {
     Cancellable request = submit(timeout, future::completeExceptionally, executionFactory);
     runtime.loop().whenComplete(future, _ -> {}, _ -> request.cancel());
     return future;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Double>> estimateSupport(
+      Scope scope, Restriction restriction, RowTarget rows) {
+    var space =
+        new SearchSpace(
+            scope.sites(),
+            scope.baskets().withRequiredItems(restriction.include()),
+            restriction.maxLength());
+    return CompletableFuture.completedFuture(space)
+        .thenComposeAsync(
+            _ ->
+                session == null
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : session.getTemplates().estimateSupport(space, rows),
+            runtime.loop());
   }
 
   @Override

@@ -53,7 +53,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
         .filter(tier ->
             tier.getRole() != TierRole.SCOPED || tier.wasUsedWithin(BuildHistory.ABANDONMENT_DELAY))
         .filter(tier -> tier.isServing() && isBloated(tier))
-        .filter(tier -> cluster.history().findDefects(tier.space()).isEmpty())
+        .filter(cluster.history()::allowsRebuild)
         .filter(tier ->
             tiers.stream()
                 .noneMatch(other ->

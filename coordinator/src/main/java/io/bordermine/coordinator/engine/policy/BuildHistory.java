@@ -26,6 +26,9 @@ public final class BuildHistory {
 
   private static final Duration USUAL_BUILD_TIME = Duration.ofSeconds(1);
 
+  /** A tier serves this multiple of its build time before it may be rebuilt. */
+  private static final int REBUILD_PAUSE_RATIO = 50;
+
   /** After this many defects, each way to build a tier has been tried. */
   private static final int STRATEGY_COUNT = 3;
 
@@ -39,6 +42,10 @@ public final class BuildHistory {
   private final List<SizeFailure> sizeFailures = new ArrayList<>();
   private final Map<SearchSpace, Defects> defects = new HashMap<>();
   private Map<Long, Build> builds = Map.of();
+
+  /** By tier id, the time before which a rebuild would cost more than its share. */
+  private final Map<Long, Long> rebuildNanos = new HashMap<>();
+
   private long decisionCount;
 
   private record Build(long startNanos, boolean alwaysAwaited) {}
@@ -81,6 +88,7 @@ public final class BuildHistory {
     decisionCount++;
     sizeFailures.removeIf(failure -> hasElapsed(failure.timeNanos(), LIFETIME));
     defects.values().removeIf(last -> hasElapsed(last.timeNanos(), LIFETIME));
+    rebuildNanos.values().removeIf(nanos -> hasElapsed(nanos, Duration.ZERO));
     Map<Long, Build> previous = builds;
     builds = new HashMap<>();
     for (TierView tier : tiers) {
@@ -90,6 +98,11 @@ public final class BuildHistory {
             previous.getOrDefault(tier.id(), new Build(clock.getAsLong(), !tier.countedAhead()));
         isAwaited &= build.alwaysAwaited();
         builds.put(tier.id(), new Build(build.startNanos(), isAwaited));
+      }
+      Build finished = previous.get(tier.id());
+      if (tier.isServing() && finished != null) {
+        long now = clock.getAsLong();
+        rebuildNanos.put(tier.id(), now + REBUILD_PAUSE_RATIO * (now - finished.startNanos()));
       }
       if (tier.failure() != null && tier.statistics() != null) {
         addSizeFailure(
@@ -106,6 +119,10 @@ public final class BuildHistory {
                 tier.support() <= last.support() * TierView.SUPPORT_TOLERANCE ? null : last);
       }
     }
+  }
+
+  boolean allowsRebuild(TierView tier) {
+    return !rebuildNanos.containsKey(tier.id()) && findDefects(tier.space()).isEmpty();
   }
 
   boolean isRecentBuild(TierView tier) {

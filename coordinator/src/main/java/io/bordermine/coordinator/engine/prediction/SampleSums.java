@@ -44,7 +44,7 @@ final class SampleSums {
       IntArrayList descriptors,
       FloatArrayList supports,
       List<String> itemNames) {
-    private Selection(List<String> itemNames) {
+    Selection(List<String> itemNames) {
       this(new LongArrayList(), new IntArrayList(), new FloatArrayList(), itemNames);
     }
 
@@ -69,6 +69,13 @@ final class SampleSums {
         }
       }
       return frequent;
+    }
+
+    /** {@code itemCode} is that of any of its items. */
+    void addItemset(long hash, int length, int itemCode, float support) {
+      if (length < 1 << LENGTH_BITS) {
+        add(hash, (itemCode << LENGTH_BITS) + length, support);
+      }
     }
 
     private void add(long hash, int descriptor, float support) {

@@ -10,6 +10,7 @@ import io.bordermine.coordinator.engine.counts.TierStatistics;
 import io.bordermine.coordinator.engine.prediction.Prediction;
 import io.bordermine.coordinator.engine.prediction.Speculation;
 import io.bordermine.coordinator.engine.prediction.SupersetPrediction;
+import io.bordermine.coordinator.engine.prediction.TemplatePrediction;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -33,6 +34,10 @@ import org.slf4j.LoggerFactory;
 final class Growth {
   private static final Logger LOGGER = LoggerFactory.getLogger(Growth.class);
   private static final int MAX_EXPANSIONS = 1_000_000;
+
+  /** An expansion rarely names more candidates. A step that would fit then needs no preparation. */
+  private static final int MAX_USUAL_CANDIDATES = 128;
+
   private static final float[] NO_ESTIMATES = {};
 
   private final EngineContext context;
@@ -129,11 +134,8 @@ final class Growth {
     return phase instanceof Preparing preparing ? preparing.plan() : counts.getPlan();
   }
 
-  /**
-   * Plans a step toward {@code goal} and takes it. With {@code predicts}, a new quota comes with a
-   * predicted plan.
-   */
-  void startStep(StepPlanner.Goal goal, ItemTrend earlierTrend, boolean predicts) {
+  /** Plans a step toward {@code goal} and takes it. */
+  void startStep(StepPlanner.Goal goal, ItemTrend earlierTrend, StepStrategy strategy) {
     phase = new Planning();
     continueWith(
         counts.inspect((sums, snapshot) -> {
@@ -148,14 +150,21 @@ final class Growth {
           if (!(outcome.decision() instanceof StepPlanner.Step step)) {
             phase = new Idle();
             maxExpansions = MAX_EXPANSIONS;
-          } else if (predicts
-              && step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
-            predictStep(step.delta(), goal);
+          } else if (step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
+            predictStep(step.delta(), goal, strategy);
           } else if (maxExpansions < MAX_EXPANSIONS) {
             prepareStep(step::delta);
           } else {
             long maxPlanSize = StepPlanner.computeMaxPlanSize(context.settings());
-            prepareStep(() -> SupersetPrediction.extendStep(outcome.snapshot(), step, maxPlanSize));
+            Supplier<PlanDelta> planner =
+                () -> SupersetPrediction.extendStep(outcome.snapshot(), step, maxPlanSize);
+            if (strategy.skipsPreparation()
+                && step.delta().expandedIndexes().length
+                    <= context.settings().maxReportedCandidates() / MAX_USUAL_CANDIDATES) {
+              takeStep(planner, NO_ESTIMATES);
+            } else {
+              prepareStep(planner);
+            }
           }
         });
   }
@@ -171,7 +180,7 @@ final class Growth {
         listener::onFailure);
   }
 
-  private void predictStep(PlanDelta quota, StepPlanner.Goal goal) {
+  private void predictStep(PlanDelta quota, StepPlanner.Goal goal, StepStrategy strategy) {
     Prediction.Goal predicted =
         new Prediction.Goal(
             counts.getPlan().getPlan(),
@@ -180,6 +189,29 @@ final class Growth {
             goal.support(),
             priority == Priority.BACKGROUND,
             goal.itemRanks());
+    Optional<CompletableFuture<TierSnapshot>> template = strategy.template().get();
+    if (template.isPresent()) {
+      long maxPlanSize = StepPlanner.computeMaxPlanSize(context.settings());
+      continueWith(
+          template
+              .get()
+              .thenApplyAsync(
+                  snapshot -> TemplatePrediction.predictPlan(snapshot, predicted, maxPlanSize),
+                  counts.getExecutor())
+              // The template may have been discarded meanwhile.
+              .exceptionally(_ -> Optional.empty()),
+          result ->
+              result.ifPresentOrElse(
+                  prediction -> takeStep(prediction::delta, NO_ESTIMATES),
+                  () -> prepareStep(() -> quota)));
+    } else if (strategy.samples()) {
+      sampleStep(predicted);
+    } else {
+      prepareStep(() -> quota);
+    }
+  }
+
+  private void sampleStep(Prediction.Goal predicted) {
     Speculation speculation =
         new Speculation(
             context,
@@ -193,11 +225,12 @@ final class Growth {
         speculation.start(),
         result ->
             result.ifPresentOrElse(
-                prediction ->
-                    extendPlan(
-                        prediction::delta,
-                        (plan, _) -> startVersion(plan, prediction.supports(), Optional.empty())),
-                () -> prepareStep(() -> quota)));
+                prediction -> takeStep(prediction::delta, prediction.supports()),
+                () -> prepareStep(predicted::quota)));
+  }
+
+  private void takeStep(Supplier<PlanDelta> planner, float[] estimates) {
+    extendPlan(planner, (plan, _) -> startVersion(plan, estimates, Optional.empty()));
   }
 
   private void extendPlan(Supplier<PlanDelta> planner, BiConsumer<SharedPlan, PlanDelta> action) {

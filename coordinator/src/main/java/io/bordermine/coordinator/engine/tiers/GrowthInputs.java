@@ -13,5 +13,5 @@ interface GrowthInputs {
   /** Returns the plan size that the sites can hold beside the smaller tiers. */
   long getSiteCapacity(Tier tier);
 
-  boolean allowsPrediction(Tier tier);
+  StepStrategy selectStrategy(Tier tier);
 }

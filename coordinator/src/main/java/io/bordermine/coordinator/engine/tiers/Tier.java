@@ -279,7 +279,7 @@ public final class Tier {
             inputs.getSiteCapacity(this),
             isServing() ? Map.of() : inputs.getItemRanks(this)),
         getTrend(),
-        !isServing() && inputs.allowsPrediction(this));
+        inputs.selectStrategy(this));
   }
 
   /** A tier that is being built polls nothing early. */

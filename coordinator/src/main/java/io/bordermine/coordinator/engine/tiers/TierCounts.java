@@ -402,6 +402,11 @@ public final class TierCounts {
     return snapshot;
   }
 
+  /** Returns a snapshot of any age, for a prediction that must not wait for the tier's queue. */
+  CompletableFuture<TierSnapshot> takeAnySnapshot() {
+    return lastSnapshot == null ? takeSnapshot() : CompletableFuture.completedFuture(lastSnapshot);
+  }
+
   /** Returns a snapshot that may lack the latest contributions, if that is cheaper. */
   public CompletableFuture<TierSnapshot> takeRecentSnapshot(int minPlanSize) {
 

@@ -61,6 +61,7 @@ public final class TierManager {
   private final ClusterObserver observer;
   private final BuildHistory history;
   private final RestrictedCurves restrictedCurves;
+  private final Templates templates;
   private final Map<Long, Tier> tiers = new LinkedHashMap<>();
   private final Set<Tier> refreshRequests = new HashSet<>();
   private List<TierView> views = List.of();
@@ -83,6 +84,7 @@ public final class TierManager {
     storage = new TierStorage(context, directory, dispatcher, vectors);
     observer = new ClusterObserver(context, directory);
     history = new BuildHistory(context::nanoTime, observer::countExpiredBaskets);
+    templates = new Templates(context, tiers.values());
     restrictedCurves = new RestrictedCurves(context, this::findCurveSource);
   }
 
@@ -130,6 +132,10 @@ public final class TierManager {
       tier.advancer.abandonAdvances(site -> !members.contains(site));
       tier.getCounts().updateSites(directory.selectSites(tier.getCounts().getSpace().sites()));
     }
+  }
+
+  public Templates getTemplates() {
+    return templates;
   }
 
   public List<Tier> getTiers() {
@@ -404,10 +410,21 @@ public final class TierManager {
     }
 
     @Override
-    public boolean allowsPrediction(Tier tier) {
-      // A restricted search has few levels, or few baskets to scan.
-      return history.allowsPrediction(tier.getCounts().getSpace())
-          && !tier.getCounts().getSpace().isRestricted();
+    public StepStrategy selectStrategy(Tier tier) {
+      SearchSpace space = tier.getCounts().getSpace();
+      boolean isScoped = tier.getRole() == TierRole.SCOPED;
+      if (!history.allowsPrediction(space) || (tier.isServing() && !isScoped)) {
+        return StepStrategy.CAUTIOUS;
+      }
+      boolean isNew = !tier.isServing();
+      return new StepStrategy(
+          () ->
+              isNew && isScoped
+                  ? templates.findTemplate(space, tier.getSupport())
+                  : Optional.empty(),
+          // A restricted search has few levels, or few baskets to scan.
+          isNew && !space.isRestricted(),
+          true);
     }
   }
 }

@@ -1,0 +1,146 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.QueryEngine.Restriction;
+import io.bordermine.coordinator.QueryEngine.Scope;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.ItemMapping;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Limits the work for the questions that no tier is warm for, and for the ladder. */
+class ColdQueryTest extends SimulatedClusterTest {
+  private static final int ITEM_COUNT = 300;
+  private static final Threshold SUPPORT = Threshold.parseSupport("2%");
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  private void startChain(int siteCount, int siteBaskets, boolean countAhead) {
+    startCluster(
+        Shape.createFlat(siteCount)
+            .withEngine(
+                EngineSettings.create(countAhead, 100_000, EngineSettings.DEFAULT_ALPHA)
+                    .withUsualThreshold(Threshold.parseSupport("5%"))));
+    IntStream.range(0, siteCount)
+        .forEach(site -> client.insertBatch(site, drawBaskets(siteBaskets)));
+  }
+
+  private List<List<String>> drawBaskets(int count) {
+    return Stream.generate(() ->
+            Stream.generate(() -> "i" + (int) Math.pow(ITEM_COUNT, random.nextDouble()))
+                .limit(random.nextInt(1, 12))
+                .distinct()
+                .toList())
+        .limit(count)
+        .toList();
+  }
+
+  /** Returns the number of steps that the query has taken. */
+  private long runQuery(Threshold threshold, Scope scope, Restriction restriction) {
+    long stepCount = cluster.sumCounter("bordermine.expansion.steps");
+    var stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                threshold,
+                QueryEngine.AllowLag.NONE,
+                SimulatedCluster.TIMEOUT,
+                true,
+                false,
+                scope,
+                restriction));
+    cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
+    assertTrue(stream.getExactAnswer().isExact());
+    return cluster.sumCounter("bordermine.expansion.steps") - stepCount;
+  }
+
+  @Test
+  void warmTierPredictsTheFirstQueryOfEachScope() {
+    startChain(4, 10_000, false);
+    runQuery(Threshold.parseSupport("0.5%"), Scope.ALL, Restriction.NONE);
+    var catalog =
+        new ItemMapping(
+            IntStream.range(0, ITEM_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(item -> "i" + item, item -> "c" + item % 20)));
+    var categories = new PlanScope(LocalDate.MIN, LocalDate.MAX, catalog, List.of());
+    assertEquals(
+        1, runQuery(SUPPORT, new Scope(Set.of(), categories), new Restriction(List.of(), 2)));
+    assertEquals(
+        1,
+        runQuery(
+            new Threshold.MinCount(100),
+            Scope.ALL,
+            new Restriction(List.of("i30"), Integer.MAX_VALUE)));
+    var week =
+        new PlanScope(SimulatedHistory.START_DATE.minusDays(6), LocalDate.MAX, null, List.of());
+    // In so small a window, the first step only counts the baskets of the range.
+    assertEquals(2, runQuery(SUPPORT, new Scope(Set.of(), week), Restriction.NONE));
+    assertEquals(
+        0, runQuery(SUPPORT, new Scope(Set.of("site-001"), PlanScope.ALL), Restriction.NONE));
+  }
+
+  @Test
+  void rotationThroughRegionsAndProductsRebuildsNothing() {
+    startChain(8, 500, false);
+    runQuery(SUPPORT, Scope.ALL, Restriction.NONE);
+    List<Runnable> questions = new ArrayList<>();
+    for (int region = 1; region <= 50; region++) {
+      int mask = region;
+      Set<String> sites =
+          IntStream.range(0, 8)
+              .filter(site -> (mask >> site & 1) == 1)
+              .mapToObj(site -> cluster.sites.get(site).id())
+              .collect(Collectors.toSet());
+      questions.add(() -> runQuery(SUPPORT, new Scope(sites, PlanScope.ALL), Restriction.NONE));
+    }
+    for (int item = 1; item <= 200; item++) {
+      var partners = new Restriction(List.of("i" + item), 2);
+      questions.add(() -> runQuery(new Threshold.MinCount(10), Scope.ALL, partners));
+    }
+    questions.forEach(Runnable::run);
+    long constructionCount = cluster.sumCounter("bordermine.tier.constructions");
+    long refreshCount = cluster.sumCounter("bordermine.site.refreshes");
+    client.insertBatch(0, drawBaskets(10));
+    runSeconds(10);
+    assertEquals(1, cluster.sumCounter("bordermine.site.refreshes") - refreshCount);
+    questions.forEach(Runnable::run);
+    assertEquals(constructionCount, cluster.sumCounter("bordermine.tier.constructions"));
+  }
+
+  @Test
+  void countAheadReachesTheLowestRungWhileAnotherSiteIsOffAtEveryMoment() {
+    startChain(30, 8000, true);
+    FaultInjector faults = new FaultInjector(cluster);
+    for (Site site : cluster.sites.subList(0, 8)) {
+      site.nodes().forEach(node -> faults.stopMachine(node.machine));
+      client.insertBatch(29, drawBaskets(20));
+      runSeconds(4);
+      site.nodes().forEach(node -> faults.healMachine(node.machine));
+    }
+    // The rungs are at 5% and 0.5%, and the lowest has 12 baskets a site.
+    assertEquals(
+        0.8 * 12 / 8000,
+        client.getStatus().tiers().stream()
+            .filter(tier -> tier.ready())
+            .mapToDouble(tier -> tier.floorSupport())
+            .min()
+            .orElseThrow(),
+        1e-4);
+    assertEquals(3, cluster.sumCounter("bordermine.tier.constructions"));
+  }
+}
