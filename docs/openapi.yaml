@@ -315,6 +315,37 @@ paths:
           description: The result does not exist
           content: {application/json: {schema: {$ref: "#/components/schemas/DeleteReply"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      tags: [coordinator]
+      summary: List the documents that a backup holds
+      responses:
+        "200":
+          description: The catalog, the site groups and the saved results, by name
+          content: {application/json: {schema: {type: object, properties: {documents: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/document:
+    get:
+      tags: [coordinator]
+      summary: Download one document for a backup
+      parameters: [{name: name, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The document with its rows
+          content: {application/zip: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      tags: [coordinator]
+      summary: Restore one document
+      parameters: [{name: replace, in: query, schema: {type: boolean, default: false}}]
+      requestBody:
+        required: true
+        content: {application/zip: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: restored is false if the cluster kept a different document of that name
+          content: {application/json: {schema: {type: object, properties: {name: {type: string}, restored: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/catalog/levels:
     get:
       tags: [coordinator]
@@ -435,6 +466,10 @@ paths:
       parameters:
         - {name: date, in: query, schema: {type: string, format: date}}
         - {name: replace, in: query, schema: {type: boolean, default: false}}
+        - {name: additional, in: query, schema: {type: boolean, default: false}}
+        - {name: replaceDates, in: query, schema: {type: boolean, default: false}}
+        - {name: stage, in: query, schema: {type: boolean, default: false}}
+        - {name: parts, in: query, schema: {type: integer, minimum: 0, default: 0}}
       requestBody:
         description: One basket a line, optionally compressed with gzip
         content:
@@ -450,6 +485,9 @@ paths:
     delete:
       tags: [site]
       summary: Expire a batch
+      parameters:
+        - {name: force, in: query, schema: {type: boolean, default: false}}
+        - {name: ignore, in: query, schema: {type: array, items: {type: string}}}
       responses:
         "200":
           description: The operation is durable on both copies
@@ -821,7 +859,15 @@ components:
     SaveRequest:
       type: object
       required: [resultId]
-      properties: {resultId: {type: string}, replace: {type: boolean, default: false}}
+      properties:
+        resultId: {type: string}
+        replace: {type: boolean, default: false}
+        view: {$ref: "#/components/schemas/SavedView"}
+    SavedView:
+      description: Also has the filters, sort and order of the download of its type.
+      type: object
+      properties: {type: {type: string, enum: [itemsets, rules, substitutes], default: itemsets}}
+      additionalProperties: true
     SavedResult:
       description: Also has the fields of its Answer or Comparison, except itemsets, cutAgeMs and hasIntervals.
       type: object
@@ -830,6 +876,8 @@ components:
         name: {type: string}
         resultId: {type: string}
         savedAt: {type: string, format: date-time}
+        editable: {type: boolean, description: Whether this token may replace or delete it.}
+        view: {$ref: "#/components/schemas/SavedView"}
         query: {$ref: "#/components/schemas/Query"}
       additionalProperties: true
     SavedResults: {type: object, properties: {savedResults: {type: array, items: {$ref: "#/components/schemas/SavedResult"}}}}
@@ -933,6 +981,8 @@ components:
         duplicate: {type: boolean}
         skippedCount: {type: integer, description: Only for a batch with receipt ids}
         replacedCount: {type: integer, description: Only for a batch with receipt ids}
+        removedCount: {type: integer, description: Absent if 0}
+        outdatedCount: {type: integer, description: Absent if 0}
     Receipt:
       type: object
       required: [id, items]
@@ -948,6 +998,8 @@ components:
         batchId: {type: string}
         basketCount: {type: integer, format: int64}
         date: {type: string, format: date}
+        replacedCount: {type: integer, description: Only in the log and for a correction}
+        removedCount: {type: integer, description: Only in the log and for a correction}
         requestCount: {type: integer, description: Only for an unexpired batch and not in the log}
         contentHash: {type: string}
         receiptHash: {type: string}
