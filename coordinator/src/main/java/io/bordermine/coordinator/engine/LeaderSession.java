@@ -21,6 +21,7 @@ import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.coordinator.engine.tiers.StandbyTiers;
+import io.bordermine.coordinator.engine.tiers.Templates;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierManager;
 import io.bordermine.coordinator.routing.ChildLink;
@@ -147,6 +148,10 @@ final class LeaderSession implements ChildRegistry.Listener {
     return uncertainSites;
   }
 
+  Templates getTemplates() {
+    return tiers.getTemplates();
+  }
+
   EngineStatus getStatus() {
     return StatusReport.create(sources, executions.size());
   }
@@ -251,7 +256,10 @@ final class LeaderSession implements ChildRegistry.Listener {
     }
     context.loop().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
     followClockCorrection();
-    directory.getSites().forEach(directory::updateReachability);
+    for (Site site : directory.getSites()) {
+      directory.updateReachability(site);
+      context.metrics().siteVisits().increment((double) site.takeVisitCount());
+    }
     if (context.hasElapsed(activeUntilNanos, IDLE_REFRESH_INTERVAL)) {
       idleRefresh = true;
       activeUntilNanos = context.nanoTime() + Site.UNREACHABLE_SILENCE.toNanos();

@@ -187,7 +187,7 @@ public final class Tier {
   void updateSites(List<Site> changed) {
     Set<Site> sites = counts.takeChangedSites();
     sites.addAll(changed);
-    context.metrics().siteVisits().increment(sites.size());
+
     for (Site site : sites) {
       Contribution contribution = counts.getContributions().get(site);
       SiteTotals previous = totalsBySite.remove(site);
@@ -279,7 +279,7 @@ public final class Tier {
             inputs.getSiteCapacity(this),
             isServing() ? Map.of() : inputs.getItemRanks(this)),
         getTrend(),
-        !isServing() && inputs.allowsPrediction(this));
+        inputs.selectStrategy(this));
   }
 
   /** A tier that is being built polls nothing early. */
