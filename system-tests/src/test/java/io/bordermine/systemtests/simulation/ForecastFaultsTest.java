@@ -3,10 +3,10 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.node.NodeTuning;
 import io.bordermine.coordinator.engine.context.EngineSettings;
-import io.bordermine.workload.history.CheckReport;
+import io.bordermine.node.NodeTuning;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.workload.history.CheckReport;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -45,8 +45,11 @@ class ForecastFaultsTest {
     Shape drawn = drawShape(new SplittableRandom(~seed));
     NodeTuning tuning =
         new NodeTuning(
-            EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA).withTuning(SimulatedTuning.createEngineTuning(8, 512)),
-            drawn.tuning().log(), drawn.tuning().border(), 1 << 24);
+            EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                .withTuning(SimulatedTuning.createEngineTuning(8, 512)),
+            drawn.tuning().log(),
+            drawn.tuning().border(),
+            1 << 24);
     var cluster = new SimulatedCluster(seed, new Shape(3, 0, 3, null, tuning));
     Counter applied = cluster.meters.counter("applied.forecasts");
     cluster.simulation.getNetwork().addTap(new ForecastCounter(applied));
@@ -64,7 +67,8 @@ class ForecastFaultsTest {
     long forecastCount = cluster.sumCounter("bordermine.cross.site.replies", "task", "forecast");
     cluster.getLeader().machine.losePower();
     cluster.simulation.runFor(Duration.ofSeconds(10));
-    assertEquals(forecastCount, cluster.sumCounter("bordermine.cross.site.replies", "task", "forecast"));
+    assertEquals(
+        forecastCount, cluster.sumCounter("bordermine.cross.site.replies", "task", "forecast"));
     cluster.sites.forEach(workload::expireOldestDate);
     cluster.simulation.runFor(Duration.ofSeconds(1));
     client.queryCounts("0.05");

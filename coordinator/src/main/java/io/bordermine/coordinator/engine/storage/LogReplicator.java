@@ -108,7 +108,9 @@ public final class LogReplicator {
     return peers.stream().filter(peer -> server.isResponsive(peer.getId())).toList();
   }
 
-  /** The followers take turns, because a deep tier's vector costs a second and 500 MB of garbage. */
+  /**
+   * The followers take turns, because a deep tier's vector costs a second and 500 MB of garbage.
+   */
   CompletableFuture<MergedPrefix> mergePrefix(SiteVector vector) {
     Supplier<CompletableFuture<MergedPrefix>> mergeLocally =
         () -> log.mergeVector(vector).thenApply(sum -> new MergedPrefix(vector, sum));
@@ -119,14 +121,18 @@ public final class LogReplicator {
     return followers
         .get(Math.floorMod(mergeCount++, followers.size()))
         .sendRequest(
-            createRequest(LogRequest.Kind.MERGE).addAllSegments(log.files.getSegments().list()).setVector(vector.encode()),
+            createRequest(LogRequest.Kind.MERGE)
+                .addAllSegments(log.files.getSegments().list())
+                .setVector(vector.encode()),
             FETCH_TIMEOUT)
         .exceptionally(_ -> LogReply.getDefaultInstance())
         .thenCompose(reply ->
             reply.getMergedCount() < 2
                 ? mergeLocally.get()
                 : CompletableFuture.completedFuture(
-                    new MergedPrefix(SiteVector.of(vector.chunks().subList(0, reply.getMergedCount())), reply.getSum())));
+                    new MergedPrefix(
+                        SiteVector.of(vector.chunks().subList(0, reply.getMergedCount())),
+                        reply.getSum())));
   }
 
   private void checkLeader() {

@@ -87,7 +87,10 @@ final class LogServer {
         log.mergeVector(SiteVector.of(copied))
             .thenApply(sum ->
                 // Another leader may have replaced the records meanwhile.
-                reply.setSum(sum).setMergedCount(copied.size()).setRefused(listCopiedChunks(call.request()).size() < copied.size()))
+                reply
+                    .setSum(sum)
+                    .setMergedCount(copied.size())
+                    .setRefused(listCopiedChunks(call.request()).size() < copied.size()))
             .exceptionally(_ -> reply.setRefused(true))
             .thenAccept(result -> call.connection().sendBulk(result.build().toByteArray()));
   }
@@ -96,13 +99,18 @@ final class LogServer {
     Segments own = log.files.getSegments();
     Segments source = new Segments(request.getSegmentsList());
     return SiteVector.decode(request.getVector()).chunks().stream()
-        .takeWhile(chunk -> source.findContaining(chunk).filter(segment -> own.getCopiedEnd(segment) >= chunk.getEnd()).isPresent())
+        .takeWhile(chunk ->
+            source
+                .findContaining(chunk)
+                .filter(segment -> own.getCopiedEnd(segment) >= chunk.getEnd())
+                .isPresent())
         .toList();
   }
 
   boolean isResponsive(String followerId) {
     Follower follower = followers.get(followerId);
-    return follower != null && loop.nanoTime() - follower.lastRequestNanos() <= MAX_SILENCE.toNanos();
+    return follower != null
+        && loop.nanoTime() - follower.lastRequestNanos() <= MAX_SILENCE.toNanos();
   }
 
   void answerWaitingCalls() {

@@ -159,7 +159,10 @@ public final class ReplyLog {
       periodBytes = 0;
     }
     long shareBytes = (endOffset - files.getSegments().getStart()) / SEGMENTS_PER_LOG;
-    return Math.min(maxSegmentBytes, Math.max(Math.max(MIN_SEGMENT_BYTES, shareBytes), Math.max(periodBytes, previousPeriodBytes)));
+    return Math.min(
+        maxSegmentBytes,
+        Math.max(
+            Math.max(MIN_SEGMENT_BYTES, shareBytes), Math.max(periodBytes, previousPeriodBytes)));
   }
 
   private void writeBatch(Batch batch, long batchEpoch, long segmentBytes) {

@@ -273,7 +273,8 @@ public final class VectorStore {
 
   /** Returns how many merges leave half of the cores of each merging coordinator idle. */
   public int getMergeConcurrency() {
-    return Math.max(1, context.runtime().parallelism() / 2) * Math.max(1, replicator.listResponsiveFollowers().size());
+    return Math.max(1, context.runtime().parallelism() / 2)
+        * Math.max(1, replicator.listResponsiveFollowers().size());
   }
 
   /** Ends the term. Later records are dropped. */

@@ -5,14 +5,12 @@ import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.VectorStore;
-import io.bordermine.protocol.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -77,7 +75,9 @@ final class LogCleaner {
     if (running) {
       // The garbage of an evicted tier is no reason to delay refreshes.
       vectors.setCleaningOverdue(
-          !vectors.hasFailedRecently() && vectors.getLogBytes() > computeMaxLogBytes() && computeOwedBytes() > liveBytes / 4);
+          !vectors.hasFailedRecently()
+              && vectors.getLogBytes() > computeMaxLogBytes()
+              && computeOwedBytes() > liveBytes / 4);
     } else if (!closed
         && context.nanoTime() >= nextRoundNanos
         && (vectors.getEndOffset() >= dueEndOffset
@@ -130,8 +130,7 @@ final class LogCleaner {
       paidRefreshBytes = vectors.getRefreshBytes();
     }
     long owedBytes = computeOwedBytes();
-    boolean isTooLarge =
-        vectors.getEndOffset() - findOldestOffset(values) > computeMaxLogBytes();
+    boolean isTooLarge = vectors.getEndOffset() - findOldestOffset(values) > computeMaxLogBytes();
     long budget = isTooLarge ? 2 * roundBytes : Math.min(owedBytes, 2 * roundBytes);
     values.sort(Comparator.comparingLong(LiveValue::oldestOffset));
     List<LiveValue> selected = new ArrayList<>();
@@ -184,22 +183,29 @@ final class LogCleaner {
             if (!vectors.isReadable(contribution.vector())) {
               repair.addLostVector(tier, site);
             } else if (!contribution.vector().isEmpty()) {
-              values.add(describeVector(tier, contribution.vector(), () -> mergeVector(tier, site)));
+              values.add(
+                  describeVector(tier, contribution.vector(), () -> mergeVector(tier, site)));
             }
             vectors
                 .findForecast(tier.getId(), site)
                 .filter(forecast -> !forecast.isObsoleteAt(contribution.state().position()))
                 .ifPresent(forecast ->
                     values.add(
-                        describeVector(tier, forecast.getChanges(), () -> vectors.moveForecast(forecast))));
+                        describeVector(
+                            tier, forecast.getChanges(), () -> vectors.moveForecast(forecast))));
           });
     }
     return values;
   }
 
   /** The replies of a tier in construction have no counts in common, so they merge to their sum. */
-  private static LiveValue describeVector(Tier tier, SiteVector vector, Supplier<CompletableFuture<?>> rewriter) {
-    return new LiveValue(vector.oldestOffset(), tier.isServing() ? vector.maxChunkBytes() : vector.countBytes(), vector.chunks().size(), rewriter);
+  private static LiveValue describeVector(
+      Tier tier, SiteVector vector, Supplier<CompletableFuture<?>> rewriter) {
+    return new LiveValue(
+        vector.oldestOffset(),
+        tier.isServing() ? vector.maxChunkBytes() : vector.countBytes(),
+        vector.chunks().size(),
+        rewriter);
   }
 
   private CompletableFuture<Void> mergeVector(Tier tier, Site site) {
@@ -209,7 +215,10 @@ final class LogCleaner {
         || writers.stream().noneMatch(writer -> writer.getTier().equals(tier))) {
       return CompletableFuture.completedFuture(null);
     }
-    return vectors.mergePrefix(contribution.vector()).thenComposeAsync(
-        merged -> repair.replaceVector(tier, site, merged.prefix(), merged.sum()), context.loop());
+    return vectors
+        .mergePrefix(contribution.vector())
+        .thenComposeAsync(
+            merged -> repair.replaceVector(tier, site, merged.prefix(), merged.sum()),
+            context.loop());
   }
 }

@@ -129,7 +129,8 @@ class ReplyLogTest {
         assertTrue(count >= 6 && count <= 8, count + " records");
         for (Chunk chunk : chunks.subList(0, 6)) {
           assertEquals(
-              fixture.readNumber(chunk) != 0, fixture.log.isReadable(SiteVector.of(List.of(chunk))));
+              fixture.readNumber(chunk) != 0,
+              fixture.log.isReadable(SiteVector.of(List.of(chunk))));
         }
       }
     }
@@ -164,7 +165,8 @@ class ReplyLogTest {
                 EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA),
                 EngineMetrics.register(new SimpleMeterRegistry()),
                 () -> {}),
-            new LogReplicator(fixture.runtime, fixture.log, "coordinator", List.of(), Optional::empty));
+            new LogReplicator(
+                fixture.runtime, fixture.log, "coordinator", List.of(), Optional::empty));
     SiteVector vector = SiteVector.of(fixture.appendRecords(1, 9).subList(4, 5));
     fixture.syncWrites();
     CompletableFuture<Void> read = new CompletableFuture<>();
