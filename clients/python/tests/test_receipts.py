@@ -1,4 +1,5 @@
 import datetime
+import subprocess
 from functools import partial
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import pytest
 from conftest import ROOT, run_command
 
 from bordermine import Client, InvalidInputError
-from bordermine.baskets import read_date_column
+from bordermine.dates import read_date_column
 
 
 def test_receipts_of_the_command_line_count_once(
@@ -92,6 +93,23 @@ def test_timestamps_across_daylight_saving_have_local_dates() -> None:
         }
     )
     expected = [datetime.date(2026, 3, 7), datetime.date(2026, 3, 8)]
+    frame["utc"] = instants
     for name in frame.columns:
-        assert read_date_column(frame, name, None) == expected
-    assert read_date_column(frame.assign(utc=instants), "utc", "America/Los_Angeles") == expected
+        times = read_date_column(frame, name, "America/Los_Angeles" if name == "utc" else None)
+        assert [time.date() for time in times] == expected
+
+
+def test_catalog_that_matches_no_item_is_reported(
+    client: Client, cluster_directory: Path, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    client.insert_baskets([[7], [7, 8]], site="site-000", batch_id="unpadded")
+    file = tmp_path / "catalog.csv"
+    file.write_text("code,category\n007,drinks\n")
+    for arguments, expected in [
+        (["catalog", str(file)], "warning: no item is in the catalog"),
+        (["query", "--min-count=1", "--level=category"], "warning: items that the catalog lacks"),
+    ]:
+        command = [str(ROOT / "bin/bordermine"), *arguments, f"--cluster={cluster_directory}"]
+        assert expected in subprocess.run(command, capture_output=True, text=True).stderr
+    client.run_query(min_count=1, scope={"level": "category"})
+    assert "the catalog lacks" in caplog.text

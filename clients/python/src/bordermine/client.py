@@ -17,18 +17,11 @@ import httpx
 import pandas as pd
 
 from bordermine.answer import Answer, parse_answer
-from bordermine.baskets import (
-    Baskets,
-    decode_one_hot,
-    format_items,
-    group_receipt_lines,
-    read_date_column,
-    read_quantity_column,
-    read_text_column,
-)
+from bordermine.baskets import Baskets, format_items, read_baskets
 from bordermine.concurrency import run_sequences
 from bordermine.documents import DocumentClient
 from bordermine.errors import InvalidInputError, create_input_error
+from bordermine.receipts import ReceiptOptions, read_receipts
 from bordermine.records import (
     Change,
     ComparisonOptions,
@@ -135,14 +128,22 @@ class Client(DocumentClient):
         batch_id: str,
         date: datetime.date | None = None,
         replace_dates: bool = False,
+        quantity_matrix: bool = False,
+        null_value: str | None = None,
+        allow_float_codes: bool = False,
     ) -> list[WriteReply]:
         """Insert lists of items, or a one-hot frame such as ``TransactionEncoder`` produces.
 
         Repeating a call changes nothing. Input above 4 MiB continues in the batches
         ``BATCH_ID.1``, ``BATCH_ID.2`` and so on. With ``replace_dates``, the baskets become the
-        whole content of the site and ``date``.
+        whole content of the site and ``date``. With ``quantity_matrix``, the frame has quantities.
         """
-        rows = decode_one_hot(baskets) if isinstance(baskets, pd.DataFrame) else baskets
+        rows = read_baskets(
+            baskets,
+            quantity_matrix=quantity_matrix,
+            null_value=null_value,
+            allow_float_codes=allow_float_codes,
+        )
         bodies = {(site, date): encode_batches(zip(repeat(None), rows))}
         if replace_dates:
             return self._send_inserts(plan_date_replacements(bodies, batch_id))
@@ -155,40 +156,25 @@ class Client(DocumentClient):
         batch_id: str,
         basket_column: str | Sequence[str],
         item_column: str,
-        site: str | None = None,
-        site_column: str | None = None,
-        date_column: str | None = None,
-        quantity_column: str | None = None,
-        time_zone: str | None = None,
         replace: bool = False,
         replace_dates: bool = False,
         additional: bool = False,
+        **options: Unpack[ReceiptOptions],
     ) -> list[WriteReply]:
         """Insert a frame with one row per item, in any row order.
 
         A receipt is the rows with equal site, date and ``basket_column``. One that is in the window
         is skipped if it has the same items. Otherwise it is a conflict, or with ``replace`` a
-        correction, which removes a receipt that has no items left. With ``date_column``, each date
+        correction, which removes a receipt that has no items left. With a date column, each date
         is its own batch, ``BATCH_ID.YYYY-MM-DD``.
 
         With ``replace_dates``, the frame becomes the whole content of each site and date that it
         has. ``additional`` says that its receipts are not among those dates' baskets without ids.
         """
-        if (site is None) == (site_column is None):
-            raise create_input_error("pass exactly one of site and site_column")
         if replace_dates and (replace or additional):
             raise create_input_error("replace_dates excludes replace and additional")
-        frame = frame.dropna(how="all")
-        groups = group_receipt_lines(
-            frame,
-            [basket_column] if isinstance(basket_column, str) else basket_column,
-            item_column,
-            read_text_column(frame, site_column, required=True)
-            if site_column
-            else repeat(site or ""),
-            read_date_column(frame, date_column, time_zone) if date_column else repeat(None),
-            read_quantity_column(frame, quantity_column) if quantity_column else repeat(1),
-        )
+        basket_columns = [basket_column] if isinstance(basket_column, str) else basket_column
+        groups = read_receipts(frame, basket_columns, item_column, options)
         bodies = {key: encode_batches(receipts) for key, receipts in groups.items()}
         if replace_dates:
             return self._send_inserts(plan_date_replacements(bodies, batch_id))
@@ -316,7 +302,18 @@ class Client(DocumentClient):
             for line in iter_json_lines(response):
                 if line["status"] == "heartbeat":
                     continue
-                yield (answer := parse_answer(line, self._coordinators))
+                answer = parse_answer(line, self._coordinators)
+                if (
+                    answer.is_exact
+                    and answer.catalog_version
+                    and answer.basket_count
+                    and not answer.itemset_count
+                ):
+                    _logger.warning(
+                        "no itemset is frequent; items that the catalog lacks count at no level, so"
+                        " check that its codes are written as in the baskets"
+                    )
+                yield answer
                 stop_when_converged = path != "/v1/queries" or request.get("stopWhenConverged")
                 if answer.is_exact or (answer.is_converged and stop_when_converged):
                     return

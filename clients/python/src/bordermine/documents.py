@@ -7,7 +7,7 @@ from urllib.parse import quote
 import pandas as pd
 
 from bordermine.answer import Answer, parse_answer
-from bordermine.baskets import read_text_column
+from bordermine.catalog import read_catalog_items
 from bordermine.records import Item, decode_names, encode_options
 from bordermine.transport import NodeGroup
 
@@ -34,7 +34,12 @@ class DocumentClient:
         return _convert_items(reply["items"])
 
     def replace_catalog(
-        self, frame: pd.DataFrame, *, levels: str | Sequence[str] | None = None
+        self,
+        frame: pd.DataFrame,
+        *,
+        levels: str | Sequence[str] | None = None,
+        null_value: str | None = None,
+        allow_float_codes: bool = False,
     ) -> None:
         """Upload the columns ``code``, ``levels`` and, where present, ``name`` and ``category``.
 
@@ -45,15 +50,8 @@ class DocumentClient:
             current = self._coordinators.fetch_json("GET", "/v1/catalog/levels")["levels"]
             known = {level["name"] for level in current}.union(frame.attrs.get("levels", ()))
             levels = sorted(known.intersection(frame.columns))
-        items: list[dict[str, Any]] = [
-            {"code": code} for code in read_text_column(frame, "code", required=True)
-        ]
-        level_names = {levels} if isinstance(levels, str) else set(levels)
-        for name in {"name", "category"}.intersection(frame.columns) | level_names:
-            cells = read_text_column(frame, name, required=False)
-            for item, cell in zip(items, cells, strict=True):
-                if cell:
-                    (item if name in _ITEM_COLUMNS else item.setdefault("levels", {}))[name] = cell
+        level_names = [levels] if isinstance(levels, str) else levels
+        items = read_catalog_items(frame, level_names, null_value, allow_float_codes)
         self._coordinators.fetch_json(
             "PUT", "/v1/catalog", json={"items": items}, read_timeout=_SAVE_TIMEOUT_SECONDS
         )

@@ -1,5 +1,7 @@
 package io.bordermine.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.counting.BasketBatch;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,6 +18,8 @@ final class ItemCheck {
       Set.of("NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>");
   private static final Pattern LIST_START = Pattern.compile("[\\[{(]['\"]");
   private static final int SIGNIFICANT_BASKET_COUNT = 20;
+  private static final int MAX_MARKER_LENGTH = 4;
+  private static final int MAX_BOOLEAN_SPELLING_COUNT = 6;
 
   private final InputSettings settings;
   private final @Nullable ItemGrammar grammar;
@@ -27,39 +31,62 @@ final class ItemCheck {
     numberCheck = new NumberDamageCheck(settings.exponentsAllowed());
   }
 
-  /** Skips a batch of integers without decoding it. */
+  /** Decodes only the names that are neither integers nor plain words. */
   void checkBatch(BasketBatch batch) {
-    boolean lettersAllowed = grammar == null || !grammar.numeric();
-    for (byte character : batch.packedNames().getBytes()) {
-      // No null marker or Boolean lacks both capitals and the letters l and u.
-      boolean plainLetter =
-          character >= 'a' && character <= 'z' && character != 'l' && character != 'u';
-      if ((character < '0' || character > '9') && !(lettersAllowed && plainLetter)) {
-        checkItems(Arrays.asList(batch.itemNames()));
-        return;
+    byte[] bytes = batch.packedNames().getBytes();
+    if (hasOnlyDigits(bytes)) {
+      return;
+    }
+    int[] offsets = batch.packedNames().getOffsets();
+    // Two checks compare names: an exponent with the integers, and Booleans with all others.
+    if ((grammar != null && grammar.numeric())
+        || offsets.length <= MAX_BOOLEAN_SPELLING_COUNT + 1) {
+      checkItems(Arrays.asList(batch.itemNames()));
+      return;
+    }
+    for (int index = 1; index < offsets.length; index++) {
+      if (!isPlainWord(bytes, offsets[index - 1], offsets[index])) {
+        String name =
+            new String(bytes, offsets[index - 1], offsets[index] - offsets[index - 1], UTF_8);
+        if (name.contains("e+")) {
+          checkItems(Arrays.asList(batch.itemNames()));
+          return;
+        }
+        checkItem(name);
       }
     }
   }
 
+  private static boolean hasOnlyDigits(byte[] bytes) {
+    for (byte character : bytes) {
+      if (character < '0' || character > '9') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether a name is ASCII letters and digits, with hyphens only after a first letter, and
+   * no null marker.
+   */
+  private static boolean isPlainWord(byte[] bytes, int start, int end) {
+    for (int index = start; index < end; index++) {
+      int letter = bytes[index] | 0x20;
+      if ((letter < 'a' || letter > 'z')
+          && (bytes[index] < '0' || bytes[index] > '9')
+          && (index == start
+              || bytes[start] <= '9'
+              || (bytes[index] != '-' && bytes[index] != '_'))) {
+        return false;
+      }
+    }
+    return end - start > MAX_MARKER_LENGTH || (bytes[start] | 0x20) != 'n';
+  }
+
   void checkItems(List<String> names) {
     for (String name : names) {
-      numberCheck.addCode(name);
-      checkNotNull(name, settings.nullValue());
-      if (name.indexOf('\uFEFF') >= 0) {
-        throw new ItemException(
-            name,
-            "an item contains a byte order mark, as in concatenated files; pass the files separately");
-      }
-      if (!Character.isLetterOrDigit(name.charAt(0)) && LIST_START.matcher(name).lookingAt()) {
-        throw new ItemException(
-            name,
-            "the item "
-                + name
-                + " is part of a list; pass --item-column for a column in which every cell is a list");
-      }
-      if (grammar != null) {
-        grammar.checkItem(name);
-      }
+      checkItem(name);
     }
     numberCheck.checkExponents();
     if (!names.isEmpty()
@@ -70,8 +97,28 @@ final class ItemCheck {
     }
   }
 
+  private void checkItem(String name) {
+    numberCheck.addCode(name);
+    checkNotNull(name, settings.nullValue());
+    if (name.indexOf('\uFEFF') >= 0) {
+      throw new ItemException(
+          name,
+          "an item contains a byte order mark, as in concatenated files; pass the files separately");
+    }
+    if (!Character.isLetterOrDigit(name.charAt(0)) && LIST_START.matcher(name).lookingAt()) {
+      throw new ItemException(
+          name,
+          "the item "
+              + name
+              + " is part of a list; pass --item-column for a column in which every cell is a list");
+    }
+    if (grammar != null) {
+      grammar.checkItem(name);
+    }
+  }
+
   static void checkNotNull(String text, @Nullable String nullValue) {
-    if (nullValue == null && text.length() <= 4 && NULL_MARKERS.contains(text)) {
+    if (nullValue == null && text.length() <= MAX_MARKER_LENGTH && NULL_MARKERS.contains(text)) {
       throw createNullError(text);
     }
   }

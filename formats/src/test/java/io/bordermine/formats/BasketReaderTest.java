@@ -177,6 +177,15 @@ final class BasketReaderTest {
     assertRejected(expectedMessage, () -> formatChunks(file, InputSettings.DEFAULT));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"NULL", "NA", "null", "7e+05", "4011.0", "-1", "2025-06-01", "#2", "tea:2"})
+  void findsInvalidItemAmongManyWords(String item) throws IOException {
+    String basket = "tea jam rye oil egg ham fig-roll 7up\n";
+    Path file = writeFile("a.dat", basket.repeat(500) + "tea " + item + "\n");
+    assertRejected("line 501: '" + item, () -> readBaskets(file, InputSettings.DEFAULT));
+  }
+
   @Test
   void optionsResolveAmbiguity() throws IOException {
     Path titled = writeFile("a.csv", "Items\ntea,jam\n");

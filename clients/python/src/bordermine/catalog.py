@@ -1,0 +1,35 @@
+"""Conversion of a frame to catalog items, with the result or refusal of ``catalog``."""
+
+from collections.abc import Collection
+from typing import Any
+
+import pandas as pd
+
+from bordermine.cells import check_float_codes, check_not_null, read_text_column
+from bordermine.errors import create_input_error
+
+_FIELDS = {"name", "category"}
+
+
+def read_catalog_items(
+    frame: pd.DataFrame, levels: Collection[str], null_value: str | None, allow_float_codes: bool
+) -> list[dict[str, Any]]:
+    frame = frame.dropna(how="all")
+    codes = read_text_column(frame, "code", is_code=True)
+    if not codes:
+        raise create_input_error("the frame has no items")
+    if "" in codes:
+        raise create_input_error(
+            f"column 'code' has no value at index {frame.index[codes.index('')]}"
+        )
+    check_not_null(codes, null_value)
+    if not allow_float_codes:
+        check_float_codes(codes)
+    items: list[dict[str, Any]] = [{"code": code} for code in codes]
+    for name in _FIELDS.intersection(frame.columns).union(levels):
+        cells = read_text_column(frame, name, is_code=False)
+        check_not_null(cells, null_value)
+        for item, cell in zip(items, cells, strict=True):
+            if cell not in ("", null_value):
+                (item if name in _FIELDS else item.setdefault("levels", {}))[name] = cell
+    return items

@@ -1,0 +1,131 @@
+"""The text of cells and items, by the rules of the ``ingest`` command."""
+
+import re
+import unicodedata
+from collections.abc import Collection
+from decimal import Decimal
+from typing import Any
+
+import pandas as pd
+
+from bordermine.errors import create_input_error
+
+MISSING_VALUE = re.compile(r"|nan|n/?a|null|none|\\N|#N/A|#[A-Z/0]+[!?]", re.IGNORECASE)
+
+_NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>"}
+_INVISIBLE = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060"))
+_SPACE = re.compile(r"[^\S\x00-\x9f\u2028\u2029]")
+_ZERO_FRACTION = re.compile(r"\d+[.,](00?|0{4,})")
+_EXPONENT = re.compile(r"\d(?:[.,]\d+)?([eE])\+(\d{1,3})")
+_NEGATIVE = re.compile(r"[-\u2212]([\d.,]+)|([\d.,]+)-|\(([\d.,]+)\)")
+
+
+def format_value(value: Any) -> str:
+    """Return the text of a cell, or an empty string for a missing value."""
+    if isinstance(value, str):
+        return value
+    if isinstance(value, bytes) or not pd.api.types.is_scalar(value):
+        raise create_input_error(f"expected a string or a number, got {type(value).__name__}")
+    if pd.isna(value):
+        return ""
+    if isinstance(value, Decimal):
+        text = f"{value:f}"
+        return text.rstrip("0").rstrip(".") if "." in text else text
+    # pandas converts an integer column with a missing value to floats.
+    if pd.api.types.is_float(value) and float(value).is_integer():
+        return str(int(value))
+    return str(value)
+
+
+def normalize_text(text: str) -> str:
+    """Remove the differences that a reader of the text cannot see, and the spaces around it."""
+    if not text.isascii():
+        text = unicodedata.normalize("NFC", _SPACE.sub(" ", text.translate(_INVISIBLE)))
+    return text.strip()
+
+
+def format_code(value: Any) -> str:
+    """Return the text of an item or an id. Refuse a value that has no exact text."""
+    if isinstance(value, str):
+        return normalize_text(value)
+    if pd.api.types.is_bool(value):
+        raise create_input_error(
+            "an item is a Boolean value; for a one-hot table, pass insert_baskets a DataFrame"
+            " with a named column for each item"
+        )
+    if pd.api.types.is_float(value) and not pd.isna(value):
+        limit = 2**24 if getattr(value, "itemsize", 8) < 8 else 2**53
+        if not (abs(float(value)) < limit and float(value).is_integer()):
+            raise create_input_error(
+                f"the code {value} is floating point and may have lost digits, as in exponent"
+                " notation; read codes as text, with dtype=str"
+            )
+    return format_value(value)
+
+
+def get_column(frame: pd.DataFrame, name: str) -> "pd.Series[Any]":
+    if list(frame.columns).count(name) != 1:
+        raise create_input_error(
+            f"the frame must have one column {name!r}; it has {list(frame.columns)}"
+        )
+    column: pd.Series[Any] = frame[name]
+    return column
+
+
+def read_text_column(frame: pd.DataFrame, name: str, *, is_code: bool) -> list[str]:
+    """Return the normalized text of each cell."""
+    indexes, values = pd.factorize(get_column(frame, name))
+    texts = [
+        format_code(value) if is_code else normalize_text(format_value(value))
+        for value in values.to_numpy(dtype=None if values.dtype == "float32" else object)
+    ]
+    # A missing value has the index -1.
+    texts.append("")
+    return [texts[index] for index in indexes.tolist()]
+
+
+def check_float_codes(codes: Collection[str]) -> None:
+    """Refuse codes that a program has rewritten as floating-point numbers."""
+    integer_lengths = {len(code) for code in codes if code.isdigit()}
+    for code in codes:
+        exponent = _EXPONENT.fullmatch(code)
+        # R writes 9e+05 beside 900001, only where that is exact. Spreadsheets write E, and round.
+        if exponent and (exponent[1] == "E" or int(exponent[2]) + 1 not in integer_lengths):
+            problem = "is in exponent notation and may have lost digits"
+        elif _ZERO_FRACTION.fullmatch(code):
+            problem = "is a code that was converted to floating point"
+        else:
+            continue
+        raise create_input_error(
+            f"{code!r} {problem}; export codes as text, or pass allow_float_codes=True"
+        )
+
+
+def check_not_null(texts: Collection[str], null_value: str | None) -> None:
+    if null_value is None and (markers := _NULL_MARKERS.intersection(texts)):
+        marker = min(markers)
+        raise create_input_error(
+            f"{marker!r} may mark a missing value; pass null_value={marker!r}, or null_value=''"
+            " if it is a name"
+        )
+
+
+def check_items(items: Collection[str], null_value: str | None, allow_float_codes: bool) -> None:
+    """Refuse distinct ``items`` that show that the data was misread or damaged."""
+    check_not_null(items, null_value)
+    if not allow_float_codes:
+        check_float_codes(items)
+    if items and all(item.lower() in ("true", "false") for item in items):
+        raise create_input_error("the items are Boolean values, as in a one-hot table")
+
+
+def parse_number(text: str) -> float | None:
+    """Parse a quantity, also with a decimal comma or written as 1- or (1)."""
+    negative = _NEGATIVE.fullmatch(text)
+    digits = "".join(negative.groups("")) if negative else text
+    try:
+        # Of several separators, all but the last group digits.
+        number = float(re.sub(r"[ ']|[.,](?=.*[.,])", "", digits).replace(",", "."))
+    except ValueError:
+        return None
+    return (-number if negative else number) if abs(number) < float("inf") else None

@@ -1,0 +1,324 @@
+"""Groups the rows of a frame into receipts, with the result or refusal of ``ingest``."""
+
+import ast
+import datetime
+import re
+import unicodedata
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, TypedDict
+
+import pandas as pd
+
+from bordermine.cells import (
+    MISSING_VALUE,
+    check_float_codes,
+    check_items,
+    format_code,
+    format_value,
+    get_column,
+    parse_number,
+    read_text_column,
+)
+from bordermine.columns import NO_COLUMN, UnusedColumn, find_usual_columns, normalize_name
+from bordermine.dates import read_date_column
+from bordermine.errors import create_input_error
+
+_ID_SEPARATOR = "\x1f"
+_TOTAL_LABEL = re.compile(r"((grand |sub)?totals?|sum):?", re.IGNORECASE)
+_SIGNIFICANT_RECEIPT_COUNT = 20
+_HALF_HOUR = datetime.timedelta(minutes=30)
+
+# The site, date and id of a receipt.
+_Key = tuple[str, datetime.date | None, str]
+Receipts = dict[tuple[str, datetime.date | None], list[tuple[str, list[str]]]]
+
+
+class ReceiptOptions(TypedDict, total=False):
+    """How to read a frame. A column that is not given is found by name; ``"none"`` disables it."""
+
+    site: str | None
+    site_column: str | None
+    date_column: str | None
+    quantity_column: str | None
+    ignore_columns: Sequence[str]
+    where: Mapping[str, Any]
+    item_separator: str | None
+    null_value: str | None
+    allow_float_codes: bool
+    time_zone: str | None
+    date_order: str | None
+    day_start: datetime.time | None
+
+
+def read_receipts(
+    frame: pd.DataFrame, basket_columns: Sequence[str], item_column: str, options: ReceiptOptions
+) -> Receipts:
+    """Return the ids and items of the receipts of each site and date, sorted by id."""
+    if unknown := options.keys() - ReceiptOptions.__annotations__.keys():
+        raise TypeError(f"unexpected keyword arguments {sorted(unknown)}")
+    if not basket_columns:
+        raise create_input_error("basket_column must name at least one column")
+    frame = _select_rows(frame, basket_columns, options.get("where", {}))
+    roles, unused_names = _assign_roles(frame, [*basket_columns, item_column], options)
+    rows = _read_items(frame, item_column, options)
+    if len(frame) and not any(rows):
+        raise create_input_error(f"column {item_column!r} has no values")
+    key_columns = [*basket_columns, *filter(None, map(roles.get, ("site_column", "date_column")))]
+    # A row without an item states a receipt only if it has an id, and its site and date.
+    incomplete = _find_incomplete_rows(frame, key_columns, rows)
+    frame = frame.loc[[not skipped for skipped in incomplete]]
+    rows = [items for items, skipped in zip(rows, incomplete, strict=True) if not skipped]
+    keys = _read_keys(frame, basket_columns, roles, options)
+
+    sales = frame.loc[[bool(items) for items in rows]]
+    sale_keys = [key for key, items in zip(keys, rows, strict=True) if items]
+    sale_rows = [items for items in rows if items]
+    for name in unused_names if sale_rows else ():
+        column = UnusedColumn(name, _read_unused_column(sales, name), sale_rows)
+        if "date_column" not in roles:
+            column.check_not_dates()
+        if "quantity_column" not in roles:
+            column.check_not_quantities()
+        column.check_not_key(sale_keys, basket_columns)
+        if name not in options.get("where", {}):
+            column.check_not_flag()
+
+    sums: dict[_Key, dict[str, int]] = {key: defaultdict(int) for key in keys}
+    quantities = _read_quantities(sales, roles.get("quantity_column"))
+    for key, items, quantity in zip(sale_keys, sale_rows, quantities, strict=True):
+        for item in items:
+            sums[key][item] += quantity
+    names = {item for items in sale_rows for item in items}
+    check_items(names, options.get("null_value"), options.get("allow_float_codes", False))
+    if not options.get("item_separator") and all(len(items) == 1 for items in sale_rows):
+        _check_not_joined(names, len(sale_keys) if len(set(sale_keys)) == len(sale_keys) else 0)
+    receipts: Receipts = defaultdict(list)
+    for (site, date, receipt_id), totals in sums.items():
+        receipts[site, date].append((receipt_id, [item for item in totals if totals[item] > 0]))
+    return {key: sorted(group) for key, group in receipts.items()}
+
+
+def _select_rows(
+    frame: pd.DataFrame, basket_columns: Sequence[str], conditions: Mapping[str, Any]
+) -> pd.DataFrame:
+    """Drop empty rows, repeated headers, totals and the rows that fail ``conditions``."""
+    index_names = [name for name in frame.index.names if name and name not in frame.columns]
+    frame = frame.reset_index(index_names) if index_names else frame
+    frame = frame.dropna(how="all")
+    ids = read_text_column(frame, basket_columns[0], is_code=False)
+    header = list(map(normalize_name, frame.columns))
+
+    def is_label_row(index: int) -> bool:
+        cells = list(map(str, frame.iloc[index].dropna()))
+        label = ids[index] or next(filter(None, cells), "")
+        return bool(_TOTAL_LABEL.fullmatch(label)) or list(map(normalize_name, cells)) == header
+
+    labels = {
+        text
+        for text in set(ids)
+        if not text or _TOTAL_LABEL.fullmatch(text) or normalize_name(text) in header
+    }
+    frame = frame.loc[[text not in labels or not is_label_row(i) for i, text in enumerate(ids)]]
+    for name, values in conditions.items():
+        listed = values if pd.api.types.is_list_like(values) else [values]
+        accepted = {format_value(value).lower() for value in listed}
+        cells = read_text_column(frame, name, is_code=False)
+        frame = frame.loc[[cell.lower() in accepted for cell in cells]]
+        if frame.empty:
+            raise create_input_error(f"no row meets the condition of where for {name!r}")
+    return frame
+
+
+def _assign_roles(
+    frame: pd.DataFrame, stated_names: list[str], options: ReceiptOptions
+) -> tuple[dict[str, str | None], list[str]]:
+    """Return the column of each parameter, None if it is disabled, and the unused columns."""
+    stated = {
+        "site_column": options.get("site_column"),
+        "date_column": options.get("date_column"),
+        "quantity_column": options.get("quantity_column"),
+    }
+    ignored = options.get("ignore_columns", ())
+    reserved = {
+        *stated_names,
+        *stated.values(),
+        *([ignored] if isinstance(ignored, str) else ignored),
+    }
+    unused_names = [name for name in frame.columns if name not in reserved]
+    roles: dict[str, str | None] = {}
+    for parameter, name in stated.items():
+        matches = find_usual_columns(unused_names, parameter)
+        if name is None and len(matches) > 1:
+            raise create_input_error(f"{parameter} may be any of {matches}; pass it")
+        if name == NO_COLUMN and name not in frame.columns:
+            roles[parameter] = None
+        elif name is not None:
+            roles[parameter] = name
+            continue
+        elif matches:
+            roles[parameter] = matches[0]
+        unused_names = [other for other in unused_names if other not in matches]
+    return roles, unused_names
+
+
+def _read_items(frame: pd.DataFrame, name: str, options: ReceiptOptions) -> list[tuple[str, ...]]:
+    """Return the items of each row. A cell is an item, a list, a printed list or joined items."""
+    column = get_column(frame, name)
+    separator = options.get("item_separator")
+    skipped = ("", options.get("null_value"))
+
+    def split_cell(cell: Any) -> tuple[str, ...]:
+        if isinstance(cell, str) and re.fullmatch(r"[\[{].*[\]}]", cell):
+            with suppress(ValueError, SyntaxError):
+                cell = ast.literal_eval(cell)
+        if isinstance(cell, str) and separator not in (None, NO_COLUMN):
+            cell = cell.split(separator)
+        if isinstance(cell, Mapping):
+            raise create_input_error(f"column {name!r} has a mapping; pass one row for each item")
+        parts = cell if pd.api.types.is_list_like(cell) else [cell]
+        return tuple(item for item in map(format_code, parts) if item not in skipped)
+
+    if column.dtype == object and any(map(pd.api.types.is_list_like, column.tolist())):
+        return list(map(split_cell, column.tolist()))
+    cells = read_text_column(frame, name, is_code=True)
+    items = {cell: split_cell(cell) for cell in set(cells)}
+    return [items[cell] for cell in cells]
+
+
+def _find_incomplete_rows(
+    frame: pd.DataFrame, key_columns: Iterable[str], rows: Sequence[Collection[str]]
+) -> list[bool]:
+    """Return for each row whether it lacks a part of its key. Such a row must have no item."""
+    incomplete = [False] * len(frame)
+    for name in key_columns:
+        cells = read_text_column(frame, name, is_code=False)
+        missing = set(filter(MISSING_VALUE.fullmatch, set(cells)))
+        for index, cell in enumerate(cells if missing else ()):
+            if cell in missing and rows[index]:
+                raise create_input_error(
+                    f"column {name!r} has no value at index {frame.index[index]}"
+                )
+            incomplete[index] |= cell in missing
+    return incomplete
+
+
+def _read_keys(
+    frame: pd.DataFrame,
+    basket_columns: Sequence[str],
+    roles: Mapping[str, str | None],
+    options: ReceiptOptions,
+) -> list[_Key]:
+    id_columns = [read_text_column(frame, name, is_code=True) for name in basket_columns]
+    if not options.get("allow_float_codes"):
+        check_float_codes(set().union(*id_columns))
+    _check_ids(id_columns[0])
+    ids = list(map(_ID_SEPARATOR.join, zip(*id_columns, strict=True)))
+    sites = _read_sites(frame, roles.get("site_column"), options)
+    if (date_column := roles.get("date_column")) is None:
+        return list(zip(sites, [None] * len(ids), ids, strict=True))
+    times = read_date_column(
+        frame, date_column, options.get("time_zone"), options.get("date_order")
+    )
+    day_start = options.get("day_start")
+    if day_start is None:
+        _check_midnight(zip(sites, times, ids, strict=True))
+    start = day_start or datetime.time()
+    dates = (time.date() - datetime.timedelta(days=time.time() < start) for time in times)
+    return list(zip(sites, dates, ids, strict=True))
+
+
+def _check_ids(ids: Sequence[str]) -> None:
+    distinct_ids = set(ids)
+    for text in distinct_ids:
+        if not text.isascii() and any(part.isdecimal() and not part.isascii() for part in text):
+            raise create_input_error(f"the basket id {text!r} has non-ASCII digits; use 0 to 9")
+    labels = {text for text in distinct_ids if not re.search(r"\d", text)}
+    # Random ids of letters and digits may lack digits in any row.
+    only_numbers = all(text.isdigit() for text in distinct_ids - labels)
+    if labels and only_numbers and 2 * sum(text in labels for text in ids) < len(ids):
+        raise create_input_error(
+            f"the basket id {min(labels)!r} is text among numbers, as in a second header, a note"
+            " or a footer; drop such rows"
+        )
+
+
+def _read_sites(frame: pd.DataFrame, name: str | None, options: ReceiptOptions) -> list[str]:
+    site = options.get("site")
+    if (site is None and name is None) or (site and name and options.get("site_column")):
+        raise create_input_error("pass exactly one of site and site_column")
+    if name is None:
+        return [site or ""] * len(frame)
+    sites = read_text_column(frame, name, is_code=True)
+    spellings: dict[str, str] = {}
+    for value in sorted(set(sites)):
+        folded = unicodedata.normalize("NFKC", value).lower().removesuffix(".")
+        if spellings.setdefault(folded, value) != value:
+            raise create_input_error(
+                f"column {name!r} has both {spellings[folded]!r} and {value!r}; use one spelling"
+            )
+    if site is not None and len(spellings) > 1:
+        raise create_input_error(
+            f"site is {site!r}, but column {name!r} has {len(spellings)} sites; omit site, select"
+            " one with where, or pass site_column='none' if the column names no sites"
+        )
+    return sites if site is None else [site] * len(frame)
+
+
+def _check_midnight(lines: Iterable[tuple[str, datetime.datetime, str]]) -> None:
+    """Refuse a receipt whose lines would be divided between two dates."""
+    late_keys: set[_Key] = set()
+    early_keys: set[_Key] = set()
+    for site, time, receipt_id in lines:
+        if time.hour == 23 and time.minute >= 30:
+            late_keys.add((site, (time + _HALF_HOUR).date(), receipt_id))
+        elif time.hour == 0 and time.minute <= 30:
+            early_keys.add((site, time.date(), receipt_id))
+    for _, _, receipt_id in late_keys & early_keys:
+        raise create_input_error(
+            f"receipt {receipt_id!r} has lines just before and after midnight; pass"
+            " day_start=datetime.time(4) to keep them on the earlier date, or"
+            " day_start=datetime.time(0) if they are two receipts"
+        )
+
+
+def _read_unused_column(frame: pd.DataFrame, name: str) -> list[str]:
+    column = get_column(frame, name)
+    if column.dtype == object:
+        return column.fillna("").map(str).tolist()
+    return read_text_column(frame, name, is_code=False)
+
+
+def _read_quantities(frame: pd.DataFrame, name: str | None) -> list[int]:
+    """Return the quantities in millionths, so that a return cancels a weighed sale exactly."""
+    if name is None:
+        return [1] * len(frame)
+    cells = read_text_column(frame, name, is_code=False)
+    quantities: dict[str, int] = {}
+    for cell in set(cells):
+        if (number := parse_number(cell)) is None:
+            raise create_input_error(
+                f"the quantity {cell!r} at index {frame.index[cells.index(cell)]} is not a number;"
+                " correct it, or pass quantity_column='none' to count every row"
+            )
+        quantities[cell] = round(number * 1_000_000)
+    return [quantities[cell] for cell in cells]
+
+
+def _check_not_joined(names: Collection[str], single_row_count: int) -> None:
+    """``single_row_count`` is the number of receipts if each has one row, otherwise 0."""
+    for name in names:
+        for separator in re.findall(r"[,;|\t\n /+&:]", name[1:-1]):
+            parts = name.split(separator)
+            known = [parts[0].strip() in names, parts[-1].strip() in names]
+            is_usual = separator in ",;|\t\n"
+            if (
+                (is_usual or any(known) or single_row_count >= _SIGNIFICANT_RECEIPT_COUNT)
+                if single_row_count > 1
+                else is_usual and all(known)
+            ):
+                raise create_input_error(
+                    f"{name!r} may be several items; pass item_separator={separator!r}, or"
+                    " item_separator='none' if it is one"
+                )

@@ -1,0 +1,132 @@
+"""The client reads a table as the ``ingest`` command does. No test needs a cluster."""
+
+import datetime
+import io
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+from conftest import ROOT
+
+from bordermine import InvalidInputError
+from bordermine.baskets import read_baskets
+from bordermine.catalog import read_catalog_items
+from bordermine.receipts import read_receipts
+
+RESOURCES = ROOT / "formats/src/test/resources"
+CASES = [
+    [field.strip() for field in line.split("|")]
+    for line in (RESOURCES / "receipt-cases.txt").read_text(encoding="utf-8").splitlines()
+    if not line.startswith("#")
+]
+
+
+def format_receipts(frame: pd.DataFrame, **options: Any) -> str:
+    basket_columns = options.pop("basket_column", "Bill").split(",")
+    item_column = options.pop("item_column", "SKU")
+    if "Store" not in frame.columns:
+        options.setdefault("site", "east")
+    groups = read_receipts(frame, basket_columns, item_column, options)  # type: ignore[arg-type]
+    return " + ".join(
+        " ".join([str(date)] * bool(date) + sorted(items))
+        for (_, date), receipts in groups.items()
+        for _, items in receipts
+        if items
+    )
+
+
+def convert_option(text: str) -> dict[str, Any]:
+    """Return the parameter for an option of the command line."""
+    option, _, value = text.partition(" ")
+    name = option.removeprefix("--").replace("-", "_")
+    match name:
+        case "":
+            return {}
+        case "ignore_column":
+            return {"ignore_columns": [value]}
+        case "day_start":
+            return {name: datetime.time.fromisoformat(value)}
+        case "where":
+            column, values = value.split("=")
+            return {name: {column: values.split(",")}}
+    return {name: value or True}
+
+
+@pytest.mark.parametrize("infers_types", [False, True])
+@pytest.mark.parametrize(("lines", "option", "expected"), CASES)
+def test_frame_is_read_like_the_file(
+    lines: str, option: str, expected: str, infers_types: bool
+) -> None:
+    file = io.StringIO(lines.replace("~", "\n"))
+    frame = pd.read_csv(file, dtype=None if infers_types else str, keep_default_na=False)
+    if expected.startswith("refused: "):
+        message = expected.removeprefix("refused: ").removeprefix("--").replace("-", ".")
+        with pytest.raises(InvalidInputError, match=message):
+            format_receipts(frame, **convert_option(option))
+    else:
+        assert format_receipts(frame, **convert_option(option)) == expected
+
+
+@pytest.mark.parametrize(
+    ("column", "expected"),
+    [("u64", "18000000000000000000"), ("decimal", "4000"), ("list", "4000000000")],
+)
+def test_parquet_types_have_the_text_of_ingest(column: str, expected: str) -> None:
+    frame = pd.read_parquet(RESOURCES / "types.parquet")[[column]].assign(Bill=1)
+    assert format_receipts(frame, item_column=column) == expected
+
+
+def test_decimal_id_equals_integer_id() -> None:
+    frame = pd.DataFrame({"Bill": [Decimal("10.000")], "SKU": [Decimal("0E-10")]})
+    assert read_receipts(frame, ["Bill"], "SKU", {"site": "a"}) == {("a", None): [("10", ["0"])]}
+
+
+@pytest.mark.parametrize("codes", [[2.0**53], [1.5], np.array([2**24], dtype="float32")])
+def test_inexact_float_code_is_refused(codes: Any) -> None:
+    with pytest.raises(InvalidInputError, match="floating point"):
+        format_receipts(pd.DataFrame({"Bill": [1], "SKU": codes}))
+
+
+def test_site_does_not_merge_stores() -> None:
+    frame = pd.DataFrame({"Store": ["east", "west"], "Bill": 1, "SKU": ["egg", "ham"]})
+    with pytest.raises(InvalidInputError, match="has 2 sites"):
+        format_receipts(frame.set_index("Store"), site="east")
+    assert format_receipts(frame, site="east", where={"Store": "west"}) == "ham"
+
+
+@pytest.mark.parametrize(
+    ("baskets", "message"),
+    [
+        (np.array([[True, False], [True, True]]), "Boolean"),
+        (np.array([[1, 0, 0], [1, 1, 0]]), "matrix"),
+        (pd.DataFrame([[1, 0], [1, 1]]), "no names"),
+        (pd.DataFrame({"egg": [2, 0], "ham": [0, 1]}), "quantity_matrix"),
+        ([{"egg": 0}], "list of items"),
+        ([["egg", "NULL"]], "null_value"),
+        ([["4.01E+12"]], "exponent"),
+    ],
+)
+def test_ambiguous_baskets_are_refused(baskets: Any, message: str) -> None:
+    with pytest.raises(InvalidInputError, match=message):
+        read_baskets(baskets)
+
+
+def test_baskets_are_read_like_json_lines() -> None:
+    assert read_baskets([[" egg", None, 4011.0, "NA"]], null_value="NA") == [["4011", "egg"]]
+    matrix = pd.DataFrame({"egg": [2, 0], "ham": [-1, 0.5]})
+    assert read_baskets(matrix, quantity_matrix=True) == [["egg"], ["ham"]]
+
+
+@pytest.mark.parametrize(
+    ("columns", "message"),
+    [
+        ({"code": []}, "no items"),
+        ({"code": ["11.0"]}, "floating point"),
+        ({"code": [11], "category": ["NULL"]}, "null_value"),
+    ],
+)
+def test_damaged_catalog_is_refused(columns: dict[str, list[Any]], message: str) -> None:
+    with pytest.raises(InvalidInputError, match=message):
+        read_catalog_items(pd.DataFrame(columns), [], None, False)
