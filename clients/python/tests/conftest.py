@@ -48,4 +48,4 @@ def client(cluster_directory: Path) -> Iterator[Client]:
         yield client
         for site in client.sites:
             for batch_id in {entry.batch_id for entry in client.read_log(site)}:
-                client.expire_batch(site, batch_id)
+                client.expire_batch(site, batch_id, force=True)

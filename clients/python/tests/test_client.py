@@ -65,7 +65,7 @@ def test_invalid_input_inserts_nothing(client: Client) -> None:
         client.insert_baskets(["tea jam"], site="site-000", batch_id="invalid")
     with pytest.raises(InvalidInputError, match="insert_receipts"):
         client.insert_baskets(frame, site="site-000", batch_id="invalid")
-    with pytest.raises(InvalidInputError, match="ISO 8601"):
+    with pytest.raises(InvalidInputError, match="ambiguous; pass date_order"):
         client.insert_receipts(
             frame,
             site="site-000",

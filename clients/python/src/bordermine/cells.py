@@ -55,7 +55,9 @@ def format_code(value: Any) -> str:
         )
     if pd.api.types.is_float(value) and not pd.isna(value):
         limit = 2**24 if getattr(value, "itemsize", 8) < 8 else 2**53
-        if not (abs(float(value)) < limit and float(value).is_integer()):
+        number = abs(float(value))
+        # A spreadsheet rounds a code of 12 or more digits to 6, and pandas parses that as a float.
+        if number >= limit or not number.is_integer() or (number >= 1e11 and number % 1e6 == 0):
             raise create_input_error(
                 f"the code {value} is floating point and may have lost digits, as in exponent"
                 " notation; read codes as text, with dtype=str"
