@@ -185,7 +185,10 @@ final class ParquetTable implements Closeable {
       case Double number when number.isNaN() -> "";
       // A spreadsheet rounds a code of 12 or more digits to 6, and pandas parses that as a double.
       case Double number when isCode && number >= 1e11 && number % 1e6 == 0 ->
-          throw new InputException("the code " + number + " is floating point and may have lost digits; export codes as text");
+          throw new InputException(
+              "the code "
+                  + number
+                  + " is floating point and may have lost digits; export codes as text");
       case Double number when number == Math.rint(number) && Math.abs(number) < 0x1p53 ->
           Long.toString(number.longValue());
       case byte[] bytes when Arrays.equals(new String(bytes, UTF_8).getBytes(UTF_8), bytes) ->
