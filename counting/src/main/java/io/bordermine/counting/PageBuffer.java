@@ -1,5 +1,7 @@
 package io.bordermine.counting;
 
+import java.util.function.LongFunction;
+
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -27,11 +29,11 @@ final class PageBuffer {
     return entries;
   }
 
-  /** Copies the first {@code entryCount} entries to new memory of {@code arena}. */
-  MemorySegment writeEntries(int entryCount, Arena arena) {
+  /** Copies the first {@code entryCount} entries to new memory of {@code allocator}. */
+  MemorySegment writeEntries(int entryCount, LongFunction<MemorySegment> allocator) {
     int escapeCount = narrowEntries(entryCount);
     long offset = (long) Short.BYTES * entryCount;
-    MemorySegment memory = arena.allocate(offset + (long) Integer.BYTES * escapeCount, Short.BYTES);
+    MemorySegment memory = allocator.apply(offset + (long) Integer.BYTES * escapeCount);
     // The overloads for arrays generate a class at their first call, which slows startup.
     MemorySegment.copy(MemorySegment.ofArray(narrowEntries), 0, memory, 0, offset);
     for (int index = 0; offset < memory.byteSize(); index++) {
@@ -60,14 +62,16 @@ final class PageBuffer {
     reserveEntries(entryCount);
     long offset = (long) Short.BYTES * entryCount;
     MemorySegment.copy(memory, 0, MemorySegment.ofArray(narrowEntries), 0, offset);
-    widenEntries(entryCount);
+    page.owner().checkRetained();
+widenEntries(entryCount);
     for (int index = 0; offset < memory.byteSize(); index++) {
       if (entries[index] == ESCAPE) {
         entries[index] = memory.get(JAVA_INT_UNALIGNED, offset);
         offset += Integer.BYTES;
-      }
-    }
-    return entries;
+}
+}
+page.owner().checkRetained();
+return entries;
   }
 
   /** Returns each occurrence of a code that does not fit in 16 bits. */

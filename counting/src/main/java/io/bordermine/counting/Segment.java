@@ -1,5 +1,8 @@
 package io.bordermine.counting;
 
+import java.lang.invoke.VarHandle;
+import java.util.function.LongFunction;
+
 import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -16,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Baskets, usually those of one batch, as immutable off-heap dictionary codes.
  *
- * <p>A new segment has one reference, and releasing the last reference frees its memory, or leaves
- * a small one to the garbage collector. A scan of a released segment fails with {@link
+ * <p>A new segment has one reference, and releasing the last reference frees its memory, or passes that of a small one to the next segment. A scan of a released segment fails with {@link
  * IllegalStateException}.
  */
 public final class Segment {
@@ -39,7 +41,9 @@ public final class Segment {
 
   private static final Cleaner CLEANER = Cleaner.create();
 
-  private final Arena arena;
+  private static final BlockPool SMALL_BLOCKS = new BlockPool();
+
+private final LongFunction<MemorySegment> allocator;
   private final Cleaner.Cleanable deallocation;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<Page> pages = new ArrayList<>(1);
@@ -50,9 +54,19 @@ public final class Segment {
 
   @SuppressWarnings("MustBeClosedChecker") // The last release or the cleaner closes the arena.
   Segment(long maxItemCount) {
-    boolean small = maxItemCount < MIN_SHARED_ARENA_ITEMS;
-    arena = small ? Arena.ofAuto() : Arena.ofShared();
-    deallocation = small ? () -> {} : CLEANER.register(this, arena::close);
+    if (maxItemCount < MIN_SHARED_ARENA_ITEMS) {
+      List<MemorySegment> blocks = new ArrayList<>(1);
+      allocator =
+          byteCount -> {
+            blocks.add(SMALL_BLOCKS.acquireBlock(byteCount));
+            return blocks.getLast().asSlice(0, byteCount);
+          };
+      deallocation = () -> blocks.forEach(SMALL_BLOCKS::releaseBlock);
+    } else {
+      Arena arena = Arena.ofShared();
+      allocator = byteCount -> arena.allocate(byteCount, Short.BYTES);
+      deallocation = CLEANER.register(this, arena::close);
+    }
   }
 
   /** Encodes {@code batch} and adds its new items to {@code dictionary}. */
@@ -189,7 +203,7 @@ public final class Segment {
   }
 
   void addPage(PageBuffer buffer, int entryCount, int pageBasketCount) {
-    pages.add(new Page(this, buffer.writeEntries(entryCount, arena), entryCount, pageBasketCount));
+    pages.add(new Page(this, buffer.writeEntries(entryCount, allocator), entryCount, pageBasketCount));
     basketCount += pageBasketCount;
   }
 
@@ -209,7 +223,7 @@ public final class Segment {
   static List<Page> listPages(List<Segment> segments) {
     List<Page> pages = new ArrayList<>();
     for (Segment segment : segments) {
-      segment.addReferences(0); // Fails for a released segment.
+      segment.checkRetained();
       pages.addAll(segment.pages);
     }
     return pages;
@@ -248,12 +262,21 @@ public final class Segment {
     }
   }
 
+  /** Throws if this segment is released, so that what was just read may be another's memory. */
+  void checkRetained() {
+    VarHandle.loadLoadFence();
+    requireReference(referenceCount.get());
+  }
+
   private int addReferences(int difference) {
-    int previous = referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + difference);
-    if (previous == 0) {
+    return referenceCount.updateAndGet(count -> requireReference(count) + difference);
+  }
+
+  private static int requireReference(int count) {
+    if (count == 0) {
       throw new IllegalStateException("the segment's last reference has been released");
     }
-    return previous + difference;
+    return count;
   }
 
   /**

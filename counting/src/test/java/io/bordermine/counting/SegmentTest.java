@@ -59,6 +59,20 @@ class SegmentTest {
     assertThrows(IllegalStateException.class, segment::retain);
   }
 
+  @Test
+  void smallSegmentReusesReleasedMemoryThatItsFormerOwnerCannotRead() {
+    TestBaskets baskets = new TestBaskets();
+    // No other test has a page of this size.
+    List<List<String>> batch = Collections.nCopies(777, List.of("tea", "jam"));
+    baskets.addBatch(batch);
+    Segment.Page released = Segment.listPages(baskets.segments).getFirst();
+    released.owner().release();
+    baskets.addBatch(batch);
+    Segment.Page page = Segment.listPages(List.of(baskets.segments.getLast())).getFirst();
+    assertEquals(released.memory().address(), page.memory().address());
+    assertThrows(IllegalStateException.class, () -> new PageBuffer().readPage(released));
+  }
+
   private static long[] countItemsets(TestBaskets baskets, Segment segment) {
     return ItemsetLookup.count(
         List.of(segment),

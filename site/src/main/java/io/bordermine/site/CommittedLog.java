@@ -46,6 +46,14 @@ public interface CommittedLog {
    */
   @Nullable BasketBatch readBatch(long batchKey) throws IOException;
 
+  /**
+   * Like {@link #readBatch}, but without the baskets that {@code otherKey}, another revision of the
+   * batch, has too. A log without revisions need not implement it.
+   */
+  default @Nullable BasketBatch readBatchDifference(long batchKey, long otherKey) throws IOException {
+    throw new UnsupportedOperationException("the log has no revisions");
+  }
+
   /** Returns the key of what remains of a batch after {@code revisionCount} revisions. */
   static long createBatchKey(long insertSequence, int revisionCount) {
     return insertSequence | (long) revisionCount << SEQUENCE_BITS;

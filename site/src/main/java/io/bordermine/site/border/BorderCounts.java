@@ -250,6 +250,11 @@ final class BorderCounts {
         ImplicitBounds.readFrom(input));
   }
 
+  /** See {@link ItemCounts#release}. */
+  void release() {
+    untrackedItems.release();
+  }
+
   BorderCounts copy() {
     BorderCounts copy =
         new BorderCounts(

@@ -19,11 +19,13 @@ import java.util.TreeMap;
  * the cached window, so they hold their own references to reusable codes.
  */
 final class ItemCounts {
-  /** Forks are abandoned on many paths, so the garbage collector ends their references. */
+  /** Ends the references of the forks that a failure or a cancellation abandons. */
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final ItemDictionary dictionary;
   private final PagedCounters counters;
+private final Cleaner.Cleanable references;
+private boolean released;
 
   ItemCounts(ItemDictionary dictionary) {
     this(dictionary, new PagedCounters());
@@ -33,7 +35,19 @@ final class ItemCounts {
     this.dictionary = dictionary;
     this.counters = counters;
     addReferences(dictionary, counters, 1);
-    CLEANER.register(this, () -> addReferences(dictionary, counters, -1));
+    references = CLEANER.register(this, () -> addReferences(dictionary, counters, -1));
+  }
+
+  /** Lets the dictionary reuse the codes. The counts must not be used again. */
+  void release() {
+    released = true;
+    references.clean();
+  }
+
+  private void checkRetained() {
+    if (released) {
+      throw new IllegalStateException("the item counts have been released");
+    }
   }
 
   private static void addReferences(
@@ -46,6 +60,7 @@ final class ItemCounts {
 
   /** Returns the previous count. The caller must hold a reference to {@code code}. */
   int addCount(int code, int difference) {
+checkRetained();
     try {
       int previous = counters.add(code, difference);
       if (code >= ItemDictionary.FIRST_WIDE_CODE
@@ -97,6 +112,7 @@ final class ItemCounts {
   }
 
   void visitCountsAbove(long threshold, CountVisitor visitor) {
+checkRetained();
     try {
       counters.visitCountsAbove(0, threshold, visitor);
     } finally {
@@ -131,6 +147,7 @@ final class ItemCounts {
   }
 
   ItemCounts copy() {
+checkRetained();
     try {
       return new ItemCounts(dictionary, counters.copy());
     } finally {

@@ -72,6 +72,18 @@ final class LocalCounts {
     return fork;
   }
 
+  /** Frees the item codes at once, instead of at a later collection. Nothing may follow it. */
+  void release() {
+    counts.release();
+  }
+
+  private void replaceCounts(BorderCounts replacement) {
+    if (!replacement.equals(counts)) {
+      counts.release();
+      counts = replacement;
+    }
+  }
+
   void writeTo(DataOutput output) throws IOException {
 
     output.writeLong(position.sequence());
@@ -260,8 +272,8 @@ final class LocalCounts {
     }
     change.add(updated.changeQuota(targetQuota));
     recordChange(change.computeSum());
-    counts = updated;
-    consistent = true;
+    replaceCounts(updated);
+consistent = true;
     copy.metrics().recordUpdate(basketCount);
   }
 
@@ -319,7 +331,7 @@ final class LocalCounts {
       checkExcessCount(recounted, Plan.EMPTY, 0);
       recordChange(recounted.subtractReport(counts));
     }
-    counts = recounted;
+    replaceCounts(recounted);
     position = target;
     peakQuota = counts.getQuota();
   }

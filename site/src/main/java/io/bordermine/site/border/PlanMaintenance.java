@@ -172,6 +172,7 @@ final class PlanMaintenance {
           job,
           (fork, _) -> {
             new CheckpointStore(copy.runtime().disk()).saveCounts(fork, versions);
+fork.release();
             copy.metrics().recordCheckpoint("written");
           });
     }

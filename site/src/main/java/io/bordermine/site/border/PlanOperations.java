@@ -118,11 +118,9 @@ final class PlanOperations {
                                   counts.checkExcessCount(
                                       base.getPlan(),
                                       Integer.toUnsignedLong(task.getMaxExcessCount()));
-                                  return new Advance(
-                                      task.getPrepareOnly()
-                                          ? Report.EMPTY
-                                          : counts.reportAdvance(earlier.orElse(null)),
-                                      counts.getBasketCount());
+                                  Report report = task.getPrepareOnly() ? Report.EMPTY : counts.reportAdvance(earlier.orElse(null));
+earlier.ifPresent(LocalCounts::release);
+return new Advance(report, counts.getBasketCount());
                                 }))),
         copy.getLoop());
   }
@@ -199,8 +197,11 @@ final class PlanOperations {
       return predecessor;
     } else {
       counts.recount(position, context);
-    }
-    return counts;
+}
+if (predecessor != null) {
+predecessor.release();
+}
+return counts;
   }
 
   private static boolean isEmpty(PlanSlot slot) {

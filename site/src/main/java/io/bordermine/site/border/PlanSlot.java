@@ -140,8 +140,9 @@ final class PlanSlot {
   CompletableFuture<?> replaceCounts(Job job, LocalCounts replacement) {
     return useCounts(
         job,
-        _ -> {
-          changeState(new Counted(replacement));
+        replaced -> {
+changeState(new Counted(replacement));
+releaseCounts(replaced);
           return completedFuture(true);
         });
   }
@@ -153,7 +154,16 @@ final class PlanSlot {
     if (previous instanceof Counting counting) {
       counting.job.cancel();
     }
+    if (previous instanceof Counted counted) {
+      CompletableFuture<?> idle = lastOperation == null ? completedFuture(true) : lastOperation.completion;
+      var _ = idle.thenRun(() -> releaseCounts(counted.counts));
+    }
     copy.shared().plans.releaseReference(reference);
+  }
+
+  /** Visits every item, which is too slow for the loop. */
+  private void releaseCounts(LocalCounts counts) {
+    copy.runtime().workers().execute(counts::release);
   }
 
   private void changeState(State next) {

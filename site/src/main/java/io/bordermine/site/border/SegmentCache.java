@@ -130,6 +130,11 @@ final class SegmentCache {
     }
   }
 
+  /** Returns a new segment of the baskets that revision {@code key} has and {@code otherKey} lacks. */
+  Segment readDifference(long key, long otherKey) {
+    return Segment.encode(readBatch(key, _ -> log.readBatchDifference(key, otherKey)), dictionary);
+  }
+
   synchronized long getByteSize() {
     return byteSize;
   }
@@ -250,7 +255,7 @@ final class SegmentCache {
     if (cached != null) {
       return cached;
     }
-    Segment segment = Segment.encode(readBatch(key), dictionary);
+    Segment segment = Segment.encode(readBatch(key, log::readBatch), dictionary);
     cacheSegment(key, segment);
     return segment;
   }
@@ -271,11 +276,15 @@ final class SegmentCache {
     }
   }
 
-  private BasketBatch readBatch(long key) {
+  private interface BatchReader {
+@Nullable BasketBatch readBatch(long key) throws IOException;
+}
+
+private static BasketBatch readBatch(long key, BatchReader reader) {
     long sequence = CommittedLog.getInsertSequence(key);
     BasketBatch batch;
     try {
-      batch = log.readBatch(key);
+      batch = reader.readBatch(key);
     } catch (IOException e) {
       LOGGER.warn("Cannot read the batch of sequence {}: {}", sequence, e.toString());
       throw new RefusalException(

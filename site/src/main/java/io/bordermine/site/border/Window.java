@@ -1,5 +1,12 @@
 package io.bordermine.site.border;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
@@ -93,22 +100,51 @@ final class Window {
       BiFunction<List<Segment>, List<Segment>, T> reader) {
     try {
       Difference difference = computeDifference(fromSequence, toSequence);
+      Long2LongMap addedRevisions = indexByInsert(difference.added);
+      Long2LongMap removedRevisions = indexByInsert(difference.removed);
       return Optional.of(
-          readBatches(
+          readChanges(
               difference.added,
+              removedRevisions,
               filter,
               context,
-              added ->
-                  readBatches(
-                      difference.removed,
-                      filter,
-                      context,
-                      removed -> reader.apply(added, removed))));
+              added -> readChanges(difference.removed, addedRevisions, filter, context, removed -> reader.apply(added, removed))));
     } catch (RefusalException e) {
       if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
         throw e;
       }
       return Optional.empty();
+    }
+  }
+
+  private static Long2LongMap indexByInsert(BatchSet batches) {
+    Long2LongMap keys = new Long2LongOpenHashMap();
+    batches.streamKeys().forEach(key -> keys.put(CommittedLog.getInsertSequence(key), key));
+    return keys;
+  }
+
+  /** Reads {@code batches} without the baskets of their revisions in {@code oppositeKeys}. */
+  private <T> T readChanges(
+      BatchSet batches, Long2LongMap oppositeKeys, ScopeFilter filter, ScanContext context, Function<List<Segment>, T> reader) {
+    LongList wholeKeys = new LongArrayList();
+    List<Segment> differences = new ArrayList<>();
+    try {
+      for (long key : selectKeys(batches, filter.getScope())) {
+        long sequence = CommittedLog.getInsertSequence(key);
+        if (oppositeKeys.containsKey(sequence)) {
+          differences.add(cache.readDifference(key, oppositeKeys.get(sequence)));
+        } else {
+          wholeKeys.add(key);
+        }
+      }
+      return cache.readBatches(
+          wholeKeys.toLongArray(),
+          context,
+          segments ->
+              filter.readFiltered(
+                  Stream.concat(segments.stream(), differences.stream().filter(segment -> segment.getBasketCount() > 0)).toList(), context, reader));
+    } finally {
+      differences.forEach(Segment::release);
     }
   }
 
@@ -151,7 +187,11 @@ final class Window {
       ScopeFilter filter,
       ScanContext context,
       Function<List<Segment>, T> reader) {
-    PlanScope scope = filter.getScope();
+    return cache.readBatches(
+        selectKeys(batches, filter.getScope()), context, segments -> filter.readFiltered(segments, context, reader));
+  }
+
+  private long[] selectKeys(BatchSet batches, PlanScope scope) {
     long firstDay = scope.fromDate().toEpochDay();
     long lastDay = scope.toDate().toEpochDay();
     LongStream keys = batches.streamKeys();
@@ -162,8 +202,7 @@ final class Window {
             return firstDay <= day && day <= lastDay;
           });
     }
-    return cache.readBatches(
-        keys.toArray(), context, segments -> filter.readFiltered(segments, context, reader));
+    return keys.toArray();
   }
 
   /** Returns the baskets at {@code sequence} of each epoch day that has any. */

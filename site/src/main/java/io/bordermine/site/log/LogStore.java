@@ -1,5 +1,7 @@
 package io.bordermine.site.log;
 
+import io.bordermine.counting.BasketBatch;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.Disk;
@@ -126,7 +128,25 @@ public final class LogStore implements Closeable {
   /** Reads what {@code revisionCount} revisions leave of a batch, or null if it has no payload. */
   public @Nullable BatchContent readContent(long insertSequence, int revisionCount)
       throws IOException {
-    BitSet absentBaskets = index.findAbsentBaskets(insertSequence, revisionCount);
+    return readBaskets(insertSequence, index.findAbsentBaskets(insertSequence, revisionCount));
+  }
+
+  /** Reads the baskets that a batch has after {@code revisionCount} but not {@code otherCount} revisions. */
+  public @Nullable BatchContent readDifference(long insertSequence, int revisionCount, int otherCount) throws IOException {
+    BitSet selected = index.findAbsentBaskets(insertSequence, otherCount);
+    selected.andNot(index.findAbsentBaskets(insertSequence, revisionCount));
+    IndexEntry entry = index.findEntry(insertSequence);
+    if (entry == null) {
+      return null;
+    }
+    if (selected.isEmpty()) {
+      return new BatchContent(new BasketBatch(new String[0], new int[1], new int[0]), null);
+    }
+    selected.flip(0, entry.header().summary().getStoredCount());
+    return readBaskets(insertSequence, selected);
+  }
+
+  private @Nullable BatchContent readBaskets(long insertSequence, BitSet absentBaskets) throws IOException {
     byte[] payload = files.readPayload(insertSequence);
     return payload == null ? null : BatchCodec.decodeBatch(payload).removeBaskets(absentBaskets);
   }

@@ -1,5 +1,7 @@
 package io.bordermine.site.border;
 
+import io.bordermine.counting.ItemDictionary;
+
 import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -52,6 +54,22 @@ class BorderMaintenanceTest {
     }
     long scanCount = coordinator.getScanCount();
     assertTrue(scanCount > 1 && scanCount < 15, "background scans: " + scanCount);
+  }
+
+    @Test
+  void itemCodesFollowTheWindow() {
+    Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
+    int batchSize = 20_000;
+    for (int round = 0; round < 12; round++) {
+      SitePosition before = log.getHead();
+      String prefix = round + "-";
+      long sequence = log.insertBatch(IntStream.range(0, batchSize).mapToObj(item -> Set.of(prefix + item)).toList()).sequence();
+      coordinator.requestReply(coordinator.createRefresh(plan, before, log.getHead()));
+      before = log.getHead();
+      coordinator.requestReply(coordinator.createRefresh(plan, before, log.expireBatch(sequence)));
+      runMaintenance(List.of(plan), 2);
+    }
+    assertTrue(coordinator.getHighestItemCode() <= ItemDictionary.FIRST_WIDE_CODE + 3 * batchSize, () -> coordinator.getHighestItemCode() + " codes");
   }
 
   @Test

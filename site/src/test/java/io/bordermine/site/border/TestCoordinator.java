@@ -64,8 +64,11 @@ final class TestCoordinator implements Connection.Handler {
   private long lastRequestId;
   private CompletableFuture<Boolean> scanGate = completedFuture(true);
 
-  /** A plan with the delta that produced it. */
-  record Step(Plan base, PlanDelta delta, Plan plan) {}
+  private SharedResources shared = new SharedResources();
+
+/** A plan with the delta that produced it. */
+
+record Step(Plan base, PlanDelta delta, Plan plan) {}
 
   TestCoordinator(long seed, long budgetBytes) {
     this(seed, budgetBytes, createTuning(BorderTuning.DEFAULT.maxExplicitCandidates()));
@@ -111,9 +114,8 @@ final class TestCoordinator implements Connection.Handler {
     Connection previous = connection;
     meters = new SimpleMeterRegistry();
     var parents = new Uplink.Parents(List.of(new Address("coordinator", 1, Uplink.SERVICE)), true);
-    var settings =
-        new BorderService.Settings(
-            SITE, "node-1", parents, budgetBytes, new SharedResources(tuning));
+    shared = new SharedResources(tuning);
+var settings = new BorderService.Settings(SITE, "node-1", parents, budgetBytes, shared);
     NodeRuntime node = siteNode.start();
     Executor scanPool =
         task -> {
@@ -258,7 +260,11 @@ final class TestCoordinator implements Connection.Handler {
     return getCounter("bordermine.window.scanned.baskets", "cause", cause);
   }
 
-  long getScanCount() {
+  int getHighestItemCode() {
+return shared.dictionary.size();
+}
+
+long getScanCount() {
     return getCounter("bordermine.window.scans");
   }
 

@@ -1,0 +1,74 @@
+package io.bordermine.systemtests.simulation;
+
+import io.bordermine.counting.BatchLimits;
+import io.bordermine.site.ingestion.IngestionService;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.ndjson.NdjsonParser;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+
+import io.bordermine.site.log.InsertOptions.Mode;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+
+/** Exact answers follow corrections, and a correction costs only its own baskets. */
+class CorrectionCountingTest {
+  private static final int DAY_SIZE = 3000;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, Shape.createFlat(1));
+  private final RecordingClient client = new RecordingClient(cluster);
+
+  @Test
+  void correctionCountsOnlyTheChangedBaskets() {
+    insertReceipts("day", 0, Mode.ADD, 0, 0, DAY_SIZE, "\"tea\"");
+    assertEquals(Map.of("tea", (long) DAY_SIZE), client.queryCounts("0.1"));
+    long updatedCount = countUpdatedBaskets();
+    for (int round = 1; round <= 10; round++) {
+      insertReceipts("replace-" + round, 0, Mode.REPLACE_RECEIPTS, 0, round, 1, "\"rye\"");
+      insertReceipts("void-" + round, 0, Mode.REPLACE_RECEIPTS, 0, 100 + round, 1, "");
+      assertEquals(Map.of("tea", DAY_SIZE - 2L * round), client.queryCounts("0.1"));
+    }
+    assertTrue(countUpdatedBaskets() - updatedCount < DAY_SIZE / 10, () -> countUpdatedBaskets() + " baskets");
+  }
+
+  @Test
+  void stagedBasketsCountOnlyFromTheirActivation() {
+    insertReceipts("first", 0, Mode.ADD, 0, 0, 100, "\"tea\"");
+    insertReceipts("second", 1, Mode.ADD, 0, 0, 100, "\"tea\"");
+    insertReceipts("fix.1", 0, Mode.STAGE, 0, 0, 70, "\"jam\"");
+    assertEquals(Map.of("tea", 200L), client.queryCounts("0.1"));
+    insertReceipts("fix", 1, Mode.REPLACE_DATES, 1, 0, 30, "\"rye\"");
+    insertReceipts("void", 0, Mode.REPLACE_RECEIPTS, 0, 0, 5, "");
+    assertEquals(Map.of("jam", 65L, "rye", 30L), client.queryCounts("0.1"));
+    for (String batchId : List.of("first", "fix.1")) {
+      cluster.simulation.waitFor(getIngestion().expireBatch(batchId), SimulatedCluster.TIMEOUT);
+    }
+    assertEquals(Map.of("rye", 30L), client.queryCounts("0.1"));
+  }
+
+  private long countUpdatedBaskets() {
+    return cluster.sumCounter("bordermine.border.updated.baskets");
+  }
+
+  private IngestionService getIngestion() {
+    return cluster.sites.getFirst().primary().getIngestion();
+  }
+
+  private void insertReceipts(String batchId, int day, Mode mode, int partCount, int firstId, int count, String items) {
+    String body =
+        IntStream.range(firstId, firstId + count)
+            .mapToObj(id -> "{\"id\":%d,\"items\":[%s]}\n".formatted(id, items))
+            .collect(Collectors.joining());
+    var batch = EncodedBatch.of(NdjsonParser.parse(body.getBytes(UTF_8), BatchLimits.INGESTION));
+    cluster.simulation.waitFor(
+        getIngestion().insertBatch(batchId, SimulatedHistory.START_DATE.plusDays(day), batch, new InsertOptions(mode, false, partCount)),
+        SimulatedCluster.TIMEOUT);
+  }
+}
