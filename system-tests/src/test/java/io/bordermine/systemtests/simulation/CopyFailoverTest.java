@@ -136,10 +136,11 @@ class CopyFailoverTest {
   void restoredSiteNeverAcceptsAWriteBeforeTheLossIsAccepted() {
     SimulatedDisk.Snapshot backup = first.machine.getDisk().takeSnapshot();
     assertSecondBatchCounts();
-    site.getCopies().forEach(copy -> copy.machine.crash());
+    site.nodes().forEach(node -> node.machine.crash());
     first.machine.getDisk().restoreSnapshot(backup);
-    second.machine.getDisk().wipe();
-    site.getCopies().forEach(copy -> restartMachine(copy.machine));
+    // The copies would fetch the spare's longer log.
+    List.of(second, spare).forEach(node -> node.machine.getDisk().wipe());
+    site.nodes().forEach(node -> restartMachine(node.machine));
     assertFalse(simulation.runUntil(first.getIngestion().getLog()::isReplicating, TIMEOUT));
     simulation.waitUntil(() -> first.toString().contains("restore-site"), TIMEOUT);
     simulation.waitFor(cluster.getLeader().getMembership().restoreSite(site.id()), TIMEOUT);
