@@ -1,19 +1,17 @@
 package io.bordermine.counting;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-
-import java.lang.ref.WeakReference;
-import java.lang.foreign.Arena;
-import java.util.ArrayDeque;
-
 /**
- * Small off-heap blocks that are reused once released. The collector frees a block that is not,
- * but it cannot be relied on: an old object may wait for weeks in a heap that is half empty.
+ * Small off-heap blocks that are reused once released. The collector frees a block that is not, but
+ * it cannot be relied on: an old object may wait for weeks in a heap that is half empty.
  * Thread-safe.
  */
 final class BlockPool {

@@ -1,12 +1,10 @@
 package io.bordermine.counting;
 
-import java.util.function.LongFunction;
-
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.LongFunction;
 
 /**
  * One thread's buffer for encoding and decoding pages.
@@ -63,15 +61,15 @@ final class PageBuffer {
     long offset = (long) Short.BYTES * entryCount;
     MemorySegment.copy(memory, 0, MemorySegment.ofArray(narrowEntries), 0, offset);
     page.owner().checkRetained();
-widenEntries(entryCount);
+    widenEntries(entryCount);
     for (int index = 0; offset < memory.byteSize(); index++) {
       if (entries[index] == ESCAPE) {
         entries[index] = memory.get(JAVA_INT_UNALIGNED, offset);
         offset += Integer.BYTES;
-}
-}
-page.owner().checkRetained();
-return entries;
+      }
+    }
+    page.owner().checkRetained();
+    return entries;
   }
 
   /** Returns each occurrence of a code that does not fit in 16 bits. */

@@ -1,25 +1,25 @@
 package io.bordermine.counting;
 
-import java.lang.invoke.VarHandle;
-import java.util.function.LongFunction;
-
 import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Baskets, usually those of one batch, as immutable off-heap dictionary codes.
  *
- * <p>A new segment has one reference, and releasing the last reference frees its memory, or passes that of a small one to the next segment. A scan of a released segment fails with {@link
+ * <p>A new segment has one reference, and releasing the last reference frees its memory, or passes
+ * that of a small one to the next segment. A scan of a released segment fails with {@link
  * IllegalStateException}.
  */
 public final class Segment {
@@ -43,7 +43,7 @@ public final class Segment {
 
   private static final BlockPool SMALL_BLOCKS = new BlockPool();
 
-private final LongFunction<MemorySegment> allocator;
+  private final LongFunction<MemorySegment> allocator;
   private final Cleaner.Cleanable deallocation;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<Page> pages = new ArrayList<>(1);
@@ -203,7 +203,8 @@ private final LongFunction<MemorySegment> allocator;
   }
 
   void addPage(PageBuffer buffer, int entryCount, int pageBasketCount) {
-    pages.add(new Page(this, buffer.writeEntries(entryCount, allocator), entryCount, pageBasketCount));
+    pages.add(
+        new Page(this, buffer.writeEntries(entryCount, allocator), entryCount, pageBasketCount));
     basketCount += pageBasketCount;
   }
 

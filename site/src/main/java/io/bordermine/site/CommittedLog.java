@@ -50,7 +50,8 @@ public interface CommittedLog {
    * Like {@link #readBatch}, but without the baskets that {@code otherKey}, another revision of the
    * batch, has too. A log without revisions need not implement it.
    */
-  default @Nullable BasketBatch readBatchDifference(long batchKey, long otherKey) throws IOException {
+  default @Nullable BasketBatch readBatchDifference(long batchKey, long otherKey)
+      throws IOException {
     throw new UnsupportedOperationException("the log has no revisions");
   }
 

@@ -24,8 +24,8 @@ final class ItemCounts {
 
   private final ItemDictionary dictionary;
   private final PagedCounters counters;
-private final Cleaner.Cleanable references;
-private boolean released;
+  private final Cleaner.Cleanable references;
+  private boolean released;
 
   ItemCounts(ItemDictionary dictionary) {
     this(dictionary, new PagedCounters());
@@ -60,7 +60,7 @@ private boolean released;
 
   /** Returns the previous count. The caller must hold a reference to {@code code}. */
   int addCount(int code, int difference) {
-checkRetained();
+    checkRetained();
     try {
       int previous = counters.add(code, difference);
       if (code >= ItemDictionary.FIRST_WIDE_CODE
@@ -112,7 +112,7 @@ checkRetained();
   }
 
   void visitCountsAbove(long threshold, CountVisitor visitor) {
-checkRetained();
+    checkRetained();
     try {
       counters.visitCountsAbove(0, threshold, visitor);
     } finally {
@@ -147,7 +147,7 @@ checkRetained();
   }
 
   ItemCounts copy() {
-checkRetained();
+    checkRetained();
     try {
       return new ItemCounts(dictionary, counters.copy());
     } finally {

@@ -273,7 +273,7 @@ final class LocalCounts {
     change.add(updated.changeQuota(targetQuota));
     recordChange(change.computeSum());
     replaceCounts(updated);
-consistent = true;
+    consistent = true;
     copy.metrics().recordUpdate(basketCount);
   }
 

@@ -172,7 +172,7 @@ final class PlanMaintenance {
           job,
           (fork, _) -> {
             new CheckpointStore(copy.runtime().disk()).saveCounts(fork, versions);
-fork.release();
+            fork.release();
             copy.metrics().recordCheckpoint("written");
           });
     }

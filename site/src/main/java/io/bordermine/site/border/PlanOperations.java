@@ -118,9 +118,12 @@ final class PlanOperations {
                                   counts.checkExcessCount(
                                       base.getPlan(),
                                       Integer.toUnsignedLong(task.getMaxExcessCount()));
-                                  Report report = task.getPrepareOnly() ? Report.EMPTY : counts.reportAdvance(earlier.orElse(null));
-earlier.ifPresent(LocalCounts::release);
-return new Advance(report, counts.getBasketCount());
+                                  Report report =
+                                      task.getPrepareOnly()
+                                          ? Report.EMPTY
+                                          : counts.reportAdvance(earlier.orElse(null));
+                                  earlier.ifPresent(LocalCounts::release);
+                                  return new Advance(report, counts.getBasketCount());
                                 }))),
         copy.getLoop());
   }
@@ -197,11 +200,11 @@ return new Advance(report, counts.getBasketCount());
       return predecessor;
     } else {
       counts.recount(position, context);
-}
-if (predecessor != null) {
-predecessor.release();
-}
-return counts;
+    }
+    if (predecessor != null) {
+      predecessor.release();
+    }
+    return counts;
   }
 
   private static boolean isEmpty(PlanSlot slot) {

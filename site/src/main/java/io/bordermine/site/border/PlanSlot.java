@@ -141,8 +141,8 @@ final class PlanSlot {
     return useCounts(
         job,
         replaced -> {
-changeState(new Counted(replacement));
-releaseCounts(replaced);
+          changeState(new Counted(replacement));
+          releaseCounts(replaced);
           return completedFuture(true);
         });
   }
@@ -155,7 +155,8 @@ releaseCounts(replaced);
       counting.job.cancel();
     }
     if (previous instanceof Counted counted) {
-      CompletableFuture<?> idle = lastOperation == null ? completedFuture(true) : lastOperation.completion;
+      CompletableFuture<?> idle =
+          lastOperation == null ? completedFuture(true) : lastOperation.completion;
       var _ = idle.thenRun(() -> releaseCounts(counted.counts));
     }
     copy.shared().plans.releaseReference(reference);

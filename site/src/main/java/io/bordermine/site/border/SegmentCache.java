@@ -130,7 +130,9 @@ final class SegmentCache {
     }
   }
 
-  /** Returns a new segment of the baskets that revision {@code key} has and {@code otherKey} lacks. */
+  /**
+   * Returns a new segment of the baskets that revision {@code key} has and {@code otherKey} lacks.
+   */
   Segment readDifference(long key, long otherKey) {
     return Segment.encode(readBatch(key, _ -> log.readBatchDifference(key, otherKey)), dictionary);
   }
@@ -277,10 +279,10 @@ final class SegmentCache {
   }
 
   private interface BatchReader {
-@Nullable BasketBatch readBatch(long key) throws IOException;
-}
+    @Nullable BasketBatch readBatch(long key) throws IOException;
+  }
 
-private static BasketBatch readBatch(long key, BatchReader reader) {
+  private static BasketBatch readBatch(long key, BatchReader reader) {
     long sequence = CommittedLog.getInsertSequence(key);
     BasketBatch batch;
     try {

@@ -1,12 +1,5 @@
 package io.bordermine.site.border;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
@@ -15,6 +8,11 @@ import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.CommittedLog;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The baskets of a log in any scope, at any recent sequence. Thread-safe. */
 final class Window {
@@ -108,7 +107,13 @@ final class Window {
               removedRevisions,
               filter,
               context,
-              added -> readChanges(difference.removed, addedRevisions, filter, context, removed -> reader.apply(added, removed))));
+              added ->
+                  readChanges(
+                      difference.removed,
+                      addedRevisions,
+                      filter,
+                      context,
+                      removed -> reader.apply(added, removed))));
     } catch (RefusalException e) {
       if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
         throw e;
@@ -125,7 +130,11 @@ final class Window {
 
   /** Reads {@code batches} without the baskets of their revisions in {@code oppositeKeys}. */
   private <T> T readChanges(
-      BatchSet batches, Long2LongMap oppositeKeys, ScopeFilter filter, ScanContext context, Function<List<Segment>, T> reader) {
+      BatchSet batches,
+      Long2LongMap oppositeKeys,
+      ScopeFilter filter,
+      ScanContext context,
+      Function<List<Segment>, T> reader) {
     LongList wholeKeys = new LongArrayList();
     List<Segment> differences = new ArrayList<>();
     try {
@@ -142,7 +151,12 @@ final class Window {
           context,
           segments ->
               filter.readFiltered(
-                  Stream.concat(segments.stream(), differences.stream().filter(segment -> segment.getBasketCount() > 0)).toList(), context, reader));
+                  Stream.concat(
+                          segments.stream(),
+                          differences.stream().filter(segment -> segment.getBasketCount() > 0))
+                      .toList(),
+                  context,
+                  reader));
     } finally {
       differences.forEach(Segment::release);
     }
@@ -188,7 +202,9 @@ final class Window {
       ScanContext context,
       Function<List<Segment>, T> reader) {
     return cache.readBatches(
-        selectKeys(batches, filter.getScope()), context, segments -> filter.readFiltered(segments, context, reader));
+        selectKeys(batches, filter.getScope()),
+        context,
+        segments -> filter.readFiltered(segments, context, reader));
   }
 
   private long[] selectKeys(BatchSet batches, PlanScope scope) {

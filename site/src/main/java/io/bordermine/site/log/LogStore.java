@@ -1,9 +1,8 @@
 package io.bordermine.site.log;
 
-import io.bordermine.counting.BasketBatch;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.counting.BasketBatch;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.GenerationFiles.Generation;
 import io.bordermine.site.log.SegmentFormat.Frame;
@@ -131,8 +130,12 @@ public final class LogStore implements Closeable {
     return readBaskets(insertSequence, index.findAbsentBaskets(insertSequence, revisionCount));
   }
 
-  /** Reads the baskets that a batch has after {@code revisionCount} but not {@code otherCount} revisions. */
-  public @Nullable BatchContent readDifference(long insertSequence, int revisionCount, int otherCount) throws IOException {
+  /**
+   * Reads the baskets that a batch has after {@code revisionCount} but not {@code otherCount}
+   * revisions.
+   */
+  public @Nullable BatchContent readDifference(
+      long insertSequence, int revisionCount, int otherCount) throws IOException {
     BitSet selected = index.findAbsentBaskets(insertSequence, otherCount);
     selected.andNot(index.findAbsentBaskets(insertSequence, revisionCount));
     IndexEntry entry = index.findEntry(insertSequence);
@@ -146,7 +149,8 @@ public final class LogStore implements Closeable {
     return readBaskets(insertSequence, selected);
   }
 
-  private @Nullable BatchContent readBaskets(long insertSequence, BitSet absentBaskets) throws IOException {
+  private @Nullable BatchContent readBaskets(long insertSequence, BitSet absentBaskets)
+      throws IOException {
     byte[] payload = files.readPayload(insertSequence);
     return payload == null ? null : BatchCodec.decodeBatch(payload).removeBaskets(absentBaskets);
   }

@@ -173,19 +173,27 @@ public final class ReplicatedLog implements CommittedLog {
   @Override
   public @Nullable BasketBatch readBatch(long batchKey) throws IOException {
     long insertSequence = CommittedLog.getInsertSequence(batchKey);
-    return requireBaskets(insertSequence, copy.store().readContent(insertSequence, CommittedLog.getRevisionCount(batchKey)));
+    return requireBaskets(
+        insertSequence,
+        copy.store().readContent(insertSequence, CommittedLog.getRevisionCount(batchKey)));
   }
 
   @Override
-  public @Nullable BasketBatch readBatchDifference(long batchKey, long otherKey) throws IOException {
+  public @Nullable BasketBatch readBatchDifference(long batchKey, long otherKey)
+      throws IOException {
     long insertSequence = CommittedLog.getInsertSequence(batchKey);
     return requireBaskets(
         insertSequence,
-        copy.store().readDifference(insertSequence, CommittedLog.getRevisionCount(batchKey), CommittedLog.getRevisionCount(otherKey)));
+        copy.store()
+            .readDifference(
+                insertSequence,
+                CommittedLog.getRevisionCount(batchKey),
+                CommittedLog.getRevisionCount(otherKey)));
   }
 
   /** Returns null for a reclaimed batch, and throws for a corrupt one. */
-  private @Nullable BasketBatch requireBaskets(long insertSequence, @Nullable BatchContent content) throws IOException {
+  private @Nullable BasketBatch requireBaskets(long insertSequence, @Nullable BatchContent content)
+      throws IOException {
     if (content != null) {
       return content.baskets();
     }

@@ -1,7 +1,5 @@
 package io.bordermine.site.border;
 
-import io.bordermine.counting.ItemDictionary;
-
 import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.counting.ItemDictionary;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,20 +55,25 @@ class BorderMaintenanceTest {
     assertTrue(scanCount > 1 && scanCount < 15, "background scans: " + scanCount);
   }
 
-    @Test
+  @Test
   void itemCodesFollowTheWindow() {
     Plan plan = coordinator.assertExpansion(Plan.EMPTY, items);
     int batchSize = 20_000;
     for (int round = 0; round < 12; round++) {
       SitePosition before = log.getHead();
       String prefix = round + "-";
-      long sequence = log.insertBatch(IntStream.range(0, batchSize).mapToObj(item -> Set.of(prefix + item)).toList()).sequence();
+      long sequence =
+          log.insertBatch(
+                  IntStream.range(0, batchSize).mapToObj(item -> Set.of(prefix + item)).toList())
+              .sequence();
       coordinator.requestReply(coordinator.createRefresh(plan, before, log.getHead()));
       before = log.getHead();
       coordinator.requestReply(coordinator.createRefresh(plan, before, log.expireBatch(sequence)));
       runMaintenance(List.of(plan), 2);
     }
-    assertTrue(coordinator.getHighestItemCode() <= ItemDictionary.FIRST_WIDE_CODE + 3 * batchSize, () -> coordinator.getHighestItemCode() + " codes");
+    assertTrue(
+        coordinator.getHighestItemCode() <= ItemDictionary.FIRST_WIDE_CODE + 3 * batchSize,
+        () -> coordinator.getHighestItemCode() + " codes");
   }
 
   @Test

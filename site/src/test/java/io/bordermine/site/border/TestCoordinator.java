@@ -66,9 +66,8 @@ final class TestCoordinator implements Connection.Handler {
 
   private SharedResources shared = new SharedResources();
 
-/** A plan with the delta that produced it. */
-
-record Step(Plan base, PlanDelta delta, Plan plan) {}
+  /** A plan with the delta that produced it. */
+  record Step(Plan base, PlanDelta delta, Plan plan) {}
 
   TestCoordinator(long seed, long budgetBytes) {
     this(seed, budgetBytes, createTuning(BorderTuning.DEFAULT.maxExplicitCandidates()));
@@ -115,7 +114,7 @@ record Step(Plan base, PlanDelta delta, Plan plan) {}
     meters = new SimpleMeterRegistry();
     var parents = new Uplink.Parents(List.of(new Address("coordinator", 1, Uplink.SERVICE)), true);
     shared = new SharedResources(tuning);
-var settings = new BorderService.Settings(SITE, "node-1", parents, budgetBytes, shared);
+    var settings = new BorderService.Settings(SITE, "node-1", parents, budgetBytes, shared);
     NodeRuntime node = siteNode.start();
     Executor scanPool =
         task -> {
@@ -261,10 +260,10 @@ var settings = new BorderService.Settings(SITE, "node-1", parents, budgetBytes, 
   }
 
   int getHighestItemCode() {
-return shared.dictionary.size();
-}
+    return shared.dictionary.size();
+  }
 
-long getScanCount() {
+  long getScanCount() {
     return getCounter("bordermine.window.scans");
   }
 

@@ -1,22 +1,21 @@
 package io.bordermine.systemtests.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.log.InsertOptions.Mode;
 import io.bordermine.site.ndjson.NdjsonParser;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
-
-import io.bordermine.site.log.InsertOptions.Mode;
-import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 
 /** Exact answers follow corrections, and a correction costs only its own baskets. */
 class CorrectionCountingTest {
@@ -35,7 +34,9 @@ class CorrectionCountingTest {
       insertReceipts("void-" + round, 0, Mode.REPLACE_RECEIPTS, 0, 100 + round, 1, "");
       assertEquals(Map.of("tea", DAY_SIZE - 2L * round), client.queryCounts("0.1"));
     }
-    assertTrue(countUpdatedBaskets() - updatedCount < DAY_SIZE / 10, () -> countUpdatedBaskets() + " baskets");
+    assertTrue(
+        countUpdatedBaskets() - updatedCount < DAY_SIZE / 10,
+        () -> countUpdatedBaskets() + " baskets");
   }
 
   @Test
@@ -61,14 +62,20 @@ class CorrectionCountingTest {
     return cluster.sites.getFirst().primary().getIngestion();
   }
 
-  private void insertReceipts(String batchId, int day, Mode mode, int partCount, int firstId, int count, String items) {
+  private void insertReceipts(
+      String batchId, int day, Mode mode, int partCount, int firstId, int count, String items) {
     String body =
         IntStream.range(firstId, firstId + count)
             .mapToObj(id -> "{\"id\":%d,\"items\":[%s]}\n".formatted(id, items))
             .collect(Collectors.joining());
     var batch = EncodedBatch.of(NdjsonParser.parse(body.getBytes(UTF_8), BatchLimits.INGESTION));
     cluster.simulation.waitFor(
-        getIngestion().insertBatch(batchId, SimulatedHistory.START_DATE.plusDays(day), batch, new InsertOptions(mode, false, partCount)),
+        getIngestion()
+            .insertBatch(
+                batchId,
+                SimulatedHistory.START_DATE.plusDays(day),
+                batch,
+                new InsertOptions(mode, false, partCount)),
         SimulatedCluster.TIMEOUT);
   }
 }
