@@ -645,6 +645,8 @@ components:
         basketCountBounds: {$ref: "#/components/schemas/Interval", description: Only if a date range makes basketCount uncertain}
         converged: {type: boolean, description: Only in an approximate answer}
         unlistedUpperBound: {type: integer, format: int64, description: Only in an approximate answer}
+        progress: {$ref: "#/components/schemas/Progress", description: Only in an answer that does not end its stream}
+        stageMillis: {$ref: "#/components/schemas/StageMillis"}
         minCount: {type: integer, format: int64}
         laggingSites: {type: array, items: {type: string}}
         unreachableSites: {type: array, items: {type: string}}
@@ -700,11 +702,25 @@ components:
         resumeToken: {type: string}
         added: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
         removed: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
+    Stage:
+      enum: [checking, confirming, probing, refreshing, counting, waitingForSites, answering, delivering]
+    Progress:
+      type: object
+      required: [stage, completedSiteCount, siteCount]
+      properties:
+        stage: {$ref: "#/components/schemas/Stage"}
+        completedSiteCount: {type: integer}
+        siteCount: {type: integer}
+    StageMillis:
+      description: The wait in each stage. Only in the last line of a stream.
+      type: object
+      additionalProperties: {type: integer, format: int64}
     Heartbeat:
       type: object
       required: [status]
       properties:
         status: {const: heartbeat}
+        progress: {$ref: "#/components/schemas/Progress", description: Not in a watch}
         unreachableSites: {type: array, items: {type: string}, description: The sites that a watch waits for}
     CountRequest:
       type: object
@@ -1014,6 +1030,8 @@ components:
       required: [error]
       properties:
         status: {const: error, description: Only in a stream}
+        progress: {$ref: "#/components/schemas/Progress"}
+        stageMillis: {$ref: "#/components/schemas/StageMillis"}
         error:
           type: object
           required: [code, message]
@@ -1023,4 +1041,5 @@ components:
                 LIMIT_EXCEEDED, OUTSIDE_WINDOW, RESULT_TOO_LARGE, INTERNAL, REPLICA_UNAVAILABLE, SITE_UNREACHABLE,
                 UNAVAILABLE, OVERLOADED, TIMEOUT]
             message: {type: string}
+            stage: {$ref: "#/components/schemas/Stage"}
             sites: {type: array, items: {type: string}}

@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from bordermine import Client, Interval, NoExactAnswerError
+from bordermine import Client, Interval, NoExactAnswerError, Progress
 
 Line = dict[str, Any]
 
@@ -71,6 +71,16 @@ def test_run_query_waits_on_heartbeats_and_names_the_site(
     assert raised.value.sites == ["north"]
     assert caplog.messages == ["waiting for unreachable sites: north"]
     assert [request["heartbeats"] for request in server.requests] == [True]
+
+
+def test_run_query_reports_progress_and_stages(server: ScriptedServer) -> None:
+    progress = {"stage": "counting", "completedSiteCount": 412, "siteCount": 600}
+    stages = {"stageMillis": {"counting": 700}}
+    server.replies = [[HEARTBEAT | {"progress": progress}, EXACT | stages]]
+    reports: list[Progress] = []
+    server.client.on_progress = reports.append
+    assert server.client.run_query(min_count=2).stage_millis == {"counting": 700}
+    assert reports == [Progress("counting", 412, 600)]
 
 
 def test_run_query_leaves_a_silent_leader(server: ScriptedServer) -> None:

@@ -9,7 +9,15 @@ from bordermine.errors import (
     ResultExpiredError,
     UnavailableError,
 )
-from bordermine.records import Change, Interval, ItemsetCounts, LogEntry, Scope, WriteReply
+from bordermine.records import (
+    Change,
+    Interval,
+    ItemsetCounts,
+    LogEntry,
+    Progress,
+    Scope,
+    WriteReply,
+)
 
 __all__ = [
     "Answer",
@@ -22,6 +30,7 @@ __all__ = [
     "ItemsetCounts",
     "LogEntry",
     "NoExactAnswerError",
+    "Progress",
     "ResultExpiredError",
     "Scope",
     "UnavailableError",

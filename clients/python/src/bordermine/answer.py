@@ -12,6 +12,7 @@ import pyarrow.parquet
 
 from bordermine.records import (
     Filters,
+    Progress,
     ResultOptions,
     RuleOptions,
     Scope,
@@ -60,6 +61,8 @@ class Answer:
     scope: Scope
     catalog_version: int | None
     base: ComparisonBase | None
+    progress: Progress | None = field(repr=False, compare=False)
+    stage_millis: dict[str, int] = field(repr=False, compare=False)
     #: The ``type`` of rows and the options that a saved result was saved with. They are the
     #: defaults of the method that fetches that type.
     view: dict[str, Any] = field(default_factory=dict)
@@ -140,7 +143,16 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         if base
         else None,
         view=decode_names(line.get("view", {})),
+        progress=parse_progress(line),
+        stage_millis=line.get("stageMillis", {}),
     )
+
+
+def parse_progress(line: dict[str, Any]) -> Progress | None:
+    fields = line.get("progress")
+    if fields is None:
+        return None
+    return Progress(fields["stage"], fields["completedSiteCount"], fields["siteCount"])
 
 
 def _parse_scope(line: dict[str, Any]) -> Scope:

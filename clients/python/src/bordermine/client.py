@@ -16,7 +16,7 @@ from urllib.parse import quote
 import httpx
 import pandas as pd
 
-from bordermine.answer import Answer, parse_answer
+from bordermine.answer import Answer, parse_answer, parse_progress
 from bordermine.baskets import Baskets, format_items, read_baskets
 from bordermine.concurrency import run_sequences
 from bordermine.documents import DocumentClient
@@ -29,6 +29,7 @@ from bordermine.records import (
     Item,
     ItemsetCounts,
     LogEntry,
+    Progress,
     QueryOptions,
     SubstituteSearchOptions,
     WatchOptions,
@@ -57,7 +58,12 @@ class Client(DocumentClient):
         token: The access token. Defaults to the environment variable ``BORDERMINE_TOKEN``.
         ca_file: A PEM certificate to trust. Defaults to ``BORDERMINE_CA_FILE``.
         retry_seconds: How long to repeat a failing request.
+
+    Attributes:
+        on_progress: If set, receives the progress of a waiting query about twice a second.
     """
+
+    on_progress: Callable[[Progress], None] | None = None
 
     def __init__(
         self,
@@ -300,6 +306,8 @@ class Client(DocumentClient):
 
         def read_answers(response: httpx.Response) -> Iterator[Answer]:
             for line in iter_json_lines(response):
+                if self.on_progress and (progress := parse_progress(line)):
+                    self.on_progress(progress)
                 if line["status"] == "heartbeat":
                     continue
                 answer = parse_answer(line, self._coordinators)

@@ -18,6 +18,15 @@ Number = float | Decimal | str
 """A string may be a percentage such as ``"0.05%"``."""
 
 
+@dataclass(frozen=True)
+class Progress:
+    """What a query waits for, such as the stage ``counting`` with 412 of 600 sites done."""
+
+    stage: str
+    completed_site_count: int
+    site_count: int
+
+
 class Filters(TypedDict, total=False):
     kind: Literal["all", "closed", "maximal"]
     min_length: int

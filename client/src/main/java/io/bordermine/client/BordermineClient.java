@@ -42,17 +42,19 @@ public final class BordermineClient implements AutoCloseable {
   private final ClientSettings settings;
   private final HttpTransport transport;
   private final Consumer<BordermineException> failureListener;
-  private final NodeGroup coordinators;
+  private final Consumer<QueryProgress> progressListener;
+ private final NodeGroup coordinators;
   private final Map<String, NodeGroup> siteNodes = new ConcurrentHashMap<>();
 
   public BordermineClient(ClientSettings settings) {
-    this(settings, new HttpTransport(settings), _ -> {});
+    this(settings, new HttpTransport(settings), _ -> {}, _ -> {});
   }
 
   private BordermineClient(
       ClientSettings settings,
       HttpTransport transport,
-      Consumer<BordermineException> failureListener) {
+      Consumer<BordermineException> failureListener, Consumer<QueryProgress> progressListener) {
+ this.progressListener = progressListener;
     this.settings = settings;
     this.transport = transport;
     this.failureListener = failureListener;
@@ -67,7 +69,7 @@ public final class BordermineClient implements AutoCloseable {
 
   /** Returns a client that shares the connections of this one, and is closed with it. */
   public BordermineClient withRetryTimeout(Duration timeout) {
-    return new BordermineClient(settings.withRetryTimeout(timeout), transport, failureListener);
+    return new BordermineClient(settings.withRetryTimeout(timeout), transport, failureListener, progressListener);
   }
 
   /**
@@ -75,7 +77,15 @@ public final class BordermineClient implements AutoCloseable {
    * {@code listener} before it retries. An exception from the listener ends the request.
    */
   public BordermineClient withFailureListener(Consumer<BordermineException> listener) {
-    return new BordermineClient(settings, transport, listener);
+    return new BordermineClient(settings, transport, listener, progressListener);
+  }
+
+  /**
+   * Returns a client that shares the connections of this one, and passes the progress in each
+   * approximate answer and heartbeat to {@code listener}.
+   */
+  public BordermineClient withProgressListener(Consumer<QueryProgress> listener) {
+    return new BordermineClient(settings, transport, failureListener, listener);
   }
 
   /** Returns the sorted ids of the sites whose URL is known. */
@@ -232,6 +242,9 @@ public final class BordermineClient implements AutoCloseable {
         body -> {
           JsonLineReader reader = new JsonLineReader(body);
           for (JsonNode line = reader.readLine(); line != null; line = reader.readLine()) {
+            if (line.has("progress")) {
+              progressListener.accept(Json.MAPPER.treeToValue(line.get("progress"), QueryProgress.class));
+            }
             if (line.path("status").asString().equals("heartbeat")) {
               continue;
             }

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator;
 
+import java.util.function.Consumer;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
@@ -47,6 +49,11 @@ public interface QueryEngine {
   /** Counts arbitrary itemsets at each site. */
   CompletableFuture<ItemsetCounts> countItemsets(CountRequest request);
 
+  /** Does the same, and calls {@code onProgress} as {@link Listener#onProgress} is called. */
+  default CompletableFuture<ItemsetCounts> countItemsets(CountRequest request, Consumer<Progress> onProgress) {
+    return countItemsets(request);
+  }
+
   default CompletableFuture<ItemsetCounts> countItemsets(
       List<List<String>> itemsets, Duration timeout) {
     return countItemsets(new CountRequest(itemsets, AllowLag.NONE, timeout, Scope.ALL, null));
@@ -74,6 +81,9 @@ public interface QueryEngine {
     void onAnswer(Answer answer);
 
     void onError(BordermineException error);
+
+    /** Receives each change of a query's stage, and its progress a few times a second. */
+    default void onProgress(Progress progress) {}
 
     /**
      * Returns whether a watch may, after its first answer, deliver <em>proven sets</em>: answers

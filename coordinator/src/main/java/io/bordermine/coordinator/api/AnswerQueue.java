@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.Progress;
+import java.util.function.Consumer;
+
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
@@ -22,12 +25,24 @@ final class AnswerQueue implements QueryEngine.Listener {
 
   private final boolean acceptsProvenSets;
 
-  AnswerQueue() {
-    this(false);
+  private final Consumer<Progress> onProgress;
+
+  /** Creates the queue of a query. */
+  AnswerQueue(StageTimer stages) {
+    this.acceptsProvenSets = false;
+    this.onProgress = stages::recordProgress;
   }
+
+  /** Creates the queue of a watch. */
 
   AnswerQueue(boolean acceptsProvenSets) {
     this.acceptsProvenSets = acceptsProvenSets;
+    this.onProgress = _ -> {};
+  }
+
+  @Override
+  public void onProgress(Progress progress) {
+    onProgress.accept(progress);
   }
 
   @Override

@@ -37,6 +37,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
 
   private final class Execution {
     private final long startNanos = System.nanoTime();
+ private final StageTimer stages = new StageTimer();
     private final String resultId = ResultEndpoints.createResultId(coordinatorId);
     private final Context context;
     private final ClientConnection connection;
@@ -51,8 +52,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       connection = ClientConnection.of(context);
       view = request.scope().createView(request.filter(), ResultView.NO_TOP_K);
       stream =
-          new JsonLineStream(
-              context, request.heartbeats() ? QueryEndpoint.HEARTBEAT_INTERVAL : null);
+          JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
       disclosure = services.disclosure().getDisclosure(context);
     }
 
@@ -61,8 +61,8 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       services.results().checkCapacity(view);
       DisclosurePolicy.Permit permit = checkRequest(request.scope());
       DisclosurePolicy.Permit basePermit = checkRequest(request.baseScope());
-      AnswerQueue answers = new AnswerQueue();
-      AnswerQueue baseAnswers = new AnswerQueue();
+      AnswerQueue answers = new AnswerQueue(stages);
+      AnswerQueue baseAnswers = new AnswerQueue(stages);
       Cancellable query =
           services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
       Cancellable baseQuery =
@@ -175,8 +175,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
           new CutCounter(
               services.engine(),
               connection,
-              stream::keepAlive,
-              request.allowLag(),
+              stream::keepAlive, stages, request.allowLag(),
               this::getRemainingTime);
       return ItemsetComparison.fillCounts(
           itemsets,
@@ -197,7 +196,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
         Map<String, Object> line = new LinkedHashMap<>(fields);
         line.put("resultId", resultId);
         line.putAll(ResultDescription.describeSize(result, page));
-        stream.writeLine(
+        stream.writeLastLine(
             line, Map.of("itemsets", request.inlinePage().toColumns(page, result.basketCount())));
       }
     }

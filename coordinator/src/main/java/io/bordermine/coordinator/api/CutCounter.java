@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 record CutCounter(
     QueryEngine engine,
     ClientConnection connection,
-    Runnable onIdle,
+    Runnable onIdle, StageTimer stages,
     QueryEngine.AllowLag allowLag,
     Supplier<Duration> timeout) {
   /** The engine returns a count for each site and itemset, which makes 24 MB. */
@@ -35,13 +35,14 @@ record CutCounter(
           itemsets.subList(start, Math.min(itemsets.size(), start + chunkSize));
       var request = new QueryEngine.CountRequest(chunk, allowLag, timeout.get(), scope, cut);
       for (QueryEngine.SiteCounts site :
-          connection.awaitEngine(engine.countItemsets(request), onIdle).countsBySite().values()) {
+          connection.awaitEngine(engine.countItemsets(request, stages::recordProgress), onIdle).countsBySite().values()) {
         for (int index = 0; index < chunk.size(); index++) {
           lower[start + index] += site.lower()[index];
           upper[start + index] += site.upper()[index];
         }
       }
     }
-    return new ItemsetTable.Bounds(lower, upper);
+    stages.startDelivery();
+ return new ItemsetTable.Bounds(lower, upper);
   }
 }

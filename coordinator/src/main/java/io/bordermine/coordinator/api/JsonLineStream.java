@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api;
 
+import java.util.LinkedHashMap;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.export.OutputFormat;
@@ -29,18 +31,30 @@ final class JsonLineStream {
           ErrorCode.UNAVAILABLE,
           ErrorCode.OVERLOADED);
 
-  private final Context context;
+  private static final Duration ANSWER_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+ private final Context context;
   private final ClientConnection connection;
   private final long heartbeatMillis;
+  
+  /** Null in a watch, which has no last line to wait for. */
+  private final @Nullable StageTimer stages;
+
   private Map<String, Object> heartbeat = ReplyFields.createLine("heartbeat");
   private long lastLineNanos = System.nanoTime();
 
   /** A null {@code heartbeatInterval} disables heartbeats. */
-  JsonLineStream(Context context, @Nullable Duration heartbeatInterval) {
+  JsonLineStream(Context context, @Nullable Duration heartbeatInterval, @Nullable StageTimer stages) {
+ this.stages = stages;
     connection = ClientConnection.of(context);
     heartbeatMillis = heartbeatInterval == null ? Long.MAX_VALUE : heartbeatInterval.toMillis();
     this.context = context;
     context.contentType(OutputFormat.NDJSON.getContentType());
+  }
+
+  /** Opens the stream of a request that ends with one answer. */
+  static JsonLineStream openForAnswer(Context context, boolean heartbeats, StageTimer stages) {
+    return new JsonLineStream(context, heartbeats ? ANSWER_HEARTBEAT_INTERVAL : null, stages);
   }
 
   /** Returns the time after which {@link #keepAlive} is due. */
@@ -55,7 +69,7 @@ final class JsonLineStream {
   void keepAlive() {
     connection.checkConnected();
     if (getPollMillis() == 0) {
-      writeLine(heartbeat, Map.of());
+      writeInterimLine(heartbeat, Map.of());
     }
   }
 
@@ -69,6 +83,26 @@ final class JsonLineStream {
       heartbeat = line;
       writeLine(line, Map.of());
     }
+  }
+
+  
+
+  /** Writes a line that says what the request waits for. */
+  void writeInterimLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
+    Map<String, Object> line = new LinkedHashMap<>(fields);
+    if (stages != null) {
+      line.put("progress", stages.describeProgress());
+    }
+    writeLine(line, tables);
+  }
+
+  /** Writes a line that says how long the request has waited in each stage. */
+  void writeLastLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
+    Map<String, Object> line = new LinkedHashMap<>(fields);
+    if (stages != null) {
+      line.put("stageMillis", stages.describeStageMillis());
+    }
+    writeLine(line, tables);
   }
 
   /** Writes one object with {@code fields}, followed by one array of rows for each table. */
@@ -101,7 +135,12 @@ final class JsonLineStream {
       throw error;
     }
     Map<String, Object> line = ReplyFields.createLine("error");
-    line.put("error", ErrorResponses.toErrorObject(error));
-    writeLine(line, Map.of());
+    Map<String, Object> fields = ErrorResponses.toErrorObject(error);
+    line.put("error", fields);
+    if (stages != null) {
+      fields.put("stage", stages.getStageLabel());
+      line.put("progress", stages.describeProgress());
+    }
+    writeLastLine(line, Map.of());
   }
 }

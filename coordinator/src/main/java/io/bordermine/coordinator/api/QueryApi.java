@@ -126,7 +126,7 @@ public final class QueryApi implements AutoCloseable {
     routes.post(
         "/v1/substitutes",
         Access.ANALYST,
-        router.requireLeader(
+        documentRouter.requireLeader(
             limitConcurrency("substitute searches", substitutes::handleSubstitutes)));
     routes.get("/", Access.PUBLIC, console::handlePage);
     routes.get("/console/{file}", Access.PUBLIC, console::handleFile);

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.Progress;
+import java.util.EnumMap;
+
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.Answer;
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/queries}. */
 final class QueryEndpoint {
-  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+  
 
   /** Few itemsets are this frequent in retail data, and dense data rarely exceeds the limit. */
   private static final double INITIAL_TOP_K_SUPPORT = 0.1;
@@ -45,6 +48,7 @@ final class QueryEndpoint {
   private final MeterRegistry metrics;
   private final Timer firstAnswerTimer;
   private final Timer exactAnswerTimer;
+ private final Map<Progress.Stage, Timer> stageTimers = new EnumMap<>(Progress.Stage.class);
 
   QueryEndpoint(ApiServices services, String coordinatorId, MeterRegistry metrics) {
     this.services = services;
@@ -52,12 +56,14 @@ final class QueryEndpoint {
     this.metrics = metrics;
     firstAnswerTimer = createTimer("bordermine.query.first.answer", metrics);
     exactAnswerTimer = createTimer("bordermine.query.exact.answer", metrics);
+    for (Progress.Stage stage : Progress.Stage.values()) {
+      stageTimers.put(stage, createTimer("bordermine.query.stage", metrics, "stage", stage.getLabel()));
+    }
   }
 
-  private static Timer createTimer(String name, MeterRegistry metrics) {
+  private static Timer createTimer(String name, MeterRegistry metrics, String... tags) {
     return LatencyTimers.createBuilder(
-            name, 10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 15_000, 30_000, 120_000)
-        .register(metrics);
+            name, 10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 15_000, 30_000, 120_000).tags(tags).register(metrics);
   }
 
   void handleQuery(Context context) throws IOException, InterruptedException, ExecutionException {
@@ -75,6 +81,9 @@ final class QueryEndpoint {
       String code = cancelled ? "CANCELLED" : error.getCode().name();
       metrics.counter("bordermine.query.errors", "code", code).increment();
       execution.stream.writeError(error);
+    } finally {
+      execution.stages.getStageNanos().forEach((stage, nanos) ->
+          requireNonNull(stageTimers.get(stage)).record(Duration.ofNanos(nanos)));
     }
   }
 
@@ -90,6 +99,7 @@ final class QueryEndpoint {
   /** One query. */
   private final class Execution {
     private final long startNanos = System.nanoTime();
+ private final StageTimer stages = new StageTimer();
     private final Context context;
     private final ClientConnection connection;
     private final JsonLineStream stream;
@@ -103,7 +113,7 @@ final class QueryEndpoint {
       this.context = context;
       this.request = request;
       connection = ClientConnection.of(context);
-      stream = new JsonLineStream(context, request.heartbeats() ? HEARTBEAT_INTERVAL : null);
+      stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
       disclosure = services.disclosure().getDisclosure(context);
     }
 
@@ -199,7 +209,7 @@ final class QueryEndpoint {
               null);
       Collection<QueryEngine.SiteCounts> sites =
           connection
-              .awaitEngine(services.engine().countItemsets(countRequest), stream::keepAlive)
+              .awaitEngine(services.engine().countItemsets(countRequest, stages::recordProgress), stream::keepAlive)
               .countsBySite()
               .values();
       // The search must not depend on a masked count.
@@ -219,7 +229,7 @@ final class QueryEndpoint {
               request.threshold().isPresent()
                   ? request.timeout()
                   : Duration.ofMillis(remainingMillis));
-      AnswerQueue answers = new AnswerQueue();
+      AnswerQueue answers = new AnswerQueue(stages);
       Cancellable running =
           lastQuery == null
               ? services.engine().submitQuery(query, answers)
@@ -274,8 +284,12 @@ final class QueryEndpoint {
         line.put("resultId", answer.resultId());
         line.putAll(answer.fields());
         line.putAll(ResultDescription.describeSize(result, page));
-        stream.writeLine(
-            line, Map.of("itemsets", request.inlinePage().toColumns(page, result.basketCount())));
+        var tables = Map.of("itemsets", request.inlinePage().toColumns(page, result.basketCount()));
+        if (answer.last()) {
+          stream.writeLastLine(line, tables);
+        } else {
+          stream.writeInterimLine(line, tables);
+        }
         if (!answered) {
           firstAnswerTimer.record(getElapsedTime());
         }

@@ -20,7 +20,7 @@ record SubsetCounter(QueryEngine engine, ClientConnection connection, Disclosure
               new CutCounter(
                       engine,
                       connection,
-                      connection::checkConnected,
+                      connection::checkConnected, new StageTimer(),
                       QueryEngine.AllowLag.UNREACHABLE,
                       () -> QueryParameters.DEFAULT_TIMEOUT)
                   .countItemsets(itemsets, sites.scope(), sites.getCut());

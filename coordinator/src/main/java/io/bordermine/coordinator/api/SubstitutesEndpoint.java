@@ -57,6 +57,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
 
   private final class Execution {
     private final long startNanos = System.nanoTime();
+ private final StageTimer stages = new StageTimer();
     private final String resultId = ResultEndpoints.createResultId(coordinatorId);
     private final Context context;
     private final ClientConnection connection;
@@ -69,8 +70,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
       this.request = request;
       connection = ClientConnection.of(context);
       stream =
-          new JsonLineStream(
-              context, request.heartbeats() ? QueryEndpoint.HEARTBEAT_INTERVAL : null);
+          JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
       disclosure = services.disclosure().getDisclosure(context);
     }
 
@@ -85,7 +85,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
                   request.scope().engineScope(),
                   request.timeout(),
                   stream::keepAlive);
-      AnswerQueue answers = new AnswerQueue();
+      AnswerQueue answers = new AnswerQueue(stages);
       Cancellable query = services.engine().submitQuery(request.toEngineQuery(), answers);
       try {
         Answer answer = answers.awaitAnswer(stream);
@@ -107,8 +107,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
           new CutCounter(
               services.engine(),
               connection,
-              stream::keepAlive,
-              request.allowLag(),
+              stream::keepAlive, stages, request.allowLag(),
               this::getRemainingTime);
       try (var session = services.workspace().openSession(connection);
           var items =
@@ -162,7 +161,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
         if (fields.containsKey("converged")) {
           fields.put("unlistedUpperBound", result.unlistedUpperBound());
         }
-        stream.writeLine(
+        stream.writeLastLine(
             fields,
             Map.of(
                 "substitutes",

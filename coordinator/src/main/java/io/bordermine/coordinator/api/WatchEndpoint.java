@@ -35,7 +35,7 @@ record WatchEndpoint(ApiServices services) {
     ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
     var request = WatchRequest.readParameters(parameters, scope.catalog());
     services.results().checkCapacity(scope.createView(request.filter(), ResultView.NO_TOP_K));
-    JsonLineStream stream = new JsonLineStream(context, HEARTBEAT_INTERVAL);
+    JsonLineStream stream = new JsonLineStream(context, HEARTBEAT_INTERVAL, null);
     try (var subscription = new Subscription(context, request, stream)) {
       while (true) {
         DisclosurePolicy.Permit permit =

@@ -24,20 +24,20 @@ import java.util.function.IntFunction;
  * blocks, whatever their thresholds.
  */
 public final class SharedNdjsonWriter {
-  private static final int ZSTD_LEVEL = 1;
+  
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private static final int ESTIMATED_TEXT_BYTES_PER_ROW = 128;
 
   private record Key(ResultRows block, boolean zstd) {}
 
-  private final FutureCache<Key, byte[]> frames;
+  private final FutureCache<Key, byte[]> parts;
 
   /** As many as the executors have run tasks at once. */
-  private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
+  private final Queue<ZstdPartCompressor> idleCompressors = new ConcurrentLinkedQueue<>();
 
   public SharedNdjsonWriter(long cacheBytes) {
-    frames = new FutureCache<>(cacheBytes, frame -> (long) frame.length + ENTRY_OVERHEAD_BYTES);
+    parts = new FutureCache<>(cacheBytes, part -> (long) part.length + ENTRY_OVERHEAD_BYTES);
   }
 
   /** Estimates the heap that an uncompressed download holds while its client does not read. */
@@ -46,48 +46,47 @@ public final class SharedNdjsonWriter {
         * Math.min(rows.getRowCount(), (long) Pipeline.WINDOW_SIZE * RowBlock.MAX_ROW_COUNT);
   }
 
-  /** With {@code zstd}, each block is one Zstandard frame. */
+  /** With {@code zstd}, the output is one Zstandard frame: common clients fail on several. */
   public void writeRows(ResultRows rows, boolean zstd, Executor executor, OutputStream output)
       throws IOException {
     IntFunction<CompletableFuture<byte[]>> starter =
         index -> {
           ResultRows block = rows.withBlocks(List.of(rows.blocks().get(index)));
-          return frames.getValue(
-              new Key(block, zstd), () -> encodeFrame(block.iterator().next(), zstd), executor);
+          return parts.getValue(
+              new Key(block, zstd), () -> encodePart(block.iterator().next(), zstd), executor);
         };
-    for (byte[] frame : Pipeline.runInOrder(rows.blocks().size(), starter)) {
-      output.write(frame);
+    if (zstd) {
+      ZstdPartCompressor.writeFrameStart(output);
+    }
+    for (byte[] part : Pipeline.runInOrder(rows.blocks().size(), starter)) {
+      output.write(part);
+    }
+    if (zstd) {
+      ZstdPartCompressor.writeFrameEnd(output);
     }
   }
 
   public void evictUnused(Duration idleTimeout) {
-    frames.evictUnused(idleTimeout);
+    parts.evictUnused(idleTimeout);
   }
 
-  private byte[] encodeFrame(ItemsetTable table, boolean zstd) {
-    Compressor compressor = Objects.requireNonNullElseGet(idleCompressors.poll(), Compressor::new);
+  private byte[] encodePart(ItemsetTable table, boolean zstd) {
+    // NDJSON has no support column, so the basket count is not used.
+    ResultColumns columns = ResultColumns.ofItemsets(table, 0, null);
     try {
-      // NDJSON has no support column, so the basket count is not used.
-      OutputFormat.NDJSON.write(ResultColumns.ofItemsets(table, 0, null), compressor);
-      return zstd ? compressor.compressContent() : compressor.toByteArray();
+      if (!zstd) {
+        var text = new ByteArrayOutputStream(ESTIMATED_TEXT_BYTES_PER_ROW / 2 * table.getRowCount());
+        OutputFormat.NDJSON.write(columns, text);
+        return text.toByteArray();
+      }
+      ZstdPartCompressor compressor = idleCompressors.poll();
+      compressor = compressor == null ? new ZstdPartCompressor() : compressor;
+      OutputFormat.NDJSON.write(columns, compressor);
+      byte[] part = compressor.finishPart();
+      idleCompressors.add(compressor);
+      return part;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } finally {
-      compressor.reset();
-      idleCompressors.add(compressor);
-    }
-  }
-
-  /** Buffers and a native context, which are costly to create for each frame. */
-  private static final class Compressor extends ByteArrayOutputStream {
-    private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
-    private byte[] frame = {};
-
-    byte[] compressContent() {
-      if (frame.length < Zstd.compressBound(count)) {
-        frame = new byte[(int) Zstd.compressBound(buf.length)];
-      }
-      return Arrays.copyOf(frame, context.compressByteArray(frame, 0, frame.length, buf, 0, count));
     }
   }
 }

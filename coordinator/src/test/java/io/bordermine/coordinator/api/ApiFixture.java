@@ -102,7 +102,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
         }
       };
 
-  private final MeterRegistry metrics = new SimpleMeterRegistry();
+  final MeterRegistry metrics = new SimpleMeterRegistry();
   private final QueryApi api;
   private final HttpServer server;
   private final HttpClient client;

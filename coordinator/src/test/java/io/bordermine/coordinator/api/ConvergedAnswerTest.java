@@ -1,5 +1,10 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.core.BordermineException;
+import java.util.stream.Stream;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.coordinator.Progress;
+
 import static io.bordermine.coordinator.api.ApiFixture.assertJson;
 import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
@@ -119,11 +124,36 @@ class ConvergedAnswerTest {
     Iterator<JsonNode> lines =
         api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
     assertEquals(silent.next().get("itemsets"), lines.next().get("itemsets"));
-    assertJson("{'status': 'heartbeat'}", lines.next());
-    assertJson("{'status': 'heartbeat'}", lines.next());
+    assertEquals("heartbeat", lines.next().get("status").asString());
+    assertEquals("heartbeat", lines.next().get("status").asString());
     assertTrue(System.nanoTime() - startNanos >= 1e9, "heartbeats are less than 500 ms apart");
     api.listeners.getFirst().onAnswer(EXACT);
     assertEquals("exact", silent.next().get("status").asString());
+  }
+
+  @Test
+  void linesHaveTheProgressAndTheLastOneTheWaitInEachStage() throws Exception {
+    api.onSubmit =
+        listener -> {
+          listener.onProgress(new Progress(Progress.Stage.COUNTING, 412, 600));
+          listener.onAnswer(CONVERGED);
+        };
+    String progress = "{'stage': 'counting', 'completedSiteCount': 412, 'siteCount': 600}";
+    for (boolean fails : List.of(false, true)) {
+      Iterator<JsonNode> lines = api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
+      assertJson(progress, lines.next().get("progress"));
+      assertJson("{'status': 'heartbeat', 'progress': " + progress + "}", lines.next());
+      if (fails) {
+        api.listeners.getLast().onError(new BordermineException(ErrorCode.TIMEOUT, "late"));
+      } else {
+        api.listeners.getLast().onAnswer(EXACT);
+      }
+      JsonNode last = Stream.generate(lines::next).filter(line -> line.has("stageMillis")).findFirst().orElseThrow();
+      assertTrue(last.at("/stageMillis/counting").asLong() >= 500, last::toString);
+      assertEquals(fails ? "counting" : "", last.at("/error/stage").asString(""));
+      assertFalse(lines.hasNext());
+    }
+    ApiFixture.waitUntil(() -> api.metrics.get("bordermine.query.stage").tag("stage", "counting").timer().count() == 2);
   }
 
   @Test

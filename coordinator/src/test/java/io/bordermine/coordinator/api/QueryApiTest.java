@@ -59,8 +59,8 @@ class QueryApiTest {
          'laggingSites': [], 'unreachableSites': [],
          'itemsets': [{'items': ['i000000'], 'lowerBound': 0, 'upperBound': 3, 'estimate': 3}]}
         """,
-        ((ObjectNode) lines.next()).without("resultId"));
-    api.listeners.getFirst().onAnswer(createAnswer(2, true));
+        ((ObjectNode) lines.next()).without(List.of("resultId", "progress")));
+ api.listeners.getFirst().onAnswer(createAnswer(2, true));
     assertJson("[{'items': ['i000000'], 'count': 2}]", lines.next().get("itemsets"));
     assertFalse(lines.hasNext());
   }
@@ -77,8 +77,8 @@ class QueryApiTest {
           listener.onError(error);
         };
     assertJson(
-        "{'status': 'error', 'error': {'code': 'UNAVAILABLE', 'message': 'not the leader'}}",
-        parseLines(api.sendQuery()).get(1));
+        "{'status': 'error', 'error': {'code': 'UNAVAILABLE', 'message': 'not the leader', 'stage': 'checking'}}",
+        ((ObjectNode) parseLines(api.sendQuery()).get(1)).retain("status", "error"));
   }
 
   @ParameterizedTest

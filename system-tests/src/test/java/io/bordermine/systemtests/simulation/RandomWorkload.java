@@ -163,8 +163,7 @@ final class RandomWorkload {
   private void requestRules(AnswerStream stream) {
     if (!stream.answers.isEmpty()) {
       lookups.add(
-          stream.countAtLastCut(
-              cluster.getLeader().getEngine(), drawItemsets(stream.request.scope())));
+          stream.countAtLastCut( drawItemsets(stream.request.scope())));
     }
   }
 

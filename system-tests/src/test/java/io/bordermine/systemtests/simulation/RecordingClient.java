@@ -1,5 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
+import io.bordermine.coordinator.Progress;
+
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -129,7 +131,7 @@ final class RecordingClient {
   }
 
   AnswerStream sendQuery(QueryEngine engine, QueryEngine.Query request) {
-    AnswerStream stream = new AnswerStream(request);
+    AnswerStream stream = new AnswerStream(engine, request);
     stream.subscription = engine.submitQuery(request, stream);
     return stream;
   }
@@ -155,8 +157,7 @@ final class RecordingClient {
   AnswerStream startWatch(
       QueryEngine engine, Threshold threshold, AllowLag allowLag, QueryEngine.Scope scope) {
     AnswerStream stream =
-        new AnswerStream(
-            new QueryEngine.Query(
+        new AnswerStream(engine, new QueryEngine.Query(
                 threshold,
                 allowLag,
                 Duration.ZERO,
@@ -219,10 +220,13 @@ final class RecordingClient {
     @Nullable BordermineException error;
     Cancellable subscription = () -> {};
     boolean acceptsProvenSets;
-    private Query query;
+    final List<Progress> progress = new ArrayList<>();
+ private final QueryEngine engine;
+ private Query query;
     private String lastResultId = "";
 
-    private AnswerStream(QueryEngine.Query request) {
+    private AnswerStream(QueryEngine engine, QueryEngine.Query request) {
+      this.engine = engine;
       this.request = request;
       history.recordCatalog(request.scope());
       query = HistoryForms.convertQuery(request, simulation.getNanoTime());
@@ -233,7 +237,8 @@ final class RecordingClient {
       return error != null || (!answers.isEmpty() && request.endsWith(answers.getLast()));
     }
 
-    CompletableFuture<?> countAtLastCut(QueryEngine engine, List<List<String>> itemsets) {
+    /** A retained result exists only in the process that has answered. */
+ CompletableFuture<?> countAtLastCut(List<List<String>> itemsets) {
       String resultId = lastResultId;
       var countRequest =
           new QueryEngine.CountRequest(
@@ -296,6 +301,12 @@ final class RecordingClient {
     @Override
     public boolean acceptsProvenSets() {
       return acceptsProvenSets;
+    }
+
+    @Override
+    public void onProgress(Progress current) {
+      assertTrue(current.completedSiteCount() >= 0 && current.completedSiteCount() <= current.siteCount(), current::toString);
+      progress.add(current);
     }
 
     @Override

@@ -32,6 +32,21 @@ class SpeculationTest extends SimulatedClusterTest {
   }
 
   @Test
+  void answersAfterThePredictedStepDoNotReturnToTheShallowerTier() {
+    startCluster(2);
+    client.insertBatch(0, "700x rye / 300x a b c d e f");
+    // This site is not sampled, so its itemsets need further steps.
+    client.insertBatch(1, "200x t u v w x y z");
+    client.queryCounts("0.5");
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(100), Duration.ofMillis(120));
+    List<Integer> rowCounts =
+        client.runQuery("0.1", AllowLag.NONE).answers.stream()
+            .map(answer -> answer.itemsets().getRowCount())
+            .toList();
+    assertEquals(List.of(8, 71, 191), rowCounts);
+  }
+
+  @Test
   void smallRegionIsSampledAndWeighted() {
     startCluster(60);
     for (int site = 0; site < 60; site++) {

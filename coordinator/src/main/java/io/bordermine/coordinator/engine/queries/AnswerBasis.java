@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
+import org.jspecify.annotations.Nullable;
+
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -21,9 +23,8 @@ import java.util.List;
 /**
  * A snapshot, and the cut at which one query reads it.
  *
- * @param minCount the threshold for {@code basketCount}
- * @param lowestMinCount the threshold for the fewest baskets that may be in scope at {@code cut}.
- *     It is lower only in a date range, because only a site knows the dates of its expiries.
+ * @param basketCountBounds have a width only in a date range, because only a site knows the dates
+ *     of the changes that it has not counted
  */
 record AnswerBasis(
     TierSnapshot snapshot,
@@ -31,8 +32,8 @@ record AnswerBasis(
     long cutTimeMillis,
     CutChanges widening,
     long basketCount,
-    long minCount,
-    long lowestMinCount) {
+    CountInterval basketCountBounds,
+ Threshold threshold) {
   /** Selects the lowest permitted cut. */
   static AnswerBasis select(
       TierSnapshot snapshot, List<Site> sites, Cut minimumCut, Threshold threshold) {
@@ -49,50 +50,72 @@ record AnswerBasis(
             .orElse(0);
     CutChanges widening = CutChanges.between(layout.cut(), cut);
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
-    long undatedExpiries = layout.space().scope().limitsDates() ? widening.expired() : 0;
+    CountInterval bounds =
+        layout.space().scope().limitsDates()
+            ? new CountInterval(
+                Math.max(0, basketCount - widening.expired()), basketCount + widening.inserted())
+            : CountInterval.ofCount(basketCount);
+    return new AnswerBasis(snapshot, cut, timeMillis, widening, basketCount, bounds, threshold);
+  }
+
+  /** Keeps what the stream's {@code previous} answer knew of the basket count at the same cut. */
+  AnswerBasis narrowBasketCount(@Nullable SentApproximation previous) {
+    if (previous == null || !previous.cut().equals(cut)) {
+      return this;
+    }
+    var bounds =
+        new CountInterval(
+            Math.max(basketCountBounds.lowerBound(), previous.basketCountBounds().lowerBound()),
+            Math.min(basketCountBounds.upperBound(), previous.basketCountBounds().upperBound()));
     return new AnswerBasis(
-        snapshot,
-        cut,
-        timeMillis,
-        widening,
-        basketCount,
-        threshold.getMinCount(basketCount),
-        threshold.getMinCount(Math.max(0, basketCount - undatedExpiries)));
+        snapshot, cut, cutTimeMillis, widening,
+        Math.clamp(basketCount, bounds.lowerBound(), bounds.upperBound()), bounds, threshold);
+  }
+
+  long minCount() {
+    return threshold.getMinCount(basketCount);
+  }
+
+  private long getLowestMinCount() {
+    return threshold.getMinCount(basketCountBounds.lowerBound());
   }
 
   /** Returns the threshold of an approximate listing: the lowest one, within the allowance. */
   long getListedMinCount() {
-    return Math.max(lowestMinCount, minCount - TierSnapshot.computeAllowance(minCount));
+    return Math.max(getLowestMinCount(), minCount() - TierSnapshot.computeAllowance(minCount()));
   }
 
-  /** Clients compare the bound with {@code minCount} to learn whether the listing is complete. */
+  /**
+   * Clients compare the bound with {@code minCount} to learn whether the listing is complete. If it
+   * is not, the bound exceeds every {@code minCount} of this cut, so that it need not rise later.
+   */
   private long raiseIfIncomplete(long unlistedUpperBound) {
-    return unlistedUpperBound < lowestMinCount
+    return unlistedUpperBound < getLowestMinCount()
         ? unlistedUpperBound
-        : Math.max(unlistedUpperBound, minCount + 1);
+        : Math.max(unlistedUpperBound, threshold.getMinCount(basketCountBounds.upperBound()) + 1);
   }
 
   boolean isExact() {
-    return widening.equals(CutChanges.NONE) && snapshot.isExact(minCount);
+    return widening.equals(CutChanges.NONE) && snapshot.isExact(minCount());
   }
 
   boolean mayOmitFrequentItemsets() {
-    return snapshot.getUntrackedBound() + widening.inserted() >= minCount;
+    return snapshot.getUntrackedBound() + widening.inserted() >= minCount();
   }
 
   boolean needsGrowth() {
-    return snapshot.needsGrowth(minCount, widening);
+    return snapshot.needsGrowth(minCount(), widening);
   }
 
   /** Lists the exact result, or throws if the query for {@code space} may not have one so large. */
   ItemsetListing listExactResult(SearchSpace space, EngineSettings settings) {
-    ItemsetListing listing = ItemsetListing.ofExact(snapshot.getCounts(), minCount);
+    ItemsetListing listing = ItemsetListing.ofExact(snapshot.getCounts(), minCount());
     // The limit refers to the restricted result, which is smaller than a wider tier's listing.
     if (snapshot.getLayout().plan().size() > settings.maxResultItemsets()
         && snapshot.getLayout().space().equals(space)
         && listing.countRows() > settings.maxResultItemsets()) {
       throw ResultLimit.createError(
-          minCount,
+          minCount(),
           ResultLimit.describeLimit(settings),
           List.of(new SizeCurve(snapshot)),
           settings);
@@ -111,7 +134,7 @@ record AnswerBasis(
         cut,
         cutTimeMillis,
         membership,
-        minCount,
+        minCount(),
         raiseIfIncomplete(unlistedUpperBound),
         lag.sites(),
         lag.unreachableSites(),
@@ -119,7 +142,6 @@ record AnswerBasis(
         basketCount,
         converged,
         new QueryEngine.Restriction(space.scope().requiredItems(), space.maxLength()),
-        new CountInterval(
-            Math.max(0, basketCount - widening.expired()), basketCount + widening.inserted()));
-  }
+        basketCountBounds);
+}
 }

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.coordinator.Progress;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
@@ -12,7 +14,8 @@ public final class ClientRequest implements Cancellable {
   private final Duration timeout;
   private final long startNanos;
   private final Consumer<BordermineException> onError;
-  private final BiFunction<QuerySources, ClientRequest, Execution> executionFactory;
+  final Consumer<Progress> onProgress;
+ private final BiFunction<QuerySources, ClientRequest, Execution> executionFactory;
   private volatile boolean finished;
 
   /** Confined to the event loop. */
@@ -21,11 +24,12 @@ public final class ClientRequest implements Cancellable {
   public ClientRequest(
       long startNanos,
       Duration timeout,
-      Consumer<BordermineException> onError,
+      Consumer<BordermineException> onError, Consumer<Progress> onProgress,
       BiFunction<QuerySources, ClientRequest, Execution> executionFactory) {
     this.startNanos = startNanos;
     this.timeout = timeout;
     this.onError = onError;
+ this.onProgress = onProgress;
     this.executionFactory = executionFactory;
   }
 

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.coordinator.Progress;
+import java.util.function.Predicate;
+
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -25,6 +28,8 @@ public abstract class Execution {
   /** Only after this time may an answer hold a reachable site at an older sequence. */
   static final Duration SLOW_SITE_DELAY = Duration.ofMillis(1800);
 
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
+
   final QuerySources sources;
   final EngineContext context;
   final ClientRequest request;
@@ -33,6 +38,12 @@ public abstract class Execution {
   final long probeRound;
   final long startNanos;
   private @Nullable Cut minimumCut;
+  private Progress.@Nullable Stage reportedStage;
+  private long reportNanos;
+
+  /** The sites before this index have answered the probe, or were unreachable. */
+  private int probedSiteCount;
+
   private boolean closed;
 
   Execution(QuerySources sources, ClientRequest request, List<Site> sites) {
@@ -66,10 +77,20 @@ public abstract class Execution {
   }
 
   /** Takes the next step if one is possible. Called only while the published cut is certain. */
-  public abstract void advance();
+  public final void advance() {
+    takeStep();
+    if (!request.isFinished()) {
+      reportProgress();
+    }
+  }
 
-  /** Returns whether the request waits for counts from {@code site}. */
-  abstract boolean isWaitingForCounts(Site site);
+  abstract void takeStep();
+
+  /** Returns the stage once the published cut is certain. It is called after every step. */
+  abstract Progress.Stage getStage();
+
+  /** Returns the test whether the request waits for counts from a site. */
+  abstract Predicate<Site> selectAwaitedSites();
 
   /** Returns whether more requests are likely to follow, so that all tiers should stay current. */
   public boolean isInteractive() {
@@ -117,7 +138,11 @@ public abstract class Execution {
   }
 
   final boolean haveReachableSitesAnswered() {
-    return sites.stream().allMatch(site -> hasAnsweredProbe(site) || site.isUnreachable());
+    while (probedSiteCount < sites.size()
+        && (hasAnsweredProbe(sites.get(probedSiteCount)) || sites.get(probedSiteCount).isUnreachable())) {
+      probedSiteCount++;
+    }
+    return probedSiteCount == sites.size();
   }
 
   /** Continues with a result on the event loop, unless the request or this execution has ended. */
@@ -136,34 +161,66 @@ public abstract class Execution {
         });
   }
 
-  public final void failIfTimedOut() {
-    if (!request.hasTimedOut(context.nanoTime())) {
-      return;
+  private Progress.Stage getCurrentStage() {
+    return sources.publisher().isCertain() ? getStage() : Progress.Stage.CONFIRMING;
+  }
+
+  private List<Site> listAwaitedSites(Progress.Stage stage) {
+    return switch (stage) {
+      case CONFIRMING -> sources.publisher().getUncertainSites();
+      case PROBING -> sites.stream().filter(site -> !hasAnsweredProbe(site)).toList();
+      case REFRESHING, COUNTING -> sites.stream().filter(selectAwaitedSites()).toList();
+      case WAITING_FOR_SITES -> sites.stream().filter(Site::isUnreachable).toList();
+      case CHECKING, ANSWERING, DELIVERING -> List.of();
+    };
+  }
+
+  /** Visits the sites only when the stage has changed, or the last report is old. */
+  private void reportProgress() {
+    Progress.Stage stage = getCurrentStage();
+    if (stage != reportedStage || context.hasElapsed(reportNanos, PROGRESS_INTERVAL)) {
+      reportStage(stage);
     }
-    List<Site> uncertain = sources.publisher().getUncertainSites();
-    List<Site> awaited =
-        uncertain.isEmpty()
-            ? sites.stream()
-                .filter(site -> !hasAnsweredProbe(site) || isWaitingForCounts(site))
-                .toList()
-            : uncertain;
-    List<String> unreachable = SiteDirectory.listNames(awaited, Site::isUnreachable);
+  }
+
+  final void reportStage(Progress.Stage stage) {
+    reportedStage = stage;
+    reportNanos = context.nanoTime();
+    int siteCount = stage == Progress.Stage.CONFIRMING ? sources.directory().getSites().size() : sites.size();
+    request.onProgress.accept(new Progress(stage, siteCount - listAwaitedSites(stage).size(), siteCount));
+  }
+
+  public final void failIfTimedOut() {
+    if (!sources.publisher().isCertain()) {
+      // The leader takes no step meanwhile.
+      reportProgress();
+    }
+    if (request.hasTimedOut(context.nanoTime()) && !request.isFinished()) {
+      Progress.Stage stage = getCurrentStage();
+      reportStage(stage);
+      request.fail(createTimeoutError(stage, listAwaitedSites(stage)));
+    }
+  }
+
+  private BordermineException createTimeoutError(Progress.Stage stage, List<Site> awaited) {
+    boolean isConfirming = stage == Progress.Stage.CONFIRMING;
+    boolean lacksOnlyUnreachableSites =
+        stage == Progress.Stage.WAITING_FOR_SITES
+            || (isConfirming && awaited.stream().allMatch(Site::isUnreachable));
     List<String> named =
-        unreachable.isEmpty() ? SiteDirectory.listNames(awaited, _ -> true) : unreachable;
-    String message = "no exact answer within timeoutMs " + request.getTimeout().toMillis();
+        SiteDirectory.listNames(awaited, site -> site.isUnreachable() == lacksOnlyUnreachableSites);
+    String message =
+        "no exact answer within timeoutMs %d, in stage %s".formatted(request.getTimeout().toMillis(), stage.getLabel());
     if (!named.isEmpty()) {
       message +=
-          (unreachable.isEmpty() ? "; waiting for " : "; cannot reach ")
+          (lacksOnlyUnreachableSites ? "; cannot reach " : "; waiting for ")
               + named.getFirst()
               + (named.size() > 1 ? " and " + (named.size() - 1) + " more" : "");
     }
-    if (!uncertain.isEmpty()) {
+    if (isConfirming) {
       message += ". " + ClusterStateStore.UNCERTAIN_SITE_REMEDY;
     }
-    request.fail(
-        new BordermineException(
-            unreachable.isEmpty() ? ErrorCode.TIMEOUT : ErrorCode.SITE_UNREACHABLE,
-            message,
-            named));
+    return new BordermineException(
+        lacksOnlyUnreachableSites ? ErrorCode.SITE_UNREACHABLE : ErrorCode.TIMEOUT, message, named);
   }
 }

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.coordinator.Progress;
+import java.util.function.Predicate;
+
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.counts.CutChanges;
@@ -89,12 +92,29 @@ public final class LookupExecution extends Execution {
   }
 
   @Override
-  boolean isWaitingForCounts(Site site) {
+  Progress.Stage getStage() {
+    if (finishing) {
+      return Progress.Stage.ANSWERING;
+    }
+    if (!haveReachableSitesAnswered()) {
+      return Progress.Stage.PROBING;
+    }
+    return sites.stream().allMatch(site -> !isWaitingForCounts(site) || site.isUnreachable())
+        ? Progress.Stage.WAITING_FOR_SITES
+        : Progress.Stage.COUNTING;
+  }
+
+  @Override
+  Predicate<Site> selectAwaitedSites() {
+    return this::isWaitingForCounts;
+  }
+
+  private boolean isWaitingForCounts(Site site) {
     return !countsBySite.containsKey(site.getName());
   }
 
   @Override
-  public void advance() {
+  void takeStep() {
     var _ = getMinimumCut();
     if (finishing || !(isPastSlowSiteDelay() || haveReachableSitesAnswered())) {
       return;

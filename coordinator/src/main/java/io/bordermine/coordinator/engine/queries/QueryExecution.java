@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.coordinator.Progress;
+import java.util.function.Predicate;
+
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.counts.Approximation;
@@ -95,26 +98,45 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   @Override
-  boolean isWaitingForCounts(Site site) {
-    List<Tier> serving = sources.tiers().findServingTiers(demand);
-    Stream<Tier> awaited =
-        serving.isEmpty()
-            ? sources.tiers().getTiers().stream()
-                .filter(
-                    tier -> !tier.isServing() && tier.getCounts().getSpace().equals(demand.space()))
-            : serving.stream().limit(1);
-    return awaited
-        .map(Tier::getCounts)
-        .anyMatch(counts -> {
-          Contribution contribution = counts.getContribution(site);
-          return site.getVerified().getSequence() > 0
-              && (!contribution.position().isFresh(probeRound)
-                  || !contribution.state().version().equals(counts.getPlan().getVersion()));
-        });
+  Progress.Stage getStage() {
+    if (!convergedWithout.isEmpty()
+        && convergedWithout.stream()
+            .allMatch(name -> sources.directory().findSite(name).filter(Site::isUnreachable).isPresent())) {
+      return Progress.Stage.WAITING_FOR_SITES;
+    }
+    if (demanding) {
+      return Progress.Stage.COUNTING;
+    }
+    if (state == State.ANSWERING) {
+      return Progress.Stage.ANSWERING;
+    }
+    return haveReachableSitesAnswered() ? Progress.Stage.REFRESHING : Progress.Stage.PROBING;
   }
 
   @Override
-  public void advance() {
+  Predicate<Site> selectAwaitedSites() {
+    Tier tier =
+        sources.tiers().findServingTiers(demand).stream()
+            .findFirst()
+            .or(() ->
+                sources.tiers().getTiers().stream()
+                    .filter(other -> !other.isServing() && other.getCounts().getSpace().equals(demand.space()))
+                    .max(Comparator.comparingDouble(Tier::getSupport)))
+            .orElse(null);
+    if (tier == null) {
+      return _ -> true;
+    }
+    if (demanding) {
+      return site -> site.isUnreachable() || tier.isStepWaitingFor(site);
+    }
+    return site -> {
+      Contribution contribution = tier.getCounts().getContribution(site);
+      return !contribution.position().isFresh(probeRound) || tier.getCounts().lacksSettledVersion(contribution);
+    };
+  }
+
+  @Override
+  void takeStep() {
     var _ = getMinimumCut();
 
     List<Tier> serving = sources.tiers().findServingTiers(demand);
@@ -220,6 +242,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   private void sendExactAnswer(AnswerBasis basis, Lag lag) {
     state = State.ANSWERING;
+    demanding = false;
+    convergedWithout = List.of();
     answerCount++;
     onFinalSnapshot(basis.snapshot());
     // A next leader can repeat this answer only if it has the vectors of the lagging sites.
@@ -249,7 +273,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     if (!query.exactOnly() || query.stopWhenConverged()) {
       state = State.ANSWERING;
       onFinalSnapshot(basis.snapshot());
-      sendApproximation(basis, lag, new float[0], true, () -> state = State.WAITING);
+      sendApproximation(basis, tier.getSupport(), lag, new float[0], true, () -> state = State.WAITING);
     }
   }
 
@@ -278,6 +302,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     approximating = true;
     int earlierAnswerCount = answerCount;
     float[] estimates = tier.map(Tier::getEstimates).orElse(new float[0]);
+ double support = tier.map(Tier::getSupport).orElse(Double.POSITIVE_INFINITY);
     readSnapshot(
         tier.map(present ->
                 sources
@@ -290,11 +315,16 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         () -> approximating = false,
         basis -> {
           // A newer cut would make the snapshot of a final answer in progress too old.
-          if (state == State.WAITING && answerCount == earlierAnswerCount) {
+          if (state != State.WAITING || answerCount != earlierAnswerCount) {
+            return;
+          }
+          lastSource = source;
+          // A shallower tier would list less. Its newer cut would also make a tier that is being
+          // built at a fixed cut too old for the exact answer.
+          if (support <= getAnsweredSupport() || !basis.mayOmitFrequentItemsets()) {
             approximating = true;
-            lastSource = source;
             sendApproximation(
-                basis,
+                basis, support,
                 new Lag(List.of(), source.unreachableSites(), false),
                 estimates,
                 false,
@@ -303,10 +333,15 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         });
   }
 
+  private double getAnsweredSupport() {
+    return request.lastApproximation == null ? Double.POSITIVE_INFINITY : request.lastApproximation.tierSupport();
+  }
+
   private void sendApproximation(
-      AnswerBasis basis, Lag lag, float[] estimates, boolean converged, Runnable onEnd) {
+      AnswerBasis selected, double support, Lag lag, float[] estimates, boolean converged, Runnable onEnd) {
     int answerNumber = ++answerCount;
     SentApproximation previous = request.lastApproximation;
+ AnswerBasis basis = selected.narrowBasketCount(previous);
     CompletableFuture<Approximation> content =
         CompletableFuture.supplyAsync(
             () -> {
@@ -323,7 +358,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         approximation -> {
           onEnd.run();
           if (answerNumber == answerCount) {
-            request.lastApproximation = new SentApproximation(basis.cut(), approximation);
+            request.lastApproximation = new SentApproximation(basis.cut(), basis.basketCountBounds(), Math.min(support, getAnsweredSupport()), approximation);
             deliverAnswer(
                 basis.createAnswer(
                     membership,
@@ -339,6 +374,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private void deliverAnswer(Answer answer) {
     if (query.endsWith(answer)) {
       request.finish();
+      reportStage(Progress.Stage.DELIVERING);
     }
     onAnswer.accept(answer);
   }

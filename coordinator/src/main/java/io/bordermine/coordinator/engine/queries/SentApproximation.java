@@ -1,11 +1,17 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.core.CountInterval;
+
 import io.bordermine.coordinator.engine.counts.Approximation;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.core.Cut;
 
-/** The last approximate answer of a stream. */
-record SentApproximation(Cut cut, Approximation content) {
+/**
+ * The last approximate answer of a stream.
+ *
+ * @param tierSupport the lowest support of the tiers that the stream's answers came from
+ */
+record SentApproximation(Cut cut, CountInterval basketCountBounds, double tierSupport, Approximation content) {
   /**
    * Makes {@code next}, which may come from any tier that includes {@code querySpace}, as
    * informative.

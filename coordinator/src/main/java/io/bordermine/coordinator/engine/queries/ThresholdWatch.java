@@ -79,7 +79,7 @@ public final class ThresholdWatch {
         new ClientRequest(
             sources.context().nanoTime(),
             query.timeout(),
-            this::fail,
+            this::fail, _ -> {},
             (current, request) -> new WatchExecution(current, request, query, this));
     return Optional.of(runningRequest);
   }

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.coordinator.Progress;
+import java.util.function.Predicate;
+
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.engine.sites.Call;
@@ -52,7 +55,16 @@ public final class WindowExecution extends Execution {
   }
 
   @Override
-  boolean isWaitingForCounts(Site site) {
+  Progress.Stage getStage() {
+    return Progress.Stage.PROBING;
+  }
+
+  @Override
+  Predicate<Site> selectAwaitedSites() {
+    return this::isWaitingForCounts;
+  }
+
+  private boolean isWaitingForCounts(Site site) {
     SitePosition probed = probedPositions.get(site);
     return probed == null || (needsDates && !hasDatesAt(site, probed));
   }
@@ -63,7 +75,7 @@ public final class WindowExecution extends Execution {
   }
 
   @Override
-  public void advance() {
+  void takeStep() {
     sites.stream()
         .filter(this::hasAnsweredProbe)
         .forEach(site -> probedPositions.putIfAbsent(site, site.getVerified().getPosition()));

@@ -105,6 +105,14 @@ final class Growth {
     return phase instanceof Idle;
   }
 
+  boolean isWaitingFor(Site site) {
+    return switch (phase) {
+      case Preparing preparing -> preparing.call().isPending(site);
+      case Advancing _ -> isAtSettledVersion(site);
+      default -> true;
+    };
+  }
+
   int getMaxExpansions() {
     return maxExpansions;
   }

@@ -166,6 +166,11 @@ public final class Tier {
     return advancer.isOverdue(site);
   }
 
+  /** Returns whether {@code site} has yet to do its part of the next or the current step. */
+  public boolean isStepWaitingFor(Site site) {
+    return growth.isWaitingFor(site);
+  }
+
   public void markUsed() {
     lastUseNanos = context.nanoTime();
   }

@@ -1,0 +1,43 @@
+package io.bordermine.cli.client;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+
+import io.bordermine.client.QueryProgress;
+import java.io.PrintStream;
+import java.util.function.LongSupplier;
+
+/** Prints what a slow query waits for, whenever that changes, at most once a second. */
+final class ProgressPrinter implements Consumer<QueryProgress> {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final PrintStream output;
+  private final LongSupplier nanoClock;
+  private final long startNanos;
+  private long printNanos;
+  private @Nullable QueryProgress printed;
+
+  ProgressPrinter(PrintStream output, LongSupplier nanoClock) {
+    this.output = output;
+    this.nanoClock = nanoClock;
+    startNanos = nanoClock.getAsLong();
+    printNanos = startNanos;
+  }
+
+  @Override
+  public void accept(QueryProgress progress) {
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos - printNanos >= INTERVAL_NANOS && !progress.equals(printed)) {
+      printNanos = nowNanos;
+      printed = progress;
+      output.printf(
+          "%d s: %s, %d of %d sites done%n",
+          TimeUnit.NANOSECONDS.toSeconds(nowNanos - startNanos),
+          progress.stage(),
+          progress.completedSiteCount(),
+          progress.siteCount());
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.bordermine.systemtests.simulation;
+
+import io.bordermine.coordinator.Progress;
+import io.bordermine.core.Threshold;
+import java.util.List;
+import io.bordermine.core.ErrorCode;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.coordinator.Progress.Stage;
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+
+/** What a query reports while it waits, and why it times out. */
+class ProgressTest extends SimulatedClusterTest {
+  private static final String BASKETS = "40x tea jam / 30x tea rye / 20x oat / 6x fig nut / 4x yam";
+
+  @Test
+  void stagesOfAColdAndOfAWarmQuery() {
+    startCluster(3);
+    insertAtEverySite(BASKETS);
+    assertEquals(
+        List.of(Stage.PROBING, Stage.COUNTING, Stage.ANSWERING, Stage.DELIVERING),
+        listStages(client.runQuery("10%", AllowLag.NONE)));
+
+    runSeconds(130);
+    client.insertBatch(0, BASKETS);
+    AnswerStream warm = client.runQuery("10%", AllowLag.NONE);
+    assertEquals(
+        List.of(Stage.PROBING, Stage.REFRESHING, Stage.ANSWERING, Stage.DELIVERING), listStages(warm));
+    assertTrue(warm.progress.contains(new Progress(Stage.REFRESHING, 2, 3)), warm.progress::toString);
+  }
+
+  @Test
+  void timeoutNamesAnUnreachableSiteOnlyIfNothingElseIsMissing() {
+    startCluster(3);
+    insertAtEverySite(BASKETS);
+    client.queryCounts("50%");
+    cluster.sites.getFirst().nodes().forEach(node -> node.machine.crash());
+    runSeconds(12);
+    AnswerStream converged = runUntilTimeout("50%");
+    assertEquals(ErrorCode.SITE_UNREACHABLE, requireNonNull(converged.error).getCode());
+    assertEquals(List.of("site-000"), converged.error.getSites());
+    assertEquals(new Progress(Stage.WAITING_FOR_SITES, 2, 3), converged.progress.getLast());
+
+    cluster.sites.getLast().nodes().forEach(node -> node.machine.setMaxWorkerDelay(Duration.ofMinutes(1)));
+    AnswerStream counting = runUntilTimeout("1%");
+    assertEquals(ErrorCode.TIMEOUT, requireNonNull(counting.error).getCode());
+    assertTrue(counting.error.toString().contains("in stage counting"), counting.error::toString);
+    assertFalse(counting.error.getSites().contains("site-000"));
+  }
+
+  private AnswerStream runUntilTimeout(String support) {
+    AnswerStream stream =
+        client.sendQuery(cluster.getLeader().getEngine(), Threshold.parseSupport(support), AllowLag.NONE, Duration.ofSeconds(2));
+    runSeconds(3);
+    return stream;
+  }
+
+  private static List<Stage> listStages(AnswerStream stream) {
+    return stream.progress.stream().map(Progress::stage).distinct().sorted().toList();
+  }
+}
