@@ -43,7 +43,7 @@ public final class BordermineClient implements AutoCloseable {
   private final HttpTransport transport;
   private final Consumer<BordermineException> failureListener;
   private final Consumer<QueryProgress> progressListener;
- private final NodeGroup coordinators;
+  private final NodeGroup coordinators;
   private final Map<String, NodeGroup> siteNodes = new ConcurrentHashMap<>();
 
   public BordermineClient(ClientSettings settings) {
@@ -53,8 +53,9 @@ public final class BordermineClient implements AutoCloseable {
   private BordermineClient(
       ClientSettings settings,
       HttpTransport transport,
-      Consumer<BordermineException> failureListener, Consumer<QueryProgress> progressListener) {
- this.progressListener = progressListener;
+      Consumer<BordermineException> failureListener,
+      Consumer<QueryProgress> progressListener) {
+    this.progressListener = progressListener;
     this.settings = settings;
     this.transport = transport;
     this.failureListener = failureListener;
@@ -69,7 +70,8 @@ public final class BordermineClient implements AutoCloseable {
 
   /** Returns a client that shares the connections of this one, and is closed with it. */
   public BordermineClient withRetryTimeout(Duration timeout) {
-    return new BordermineClient(settings.withRetryTimeout(timeout), transport, failureListener, progressListener);
+    return new BordermineClient(
+        settings.withRetryTimeout(timeout), transport, failureListener, progressListener);
   }
 
   /**
@@ -243,7 +245,8 @@ public final class BordermineClient implements AutoCloseable {
           JsonLineReader reader = new JsonLineReader(body);
           for (JsonNode line = reader.readLine(); line != null; line = reader.readLine()) {
             if (line.has("progress")) {
-              progressListener.accept(Json.MAPPER.treeToValue(line.get("progress"), QueryProgress.class));
+              progressListener.accept(
+                  Json.MAPPER.treeToValue(line.get("progress"), QueryProgress.class));
             }
             if (line.path("status").asString().equals("heartbeat")) {
               continue;

@@ -3,7 +3,8 @@ package io.bordermine.coordinator;
 /**
  * What a request waits for.
  *
- * @param completedSiteCount the sites that have done their part of {@code stage}, or of its current step
+ * @param completedSiteCount the sites that have done their part of {@code stage}, or of its current
+ *     step
  */
 public record Progress(Stage stage, int completedSiteCount, int siteCount) {
   /** The stages in their usual order. A request may skip or repeat any. */

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator;
 
-import java.util.function.Consumer;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +49,8 @@ public interface QueryEngine {
   CompletableFuture<ItemsetCounts> countItemsets(CountRequest request);
 
   /** Does the same, and calls {@code onProgress} as {@link Listener#onProgress} is called. */
-  default CompletableFuture<ItemsetCounts> countItemsets(CountRequest request, Consumer<Progress> onProgress) {
+  default CompletableFuture<ItemsetCounts> countItemsets(
+      CountRequest request, Consumer<Progress> onProgress) {
     return countItemsets(request);
   }
 

@@ -1,13 +1,12 @@
 package io.bordermine.cli.client;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-
 import io.bordermine.client.QueryProgress;
 import java.io.PrintStream;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Prints what a slow query waits for, whenever that changes, at most once a second. */
 final class ProgressPrinter implements Consumer<QueryProgress> {
@@ -34,7 +33,7 @@ final class ProgressPrinter implements Consumer<QueryProgress> {
       printed = progress;
       output.printf(
           "%d s: %s, %d of %d sites done%n",
-          TimeUnit.NANOSECONDS.toSeconds(nowNanos - startNanos),
+          Duration.ofNanos(nowNanos - startNanos).toSeconds(),
           progress.stage(),
           progress.completedSiteCount(),
           progress.siteCount());

@@ -123,11 +123,14 @@ final class ResultExport {
     Map<String, Object> fields = new HashMap<>(search);
     (savedName == null ? fields : downloadFields).putAll(selection.toFilterFields());
     fields.put("limit", 0);
- fields.put("heartbeats", true);
+    fields.put("heartbeats", true);
 
     fields.put("allowLag", allowLag);
     fields.putAll(timeout.toFields());
-    try (BordermineClient client = connection.createClient().withProgressListener(new ProgressPrinter(System.err, System::nanoTime))) {
+    try (BordermineClient client =
+        connection
+            .createClient()
+            .withProgressListener(new ProgressPrinter(System.err, System::nanoTime))) {
       Function<String, List<byte[]>> download =
           resultId ->
               downloadResult(
@@ -157,7 +160,7 @@ final class ResultExport {
       Map<String, Object> fields,
       Map<String, Object> downloadFields) {
     if (savedName == null && (type == RowType.ITEMSETS || type == RowType.RULES)) {
-      
+
       fields.put("stopWhenConverged", stopWhenConverged);
       return client.runQuery(fields, this::reportAnswer).resultId();
     }

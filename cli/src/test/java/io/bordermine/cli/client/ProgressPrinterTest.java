@@ -1,21 +1,22 @@
 package io.bordermine.cli.client;
 
-import java.io.ByteArrayOutputStream;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.client.QueryProgress;
+import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 
 class ProgressPrinterTest {
   @Test
   void printsChangesOfASlowQueryOnceASecond() {
     var text = new ByteArrayOutputStream();
     var nanos = new AtomicLong();
-    var printer = new ProgressPrinter(new PrintStream(text, true, StandardCharsets.UTF_8), nanos::get);
+    var printer =
+        new ProgressPrinter(new PrintStream(text, true, StandardCharsets.UTF_8), nanos::get);
     for (int completedCount : List.of(1, 2, 3, 4, 4, 4, 4)) {
       nanos.addAndGet(500_000_000);
       printer.accept(new QueryProgress("counting", completedCount, 600));

@@ -1,9 +1,7 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.Progress;
-import java.util.function.Consumer;
-
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -12,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,6 @@ final class AnswerQueue implements QueryEngine.Listener {
   }
 
   /** Creates the queue of a watch. */
-
   AnswerQueue(boolean acceptsProvenSets) {
     this.acceptsProvenSets = acceptsProvenSets;
     this.onProgress = _ -> {};

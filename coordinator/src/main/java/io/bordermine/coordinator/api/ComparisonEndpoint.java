@@ -37,7 +37,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
 
   private final class Execution {
     private final long startNanos = System.nanoTime();
- private final StageTimer stages = new StageTimer();
+    private final StageTimer stages = new StageTimer();
     private final String resultId = ResultEndpoints.createResultId(coordinatorId);
     private final Context context;
     private final ClientConnection connection;
@@ -51,8 +51,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       this.request = request;
       connection = ClientConnection.of(context);
       view = request.scope().createView(request.filter(), ResultView.NO_TOP_K);
-      stream =
-          JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
+      stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
       disclosure = services.disclosure().getDisclosure(context);
     }
 
@@ -175,7 +174,9 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
           new CutCounter(
               services.engine(),
               connection,
-              stream::keepAlive, stages, request.allowLag(),
+              stream::keepAlive,
+              stages,
+              request.allowLag(),
               this::getRemainingTime);
       return ItemsetComparison.fillCounts(
           itemsets,

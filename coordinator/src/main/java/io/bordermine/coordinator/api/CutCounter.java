@@ -14,7 +14,8 @@ import java.util.function.Supplier;
 record CutCounter(
     QueryEngine engine,
     ClientConnection connection,
-    Runnable onIdle, StageTimer stages,
+    Runnable onIdle,
+    StageTimer stages,
     QueryEngine.AllowLag allowLag,
     Supplier<Duration> timeout) {
   /** The engine returns a count for each site and itemset, which makes 24 MB. */
@@ -35,7 +36,10 @@ record CutCounter(
           itemsets.subList(start, Math.min(itemsets.size(), start + chunkSize));
       var request = new QueryEngine.CountRequest(chunk, allowLag, timeout.get(), scope, cut);
       for (QueryEngine.SiteCounts site :
-          connection.awaitEngine(engine.countItemsets(request, stages::recordProgress), onIdle).countsBySite().values()) {
+          connection
+              .awaitEngine(engine.countItemsets(request, stages::recordProgress), onIdle)
+              .countsBySite()
+              .values()) {
         for (int index = 0; index < chunk.size(); index++) {
           lower[start + index] += site.lower()[index];
           upper[start + index] += site.upper()[index];
@@ -43,6 +47,6 @@ record CutCounter(
       }
     }
     stages.startDelivery();
- return new ItemsetTable.Bounds(lower, upper);
+    return new ItemsetTable.Bounds(lower, upper);
   }
 }

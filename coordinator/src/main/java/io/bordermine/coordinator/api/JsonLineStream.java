@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.api;
 
-import java.util.LinkedHashMap;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.export.OutputFormat;
@@ -14,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,10 +32,10 @@ final class JsonLineStream {
 
   private static final Duration ANSWER_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
- private final Context context;
+  private final Context context;
   private final ClientConnection connection;
   private final long heartbeatMillis;
-  
+
   /** Null in a watch, which has no last line to wait for. */
   private final @Nullable StageTimer stages;
 
@@ -44,8 +43,9 @@ final class JsonLineStream {
   private long lastLineNanos = System.nanoTime();
 
   /** A null {@code heartbeatInterval} disables heartbeats. */
-  JsonLineStream(Context context, @Nullable Duration heartbeatInterval, @Nullable StageTimer stages) {
- this.stages = stages;
+  JsonLineStream(
+      Context context, @Nullable Duration heartbeatInterval, @Nullable StageTimer stages) {
+    this.stages = stages;
     connection = ClientConnection.of(context);
     heartbeatMillis = heartbeatInterval == null ? Long.MAX_VALUE : heartbeatInterval.toMillis();
     this.context = context;
@@ -84,8 +84,6 @@ final class JsonLineStream {
       writeLine(line, Map.of());
     }
   }
-
-  
 
   /** Writes a line that says what the request waits for. */
   void writeInterimLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {

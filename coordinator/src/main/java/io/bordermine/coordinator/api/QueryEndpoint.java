@@ -1,11 +1,9 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.Progress;
-import java.util.EnumMap;
-
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
@@ -22,6 +20,7 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/queries}. */
 final class QueryEndpoint {
-  
 
   /** Few itemsets are this frequent in retail data, and dense data rarely exceeds the limit. */
   private static final double INITIAL_TOP_K_SUPPORT = 0.1;
@@ -48,7 +46,7 @@ final class QueryEndpoint {
   private final MeterRegistry metrics;
   private final Timer firstAnswerTimer;
   private final Timer exactAnswerTimer;
- private final Map<Progress.Stage, Timer> stageTimers = new EnumMap<>(Progress.Stage.class);
+  private final Map<Progress.Stage, Timer> stageTimers = new EnumMap<>(Progress.Stage.class);
 
   QueryEndpoint(ApiServices services, String coordinatorId, MeterRegistry metrics) {
     this.services = services;
@@ -57,13 +55,16 @@ final class QueryEndpoint {
     firstAnswerTimer = createTimer("bordermine.query.first.answer", metrics);
     exactAnswerTimer = createTimer("bordermine.query.exact.answer", metrics);
     for (Progress.Stage stage : Progress.Stage.values()) {
-      stageTimers.put(stage, createTimer("bordermine.query.stage", metrics, "stage", stage.getLabel()));
+      stageTimers.put(
+          stage, createTimer("bordermine.query.stage", metrics, "stage", stage.getLabel()));
     }
   }
 
   private static Timer createTimer(String name, MeterRegistry metrics, String... tags) {
     return LatencyTimers.createBuilder(
-            name, 10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 15_000, 30_000, 120_000).tags(tags).register(metrics);
+            name, 10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 15_000, 30_000, 120_000)
+        .tags(tags)
+        .register(metrics);
   }
 
   void handleQuery(Context context) throws IOException, InterruptedException, ExecutionException {
@@ -82,8 +83,11 @@ final class QueryEndpoint {
       metrics.counter("bordermine.query.errors", "code", code).increment();
       execution.stream.writeError(error);
     } finally {
-      execution.stages.getStageNanos().forEach((stage, nanos) ->
-          requireNonNull(stageTimers.get(stage)).record(Duration.ofNanos(nanos)));
+      execution
+          .stages
+          .getStageNanos()
+          .forEach((stage, nanos) ->
+              requireNonNull(stageTimers.get(stage)).record(Duration.ofNanos(nanos)));
     }
   }
 
@@ -99,7 +103,7 @@ final class QueryEndpoint {
   /** One query. */
   private final class Execution {
     private final long startNanos = System.nanoTime();
- private final StageTimer stages = new StageTimer();
+    private final StageTimer stages = new StageTimer();
     private final Context context;
     private final ClientConnection connection;
     private final JsonLineStream stream;
@@ -209,7 +213,9 @@ final class QueryEndpoint {
               null);
       Collection<QueryEngine.SiteCounts> sites =
           connection
-              .awaitEngine(services.engine().countItemsets(countRequest, stages::recordProgress), stream::keepAlive)
+              .awaitEngine(
+                  services.engine().countItemsets(countRequest, stages::recordProgress),
+                  stream::keepAlive)
               .countsBySite()
               .values();
       // The search must not depend on a masked count.

@@ -1,10 +1,9 @@
 package io.bordermine.coordinator.api;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import io.bordermine.coordinator.Progress;
-
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** The progress of one request, and the time that it has spent in each stage. Thread-safe. */
 final class StageTimer {
@@ -23,7 +22,8 @@ final class StageTimer {
 
   /** Enters the stage in which the sites have nothing left to do. */
   synchronized void startDelivery() {
-    recordProgress(new Progress(Progress.Stage.DELIVERING, progress.siteCount(), progress.siteCount()));
+    recordProgress(
+        new Progress(Progress.Stage.DELIVERING, progress.siteCount(), progress.siteCount()));
   }
 
   synchronized String getStageLabel() {
@@ -42,7 +42,8 @@ final class StageTimer {
 
   Map<String, Long> describeStageMillis() {
     Map<String, Long> millis = new LinkedHashMap<>();
-    getStageNanos().forEach((stage, nanos) -> millis.put(stage.getLabel(), Math.round(nanos / 1e6)));
+    getStageNanos()
+        .forEach((stage, nanos) -> millis.put(stage.getLabel(), Math.round(nanos / 1e6)));
     return millis;
   }
 }

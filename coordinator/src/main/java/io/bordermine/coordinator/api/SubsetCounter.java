@@ -20,7 +20,8 @@ record SubsetCounter(QueryEngine engine, ClientConnection connection, Disclosure
               new CutCounter(
                       engine,
                       connection,
-                      connection::checkConnected, new StageTimer(),
+                      connection::checkConnected,
+                      new StageTimer(),
                       QueryEngine.AllowLag.UNREACHABLE,
                       () -> QueryParameters.DEFAULT_TIMEOUT)
                   .countItemsets(itemsets, sites.scope(), sites.getCut());

@@ -57,7 +57,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
 
   private final class Execution {
     private final long startNanos = System.nanoTime();
- private final StageTimer stages = new StageTimer();
+    private final StageTimer stages = new StageTimer();
     private final String resultId = ResultEndpoints.createResultId(coordinatorId);
     private final Context context;
     private final ClientConnection connection;
@@ -69,8 +69,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
       this.context = context;
       this.request = request;
       connection = ClientConnection.of(context);
-      stream =
-          JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
+      stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
       disclosure = services.disclosure().getDisclosure(context);
     }
 
@@ -107,7 +106,9 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
           new CutCounter(
               services.engine(),
               connection,
-              stream::keepAlive, stages, request.allowLag(),
+              stream::keepAlive,
+              stages,
+              request.allowLag(),
               this::getRemainingTime);
       try (var session = services.workspace().openSession(connection);
           var items =

@@ -1,9 +1,8 @@
 package io.bordermine.coordinator.engine;
 
-import io.bordermine.coordinator.Progress;
-
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
@@ -148,7 +147,8 @@ public final class MiningEngine implements QueryEngine {
   public Cancellable submitQuery(Query query, Listener listener) {
     return submit(
         query.timeout(),
-        listener::onError, listener::onProgress,
+        listener::onError,
+        listener::onProgress,
         (sources, request) -> new QueryExecution(sources, request, query, listener::onAnswer));
   }
 
@@ -156,7 +156,8 @@ public final class MiningEngine implements QueryEngine {
   public Cancellable continueQuery(Cancellable previous, Query query, Listener listener) {
     return submit(
         query.timeout(),
-        listener::onError, listener::onProgress,
+        listener::onError,
+        listener::onProgress,
         (sources, request) -> {
           request.takeApproximation((ClientRequest) previous);
           return new QueryExecution(sources, request, query, listener::onAnswer);
@@ -177,11 +178,13 @@ public final class MiningEngine implements QueryEngine {
   }
 
   @Override
-  public CompletableFuture<ItemsetCounts> countItemsets(CountRequest countRequest, Consumer<Progress> onProgress) {
+  public CompletableFuture<ItemsetCounts> countItemsets(
+      CountRequest countRequest, Consumer<Progress> onProgress) {
     CompletableFuture<ItemsetCounts> future = new CompletableFuture<>();
     return submitFor(
         future,
-        countRequest.timeout(), onProgress,
+        countRequest.timeout(),
+        onProgress,
         (sources, request) ->
             new LookupExecution(sources, request, countRequest, future::complete));
   }
@@ -191,16 +194,21 @@ public final class MiningEngine implements QueryEngine {
       Scope scope, Map<String, SiteWindow> known, Duration timeout) {
     CompletableFuture<Map<String, SiteWindow>> future = new CompletableFuture<>();
     return submitFor(
-        future, timeout, _ -> {},
+        future,
+        timeout,
+        _ -> {},
         (sources, request) ->
             new WindowExecution(sources, request, scope, known, future::complete));
   }
 
   /** Submits a request that completes {@code future}, and that ends if that is cancelled. */
   private <T> CompletableFuture<T> submitFor(
-      CompletableFuture<T> future, Duration timeout, Consumer<Progress> onProgress,
+      CompletableFuture<T> future,
+      Duration timeout,
+      Consumer<Progress> onProgress,
       BiFunction<QuerySources, ClientRequest, Execution> executionFactory) {
-    Cancellable request = submit(timeout, future::completeExceptionally, onProgress, executionFactory);
+    Cancellable request =
+        submit(timeout, future::completeExceptionally, onProgress, executionFactory);
     runtime.loop().whenComplete(future, _ -> {}, _ -> request.cancel());
     return future;
   }
@@ -236,9 +244,12 @@ public final class MiningEngine implements QueryEngine {
 
   private Cancellable submit(
       Duration timeout,
-      Consumer<BordermineException> onError, Consumer<Progress> onProgress, BiFunction<QuerySources, ClientRequest, Execution> executionFactory) {
+      Consumer<BordermineException> onError,
+      Consumer<Progress> onProgress,
+      BiFunction<QuerySources, ClientRequest, Execution> executionFactory) {
     ClientRequest request =
-        new ClientRequest(runtime.loop().nanoTime(), timeout, onError, onProgress, executionFactory);
+        new ClientRequest(
+            runtime.loop().nanoTime(), timeout, onError, onProgress, executionFactory);
     runAsLeader(leader -> leader.submit(request), request::fail);
     return request;
   }

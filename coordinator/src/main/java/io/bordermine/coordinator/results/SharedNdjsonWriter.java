@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.results;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
@@ -10,9 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,7 +20,7 @@ import java.util.function.IntFunction;
  * blocks, whatever their thresholds.
  */
 public final class SharedNdjsonWriter {
-  
+
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private static final int ESTIMATED_TEXT_BYTES_PER_ROW = 128;
@@ -75,7 +71,8 @@ public final class SharedNdjsonWriter {
     ResultColumns columns = ResultColumns.ofItemsets(table, 0, null);
     try {
       if (!zstd) {
-        var text = new ByteArrayOutputStream(ESTIMATED_TEXT_BYTES_PER_ROW / 2 * table.getRowCount());
+        var text =
+            new ByteArrayOutputStream(ESTIMATED_TEXT_BYTES_PER_ROW / 2 * table.getRowCount());
         OutputFormat.NDJSON.write(columns, text);
         return text.toByteArray();
       }

@@ -1,9 +1,8 @@
 package io.bordermine.coordinator.results;
 
-import java.io.IOException;
-
 import com.github.luben.zstd.ZstdOutputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 
 /**
@@ -31,7 +30,10 @@ final class ZstdPartCompressor extends OutputStream {
 
   ZstdPartCompressor() throws IOException {
     stream =
-        new ZstdOutputStream(blocks, LEVEL).setWorkers(1).setOverlapLog(NO_OVERLAP).setWindowLog(WINDOW_LOG);
+        new ZstdOutputStream(blocks, LEVEL)
+            .setWorkers(1)
+            .setOverlapLog(NO_OVERLAP)
+            .setWindowLog(WINDOW_LOG);
     // The first job has the frame header, and relies on the decoder's initial state.
     stream.write('\n');
     finishPart();

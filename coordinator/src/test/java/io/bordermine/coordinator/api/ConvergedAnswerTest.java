@@ -1,10 +1,5 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.core.BordermineException;
-import java.util.stream.Stream;
-import io.bordermine.core.ErrorCode;
-import io.bordermine.coordinator.Progress;
-
 import static io.bordermine.coordinator.api.ApiFixture.assertJson;
 import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
@@ -13,8 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Membership;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -26,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -140,7 +139,8 @@ class ConvergedAnswerTest {
         };
     String progress = "{'stage': 'counting', 'completedSiteCount': 412, 'siteCount': 600}";
     for (boolean fails : List.of(false, true)) {
-      Iterator<JsonNode> lines = api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
+      Iterator<JsonNode> lines =
+          api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
       assertJson(progress, lines.next().get("progress"));
       assertJson("{'status': 'heartbeat', 'progress': " + progress + "}", lines.next());
       if (fails) {
@@ -148,12 +148,17 @@ class ConvergedAnswerTest {
       } else {
         api.listeners.getLast().onAnswer(EXACT);
       }
-      JsonNode last = Stream.generate(lines::next).filter(line -> line.has("stageMillis")).findFirst().orElseThrow();
+      JsonNode last =
+          Stream.generate(lines::next)
+              .filter(line -> line.has("stageMillis"))
+              .findFirst()
+              .orElseThrow();
       assertTrue(last.at("/stageMillis/counting").asLong() >= 500, last::toString);
       assertEquals(fails ? "counting" : "", last.at("/error/stage").asString(""));
       assertFalse(lines.hasNext());
     }
-    ApiFixture.waitUntil(() -> api.metrics.get("bordermine.query.stage").tag("stage", "counting").timer().count() == 2);
+    ApiFixture.waitUntil(() ->
+        api.metrics.get("bordermine.query.stage").tag("stage", "counting").timer().count() == 2);
   }
 
   @Test

@@ -60,7 +60,7 @@ class QueryApiTest {
          'itemsets': [{'items': ['i000000'], 'lowerBound': 0, 'upperBound': 3, 'estimate': 3}]}
         """,
         ((ObjectNode) lines.next()).without(List.of("resultId", "progress")));
- api.listeners.getFirst().onAnswer(createAnswer(2, true));
+    api.listeners.getFirst().onAnswer(createAnswer(2, true));
     assertJson("[{'items': ['i000000'], 'count': 2}]", lines.next().get("itemsets"));
     assertFalse(lines.hasNext());
   }

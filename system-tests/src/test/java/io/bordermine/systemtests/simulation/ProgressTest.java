@@ -1,19 +1,19 @@
 package io.bordermine.systemtests.simulation;
 
-import io.bordermine.coordinator.Progress;
-import io.bordermine.core.Threshold;
-import java.util.List;
-import io.bordermine.core.ErrorCode;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.Progress.Stage;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** What a query reports while it waits, and why it times out. */
 class ProgressTest extends SimulatedClusterTest {
@@ -31,8 +31,10 @@ class ProgressTest extends SimulatedClusterTest {
     client.insertBatch(0, BASKETS);
     AnswerStream warm = client.runQuery("10%", AllowLag.NONE);
     assertEquals(
-        List.of(Stage.PROBING, Stage.REFRESHING, Stage.ANSWERING, Stage.DELIVERING), listStages(warm));
-    assertTrue(warm.progress.contains(new Progress(Stage.REFRESHING, 2, 3)), warm.progress::toString);
+        List.of(Stage.PROBING, Stage.REFRESHING, Stage.ANSWERING, Stage.DELIVERING),
+        listStages(warm));
+    assertTrue(
+        warm.progress.contains(new Progress(Stage.REFRESHING, 2, 3)), warm.progress::toString);
   }
 
   @Test
@@ -47,7 +49,11 @@ class ProgressTest extends SimulatedClusterTest {
     assertEquals(List.of("site-000"), converged.error.getSites());
     assertEquals(new Progress(Stage.WAITING_FOR_SITES, 2, 3), converged.progress.getLast());
 
-    cluster.sites.getLast().nodes().forEach(node -> node.machine.setMaxWorkerDelay(Duration.ofMinutes(1)));
+    cluster
+        .sites
+        .getLast()
+        .nodes()
+        .forEach(node -> node.machine.setMaxWorkerDelay(Duration.ofMinutes(1)));
     AnswerStream counting = runUntilTimeout("1%");
     assertEquals(ErrorCode.TIMEOUT, requireNonNull(counting.error).getCode());
     assertTrue(counting.error.toString().contains("in stage counting"), counting.error::toString);
@@ -56,7 +62,11 @@ class ProgressTest extends SimulatedClusterTest {
 
   private AnswerStream runUntilTimeout(String support) {
     AnswerStream stream =
-        client.sendQuery(cluster.getLeader().getEngine(), Threshold.parseSupport(support), AllowLag.NONE, Duration.ofSeconds(2));
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            Threshold.parseSupport(support),
+            AllowLag.NONE,
+            Duration.ofSeconds(2));
     runSeconds(3);
     return stream;
   }

@@ -162,8 +162,7 @@ final class RandomWorkload {
   /** The rules of a restricted result need counts at the cut of that result. */
   private void requestRules(AnswerStream stream) {
     if (!stream.answers.isEmpty()) {
-      lookups.add(
-          stream.countAtLastCut( drawItemsets(stream.request.scope())));
+      lookups.add(stream.countAtLastCut(drawItemsets(stream.request.scope())));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.bordermine.systemtests.simulation;
 
-import io.bordermine.coordinator.Progress;
-
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.client.WriteReply;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.BordermineException;
@@ -157,7 +156,9 @@ final class RecordingClient {
   AnswerStream startWatch(
       QueryEngine engine, Threshold threshold, AllowLag allowLag, QueryEngine.Scope scope) {
     AnswerStream stream =
-        new AnswerStream(engine, new QueryEngine.Query(
+        new AnswerStream(
+            engine,
+            new QueryEngine.Query(
                 threshold,
                 allowLag,
                 Duration.ZERO,
@@ -221,8 +222,8 @@ final class RecordingClient {
     Cancellable subscription = () -> {};
     boolean acceptsProvenSets;
     final List<Progress> progress = new ArrayList<>();
- private final QueryEngine engine;
- private Query query;
+    private final QueryEngine engine;
+    private Query query;
     private String lastResultId = "";
 
     private AnswerStream(QueryEngine engine, QueryEngine.Query request) {
@@ -238,7 +239,7 @@ final class RecordingClient {
     }
 
     /** A retained result exists only in the process that has answered. */
- CompletableFuture<?> countAtLastCut(List<List<String>> itemsets) {
+    CompletableFuture<?> countAtLastCut(List<List<String>> itemsets) {
       String resultId = lastResultId;
       var countRequest =
           new QueryEngine.CountRequest(
@@ -305,7 +306,9 @@ final class RecordingClient {
 
     @Override
     public void onProgress(Progress current) {
-      assertTrue(current.completedSiteCount() >= 0 && current.completedSiteCount() <= current.siteCount(), current::toString);
+      assertTrue(
+          current.completedSiteCount() >= 0 && current.completedSiteCount() <= current.siteCount(),
+          current::toString);
       progress.add(current);
     }
 

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.queries;
 
-import org.jspecify.annotations.Nullable;
-
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -19,6 +17,7 @@ import io.bordermine.core.Membership;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.result.ItemsetListing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot, and the cut at which one query reads it.
@@ -33,7 +32,7 @@ record AnswerBasis(
     CutChanges widening,
     long basketCount,
     CountInterval basketCountBounds,
- Threshold threshold) {
+    Threshold threshold) {
   /** Selects the lowest permitted cut. */
   static AnswerBasis select(
       TierSnapshot snapshot, List<Site> sites, Cut minimumCut, Threshold threshold) {
@@ -68,8 +67,13 @@ record AnswerBasis(
             Math.max(basketCountBounds.lowerBound(), previous.basketCountBounds().lowerBound()),
             Math.min(basketCountBounds.upperBound(), previous.basketCountBounds().upperBound()));
     return new AnswerBasis(
-        snapshot, cut, cutTimeMillis, widening,
-        Math.clamp(basketCount, bounds.lowerBound(), bounds.upperBound()), bounds, threshold);
+        snapshot,
+        cut,
+        cutTimeMillis,
+        widening,
+        Math.clamp(basketCount, bounds.lowerBound(), bounds.upperBound()),
+        bounds,
+        threshold);
   }
 
   long minCount() {
@@ -143,5 +147,5 @@ record AnswerBasis(
         converged,
         new QueryEngine.Restriction(space.scope().requiredItems(), space.maxLength()),
         basketCountBounds);
-}
+  }
 }

@@ -1,7 +1,6 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.Progress;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
@@ -15,7 +14,7 @@ public final class ClientRequest implements Cancellable {
   private final long startNanos;
   private final Consumer<BordermineException> onError;
   final Consumer<Progress> onProgress;
- private final BiFunction<QuerySources, ClientRequest, Execution> executionFactory;
+  private final BiFunction<QuerySources, ClientRequest, Execution> executionFactory;
   private volatile boolean finished;
 
   /** Confined to the event loop. */
@@ -24,12 +23,13 @@ public final class ClientRequest implements Cancellable {
   public ClientRequest(
       long startNanos,
       Duration timeout,
-      Consumer<BordermineException> onError, Consumer<Progress> onProgress,
+      Consumer<BordermineException> onError,
+      Consumer<Progress> onProgress,
       BiFunction<QuerySources, ClientRequest, Execution> executionFactory) {
     this.startNanos = startNanos;
     this.timeout = timeout;
     this.onError = onError;
- this.onProgress = onProgress;
+    this.onProgress = onProgress;
     this.executionFactory = executionFactory;
   }
 

@@ -1,9 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
-import io.bordermine.coordinator.Progress;
-import java.util.function.Predicate;
-
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.policy.Demand;
@@ -21,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The work for one client request under one membership. It starts by probing every site. */
@@ -139,7 +138,8 @@ public abstract class Execution {
 
   final boolean haveReachableSitesAnswered() {
     while (probedSiteCount < sites.size()
-        && (hasAnsweredProbe(sites.get(probedSiteCount)) || sites.get(probedSiteCount).isUnreachable())) {
+        && (hasAnsweredProbe(sites.get(probedSiteCount))
+            || sites.get(probedSiteCount).isUnreachable())) {
       probedSiteCount++;
     }
     return probedSiteCount == sites.size();
@@ -186,8 +186,10 @@ public abstract class Execution {
   final void reportStage(Progress.Stage stage) {
     reportedStage = stage;
     reportNanos = context.nanoTime();
-    int siteCount = stage == Progress.Stage.CONFIRMING ? sources.directory().getSites().size() : sites.size();
-    request.onProgress.accept(new Progress(stage, siteCount - listAwaitedSites(stage).size(), siteCount));
+    int siteCount =
+        stage == Progress.Stage.CONFIRMING ? sources.directory().getSites().size() : sites.size();
+    request.onProgress.accept(
+        new Progress(stage, siteCount - listAwaitedSites(stage).size(), siteCount));
   }
 
   public final void failIfTimedOut() {
@@ -210,7 +212,8 @@ public abstract class Execution {
     List<String> named =
         SiteDirectory.listNames(awaited, site -> site.isUnreachable() == lacksOnlyUnreachableSites);
     String message =
-        "no exact answer within timeoutMs %d, in stage %s".formatted(request.getTimeout().toMillis(), stage.getLabel());
+        "no exact answer within timeoutMs %d, in stage %s"
+            .formatted(request.getTimeout().toMillis(), stage.getLabel());
     if (!named.isEmpty()) {
       message +=
           (lacksOnlyUnreachableSites ? "; cannot reach " : "; waiting for ")

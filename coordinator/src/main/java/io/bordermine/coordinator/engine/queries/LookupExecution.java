@@ -1,8 +1,6 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.Progress;
-import java.util.function.Predicate;
-
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.counts.CutChanges;
@@ -36,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
-import io.bordermine.coordinator.Progress;
-import java.util.function.Predicate;
-
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.counts.Approximation;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
@@ -24,7 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the answers to one query for all frequent itemsets. */
@@ -101,7 +99,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   Progress.Stage getStage() {
     if (!convergedWithout.isEmpty()
         && convergedWithout.stream()
-            .allMatch(name -> sources.directory().findSite(name).filter(Site::isUnreachable).isPresent())) {
+            .allMatch(name ->
+                sources.directory().findSite(name).filter(Site::isUnreachable).isPresent())) {
       return Progress.Stage.WAITING_FOR_SITES;
     }
     if (demanding) {
@@ -120,7 +119,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             .findFirst()
             .or(() ->
                 sources.tiers().getTiers().stream()
-                    .filter(other -> !other.isServing() && other.getCounts().getSpace().equals(demand.space()))
+                    .filter(other ->
+                        !other.isServing() && other.getCounts().getSpace().equals(demand.space()))
                     .max(Comparator.comparingDouble(Tier::getSupport)))
             .orElse(null);
     if (tier == null) {
@@ -131,7 +131,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     }
     return site -> {
       Contribution contribution = tier.getCounts().getContribution(site);
-      return !contribution.position().isFresh(probeRound) || tier.getCounts().lacksSettledVersion(contribution);
+      return !contribution.position().isFresh(probeRound)
+          || tier.getCounts().lacksSettledVersion(contribution);
     };
   }
 
@@ -273,7 +274,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     if (!query.exactOnly() || query.stopWhenConverged()) {
       state = State.ANSWERING;
       onFinalSnapshot(basis.snapshot());
-      sendApproximation(basis, tier.getSupport(), lag, new float[0], true, () -> state = State.WAITING);
+      sendApproximation(
+          basis, tier.getSupport(), lag, new float[0], true, () -> state = State.WAITING);
     }
   }
 
@@ -302,7 +304,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     approximating = true;
     int earlierAnswerCount = answerCount;
     float[] estimates = tier.map(Tier::getEstimates).orElse(new float[0]);
- double support = tier.map(Tier::getSupport).orElse(Double.POSITIVE_INFINITY);
+    double support = tier.map(Tier::getSupport).orElse(Double.POSITIVE_INFINITY);
     readSnapshot(
         tier.map(present ->
                 sources
@@ -324,7 +326,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
           if (support <= getAnsweredSupport() || !basis.mayOmitFrequentItemsets()) {
             approximating = true;
             sendApproximation(
-                basis, support,
+                basis,
+                support,
                 new Lag(List.of(), source.unreachableSites(), false),
                 estimates,
                 false,
@@ -334,14 +337,21 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   private double getAnsweredSupport() {
-    return request.lastApproximation == null ? Double.POSITIVE_INFINITY : request.lastApproximation.tierSupport();
+    return request.lastApproximation == null
+        ? Double.POSITIVE_INFINITY
+        : request.lastApproximation.tierSupport();
   }
 
   private void sendApproximation(
-      AnswerBasis selected, double support, Lag lag, float[] estimates, boolean converged, Runnable onEnd) {
+      AnswerBasis selected,
+      double support,
+      Lag lag,
+      float[] estimates,
+      boolean converged,
+      Runnable onEnd) {
     int answerNumber = ++answerCount;
     SentApproximation previous = request.lastApproximation;
- AnswerBasis basis = selected.narrowBasketCount(previous);
+    AnswerBasis basis = selected.narrowBasketCount(previous);
     CompletableFuture<Approximation> content =
         CompletableFuture.supplyAsync(
             () -> {
@@ -358,7 +368,12 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         approximation -> {
           onEnd.run();
           if (answerNumber == answerCount) {
-            request.lastApproximation = new SentApproximation(basis.cut(), basis.basketCountBounds(), Math.min(support, getAnsweredSupport()), approximation);
+            request.lastApproximation =
+                new SentApproximation(
+                    basis.cut(),
+                    basis.basketCountBounds(),
+                    Math.min(support, getAnsweredSupport()),
+                    approximation);
             deliverAnswer(
                 basis.createAnswer(
                     membership,

@@ -1,9 +1,8 @@
 package io.bordermine.coordinator.engine.queries;
 
-import io.bordermine.core.CountInterval;
-
 import io.bordermine.coordinator.engine.counts.Approximation;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 
 /**
@@ -11,7 +10,8 @@ import io.bordermine.core.Cut;
  *
  * @param tierSupport the lowest support of the tiers that the stream's answers came from
  */
-record SentApproximation(Cut cut, CountInterval basketCountBounds, double tierSupport, Approximation content) {
+record SentApproximation(
+    Cut cut, CountInterval basketCountBounds, double tierSupport, Approximation content) {
   /**
    * Makes {@code next}, which may come from any tier that includes {@code querySpace}, as
    * informative.

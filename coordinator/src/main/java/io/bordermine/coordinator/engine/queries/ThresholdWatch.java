@@ -79,7 +79,8 @@ public final class ThresholdWatch {
         new ClientRequest(
             sources.context().nanoTime(),
             query.timeout(),
-            this::fail, _ -> {},
+            this::fail,
+            _ -> {},
             (current, request) -> new WatchExecution(current, request, query, this));
     return Optional.of(runningRequest);
   }

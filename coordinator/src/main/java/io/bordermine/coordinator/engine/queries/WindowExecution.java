@@ -1,8 +1,6 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.Progress;
-import java.util.function.Predicate;
-
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.engine.sites.Call;
@@ -21,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Finds the size of each site's window, in total and by date. It publishes no cut. */
 public final class WindowExecution extends Execution {
