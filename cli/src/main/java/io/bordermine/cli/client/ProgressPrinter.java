@@ -3,7 +3,6 @@ package io.bordermine.cli.client;
 import io.bordermine.client.QueryProgress;
 import java.io.PrintStream;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -127,10 +127,8 @@ final class ResultExport {
 
     fields.put("allowLag", allowLag);
     fields.putAll(timeout.toFields());
-    try (BordermineClient client =
-        connection
-            .createClient()
-            .withProgressListener(new ProgressPrinter(System.err, System::nanoTime))) {
+    var progress = new ProgressPrinter(System.err, System::nanoTime);
+ try (BordermineClient client = connection.createClient().withProgressListener(progress)) {
       Function<String, List<byte[]>> download =
           resultId ->
               downloadResult(
