@@ -128,7 +128,7 @@ final class ResultExport {
     fields.put("allowLag", allowLag);
     fields.putAll(timeout.toFields());
     var progress = new ProgressPrinter(System.err, System::nanoTime);
- try (BordermineClient client = connection.createClient().withProgressListener(progress)) {
+    try (BordermineClient client = connection.createClient().withProgressListener(progress)) {
       Function<String, List<byte[]>> download =
           resultId ->
               downloadResult(
