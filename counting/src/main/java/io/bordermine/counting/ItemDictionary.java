@@ -30,6 +30,13 @@ public final class ItemDictionary {
 
   private final IntArrayList freeCodes = new IntArrayList();
 
+  private long revision;
+
+  /** Returns a number that changes whenever a name gains or loses its code. */
+  synchronized long getRevision() {
+    return revision;
+  }
+
   /** Returns the highest code. */
   public synchronized int size() {
     return indexes.size();
@@ -61,6 +68,7 @@ public final class ItemDictionary {
         long referenceCount = referenceCounts.getLong(code - FIRST_WIDE_CODE) + difference;
         referenceCounts.set(code - FIRST_WIDE_CODE, referenceCount);
         if (referenceCount == 0) {
+          revision++;
           indexes.removeKey(code - 1);
           freeCodes.add(code);
         }
@@ -83,6 +91,7 @@ public final class ItemDictionary {
     if (index >= 0) {
       return index + 1;
     }
+    revision++;
     if (!freeCodes.isEmpty()) {
       indexes.setKey(freeCodes.topInt() - 1, bytes, offset, length);
       return freeCodes.popInt();

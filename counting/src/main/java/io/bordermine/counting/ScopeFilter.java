@@ -39,6 +39,11 @@ public final class ScopeFilter {
   /** The code of each value of {@link #packed}. */
   private final int[] valueCodes;
 
+  /** The code of each item code's value, at the dictionary's {@link #mappingRevision}. */
+  private int[] codeMapping = {};
+
+  private long mappingRevision = -1;
+
   public ScopeFilter(PlanScope scope, ItemDictionary dictionary) {
     this.scope = scope;
     this.dictionary = dictionary;
@@ -61,7 +66,7 @@ public final class ScopeFilter {
     }
     // Codes can be reused, so they are valid only while the caller retains the segments.
     int[] requiredCodes = scope.requiredItems().stream().mapToInt(dictionary::findCode).toArray();
-    int[] mapping = scope.mapping() == null ? new int[0] : createMapping();
+    int[] mapping = scope.mapping() == null ? new int[0] : getMapping();
     List<Segment.Page> pages =
         Arrays.stream(requiredCodes).anyMatch(code -> code == SEPARATOR)
             ? List.of()
@@ -81,6 +86,16 @@ public final class ScopeFilter {
     } finally {
       filtered.forEach(Segment::release);
     }
+  }
+
+  /** Looking up a whole catalog takes far longer than filtering a batch or a small window. */
+  private synchronized int[] getMapping() {
+    long revision = dictionary.getRevision();
+    if (revision != mappingRevision) {
+      codeMapping = createMapping();
+      mappingRevision = revision;
+    }
+    return codeMapping;
   }
 
   private int[] createMapping() {

@@ -14,6 +14,7 @@ public final class SizeCurve {
   private static final int MIN_EXTRAPOLATED_SIZE = 5000;
 
   private static final int STEADY_OCTAVES = 3;
+  private static final double ERROR_PER_OCTAVE = 0.15;
 
   /** The number of tracked itemsets in each bucket or a higher one. */
   private final int[] cumulativeSizes =
@@ -144,27 +145,46 @@ public final class SizeCurve {
   }
 
   /**
-   * Returns a size that tends to be too low. It extrapolates the slowest growth of the last
-   * octaves, continues any slowdown, and stays within the combinations of the frequent items.
+   * Returns a size that tends to be too low. It extrapolates the slowest recent growth, continues
+   * any slowdown, stays within the combinations of the frequent items, and allows for an error.
    */
   public double estimateMinSize(long minCount) {
     if (!supportsExtrapolation() || minCount >= lowestCompleteCount) {
       return getProvenSize(minCount);
     }
     return Math.min(
-        extrapolate(cumulativeSizes, minCount),
-        countSubsets(Math.floor(extrapolate(cumulativeItems, minCount)), maxDepth));
+            extrapolate(cumulativeSizes, minCount),
+            countSubsets(Math.floor(extrapolate(cumulativeItems, minCount)), maxDepth))
+        / computeErrorRatio(minCount);
   }
 
+  /** Returns a size that tends to be too high, even if few itemsets are known. */
+  public double estimateMaxSize(long minCount) {
+    double exponent = Math.max(1, computeExponent(cumulativeSizes, 0, 1));
+    return (getProvenSize(lowestCompleteCount) + 1)
+        * Math.pow(2, exponent * countOctaves(minCount))
+        * Math.pow(computeErrorRatio(minCount), 2);
+  }
+
+  private double countOctaves(long minCount) {
+    return Math.max(0, Math.log((double) lowestCompleteCount / minCount) / Math.log(2));
+  }
+
+  private double computeErrorRatio(long minCount) {
+    return 1 + ERROR_PER_OCTAVE * countOctaves(minCount);
+  }
+
+  /** One large bundle is a jump in one interval, which the lowest of their exponents ignores. */
   private double extrapolate(int[] buckets, long minCount) {
-    double[] exponents =
+    double exponent =
         IntStream.range(0, STEADY_OCTAVES)
-            .mapToDouble(octave -> computeExponent(buckets, octave))
-            .toArray();
-    double exponent = Arrays.stream(exponents).min().orElseThrow();
+            .mapToDouble(half -> computeExponent(buckets, half / 2.0, 0.5))
+            .min()
+            .orElseThrow();
     double slowdown =
-        Math.max(0, exponents[STEADY_OCTAVES - 1] - exponents[0]) / (STEADY_OCTAVES - 1);
-    double octaves = Math.log((double) lowestCompleteCount / minCount) / Math.log(2);
+        Math.max(0, computeExponent(buckets, STEADY_OCTAVES - 1, 1) - computeExponent(buckets, 0, 1))
+            / (STEADY_OCTAVES - 1);
+    double octaves = countOctaves(minCount);
     if (slowdown > 0) {
       octaves = Math.min(octaves, exponent / slowdown);
     }
@@ -179,14 +199,17 @@ public final class SizeCurve {
   /** Extrapolates the last octave to the {@code minCount} that has {@code size} itemsets. */
   public long estimateCount(double size) {
     double ratio = (getProvenSize(lowestCompleteCount) + 1) / size;
-    double exponent = Math.max(1, computeExponent(cumulativeSizes, 0));
+    double exponent = Math.max(1, computeExponent(cumulativeSizes, 0, 1));
     return (long) Math.ceil(lowestCompleteCount * Math.pow(ratio, 1 / exponent));
   }
 
-  private double computeExponent(int[] buckets, int octave) {
-    long count = lowestCompleteCount << octave;
-    double ratio =
-        (buckets[findBucketFrom(count)] + 1.0) / (buckets[findBucketFrom(2 * count)] + 1);
-    return Math.log(ratio) / Math.log(2);
+  /** Measures the growth over {@code width} octaves, from {@code start} above the lowest count. */
+  private double computeExponent(int[] buckets, double start, double width) {
+    int low = findBucketFrom((long) (lowestCompleteCount * Math.pow(2, start)));
+    int high =
+        Math.max(
+            low + 1, findBucketFrom((long) Math.ceil(getLowestCount(low) * Math.pow(2, width))));
+    return Math.log((buckets[low] + 1.0) / (buckets[high] + 1))
+        / Math.log((double) getLowestCount(high) / getLowestCount(low));
   }
 }

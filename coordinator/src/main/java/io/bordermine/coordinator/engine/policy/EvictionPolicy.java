@@ -164,7 +164,7 @@ final class EvictionPolicy {
     return !awaitedIds.contains(tier.id()) && !tier.wasUsedWithin(MIN_IDLE_TIME);
   }
 
-  /** Evicts by least recent use. */
+  /** Evicts the tier that has held the most memory for the longest time without being used. */
   private void enforceScopedBudget() {
     double usedShare = sumScopedShares(remaining, cluster, tuning);
     if (usedShare <= 1) {
@@ -173,7 +173,7 @@ final class EvictionPolicy {
     List<TierView> victims =
         remaining.stream()
             .filter(tier -> tier.getRole() == TierRole.SCOPED && isIdle(tier))
-            .sorted(Comparator.comparing(TierView::unusedTime).reversed())
+            .sorted(Comparator.comparingDouble(tier -> -tier.unusedTime().toMillis() * computeScopedShare(tier, cluster, tuning)))
             .toList();
     for (int index = 0; index < victims.size() && usedShare > 1; index++) {
       usedShare -= computeScopedShare(victims.get(index), cluster, tuning);

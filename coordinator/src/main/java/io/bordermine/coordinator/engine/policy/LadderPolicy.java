@@ -53,7 +53,7 @@ final class LadderPolicy {
           ? Optional.of(createRung(support))
           : Optional.empty();
     }
-    for (; support * MIN_LOWERING_RATIO >= deepest.support(); support /= TierPolicy.STAGE_RATIO) {
+    for (; support * MIN_LOWERING_RATIO >= deepest.support(); support /= StagePolicy.STAGE_RATIO) {
       if (needsOwnTier(support)) {
         return Optional.of(createRung(support));
       }

@@ -14,8 +14,7 @@ import java.util.stream.Stream;
 
 /** Decides which demands cannot be met, from past failures and from the sizes seen so far. */
 record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings settings) {
-  /** A result is refused uncounted if an extrapolation exceeds the limit by this factor. */
-  private static final double HOPELESS_SIZE_RATIO = 3;
+  
 
   Optional<BordermineException> findSizeFailure(Demand demand) {
     return cluster
@@ -39,7 +38,7 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
             return Optional.of(createSizeError(demand, minCount, reason));
           }
           return curve.estimateMinSize(minCount)
-                  > HOPELESS_SIZE_RATIO * settings.maxResultItemsets()
+                  >  settings.maxResultItemsets()
               ? Optional.of(
                   createSizeError(
                       demand, minCount, reason + ", extrapolated from higher thresholds"))

@@ -31,10 +31,7 @@ public final class TierPolicy {
    */
   private static final double MAX_SHARED_SUPPORT_RATIO = 4;
 
-  /** A lower threshold is reached in stages, each of which shows whether the next can fit. */
-  private static final double MAX_STAGE_RATIO = 16;
-
-  static final double STAGE_RATIO = 10;
+  
 
   /** Builds share the sites' cores, so more of them would only delay each other. */
   private static final int MAX_SCOPED_BUILDS = 8;
@@ -175,14 +172,15 @@ public final class TierPolicy {
     SearchSpace space = demand.space();
     Optional<TierView> parent = findDeepestTier(tiers, space);
     Optional<TierView> chainTier = findChainTier(demand);
-    double support = selectSupport(demand, parent, chainTier.isEmpty());
+    double finalSupport = selectSupport(demand, parent, false);
+    double support = chainTier.isEmpty() ? selectSupport(demand, parent, true) : finalSupport;
     // A build that stops above the demand becomes the parent of the next one.
     Optional<TierView> building =
         streamTiers(space)
             .filter(tier ->
                 !tier.isServing()
                     && tier.failure() == null
-                    && support <= MAX_SHARED_SUPPORT_RATIO * tier.support())
+                    && finalSupport <= MAX_SHARED_SUPPORT_RATIO * tier.support())
             .max(
                 Comparator.comparing((TierView tier) -> tier.isWarmFor(support))
                     .thenComparingDouble(TierView::support));
@@ -274,31 +272,7 @@ public final class TierPolicy {
                     .map(TierView::basketCount)
                     .orElseGet(() -> cluster.windowSizes().applyAsLong(demand.space())));
     double support = Floor.toSupport(threshold.getMinCount(basketCount), basketCount);
-    return inStages ? selectStage(demand.space(), support, parent, basketCount) : support;
+    return inStages ? new StagePolicy(tiers, cluster, settings).selectStage(demand.space(), support, basketCount) : support;
   }
 
-  /** Returns {@code support}, or a higher one whose size shows whether that can fit. */
-  private double selectStage(
-      SearchSpace space, double support, Optional<TierView> parent, long basketCount) {
-    double usualSupport =
-        Floor.toSupport(settings.usualThreshold().getMinCount(basketCount), basketCount);
-    double knownSupport = parent.map(TierView::support).orElse(1.0);
-    Optional<SizeCurve> curve = refusals.findDeepestCurve(space).filter(_ -> space.isRestricted());
-    if (curve.isEmpty()) {
-      // With required items, the number of baskets that count is unknown.
-      if (!space.scope().requiredItems().isEmpty()
-          || support * MAX_STAGE_RATIO >= Math.min(usualSupport, knownSupport)) {
-        return support;
-      }
-      return knownSupport > 2 * usualSupport ? usualSupport : knownSupport / STAGE_RATIO;
-    }
-    long knownCount = curve.get().getLowestCompleteCount();
-    // Sparse results grow with at most the inverse square of the support.
-    double ratio =
-        Math.sqrt(settings.maxResultItemsets() / (curve.get().getProvenSize(knownCount) + 1.0));
-    double stage =
-        Math.min(knownSupport, Floor.toSupport(knownCount, basketCount))
-            / Math.max(STAGE_RATIO, ratio);
-    return support * MAX_STAGE_RATIO >= stage * STAGE_RATIO ? support : stage;
-  }
 }
