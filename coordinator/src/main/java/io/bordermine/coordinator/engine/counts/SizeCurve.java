@@ -1,7 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
 import io.bordermine.core.plan.Plan;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -182,7 +181,8 @@ public final class SizeCurve {
             .min()
             .orElseThrow();
     double slowdown =
-        Math.max(0, computeExponent(buckets, STEADY_OCTAVES - 1, 1) - computeExponent(buckets, 0, 1))
+        Math.max(
+                0, computeExponent(buckets, STEADY_OCTAVES - 1, 1) - computeExponent(buckets, 0, 1))
             / (STEADY_OCTAVES - 1);
     double octaves = countOctaves(minCount);
     if (slowdown > 0) {

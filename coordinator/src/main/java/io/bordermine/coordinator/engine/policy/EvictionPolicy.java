@@ -173,7 +173,9 @@ final class EvictionPolicy {
     List<TierView> victims =
         remaining.stream()
             .filter(tier -> tier.getRole() == TierRole.SCOPED && isIdle(tier))
-            .sorted(Comparator.comparingDouble(tier -> -tier.unusedTime().toMillis() * computeScopedShare(tier, cluster, tuning)))
+            .sorted(
+                Comparator.comparingDouble(tier ->
+                    -tier.unusedTime().toMillis() * computeScopedShare(tier, cluster, tuning)))
             .toList();
     for (int index = 0; index < victims.size() && usedShare > 1; index++) {
       usedShare -= computeScopedShare(victims.get(index), cluster, tuning);

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 
 /** Decides which demands cannot be met, from past failures and from the sizes seen so far. */
 record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings settings) {
-  
 
   Optional<BordermineException> findSizeFailure(Demand demand) {
     return cluster
@@ -37,8 +36,7 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
           if (curve.getProvenSize(minCount) > settings.maxResultItemsets()) {
             return Optional.of(createSizeError(demand, minCount, reason));
           }
-          return curve.estimateMinSize(minCount)
-                  >  settings.maxResultItemsets()
+          return curve.estimateMinSize(minCount) > settings.maxResultItemsets()
               ? Optional.of(
                   createSizeError(
                       demand, minCount, reason + ", extrapolated from higher thresholds"))

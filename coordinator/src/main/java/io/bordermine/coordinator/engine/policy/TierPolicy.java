@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.policy;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
-import io.bordermine.coordinator.engine.counts.SizeCurve;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
@@ -30,8 +29,6 @@ public final class TierPolicy {
    * A query does not wait for a tier whose support is lower than it needs by more than this factor.
    */
   private static final double MAX_SHARED_SUPPORT_RATIO = 4;
-
-  
 
   /** Builds share the sites' cores, so more of them would only delay each other. */
   private static final int MAX_SCOPED_BUILDS = 8;
@@ -272,7 +269,9 @@ public final class TierPolicy {
                     .map(TierView::basketCount)
                     .orElseGet(() -> cluster.windowSizes().applyAsLong(demand.space())));
     double support = Floor.toSupport(threshold.getMinCount(basketCount), basketCount);
-    return inStages ? new StagePolicy(tiers, cluster, settings).selectStage(demand.space(), support, basketCount) : support;
+    return inStages
+        ? new StagePolicy(tiers, cluster, settings)
+            .selectStage(demand.space(), support, basketCount)
+        : support;
   }
-
 }
