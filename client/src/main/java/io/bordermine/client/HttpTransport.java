@@ -1,5 +1,6 @@
 package io.bordermine.client;
 
+import java.net.http.HttpTimeoutException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.bordermine.core.Validation;
 import java.io.IOException;
@@ -46,11 +47,13 @@ final class HttpTransport implements AutoCloseable {
       URI nodeUrl,
       ApiRequest request,
       Duration idleTimeout,
+      SilentNode silentNode,
       Consumer<URI> onSuccess,
       ResponseReader<T> reader)
       throws IOException, InterruptedException {
     URI url = nodeUrl.resolve(request.target());
     for (int redirectCount = 0; redirectCount <= MAX_REDIRECTS; redirectCount++) {
+      silentNode.failIfAvoided(url);
       try (MonitoredExchange exchange =
           new MonitoredExchange(httpClient, buildRequest(url, request), idleTimeout)) {
         HttpResponse<InputStream> response = exchange.awaitResponse();
@@ -65,7 +68,10 @@ final class HttpTransport implements AutoCloseable {
           throw ApiException.fromResponse(response.statusCode(), body, getRetryAfter(response));
         }
         url = url.resolve(location);
-      }
+      } catch (HttpTimeoutException e) {
+ silentNode.recordTimeout(url);
+ throw e;
+ }
     }
     throw new IOException("more than " + MAX_REDIRECTS + " redirects");
   }

@@ -59,6 +59,7 @@ final class NodeGroup {
     BordermineException[] failures = new BordermineException[urls.size()];
     long backoffMillis = MIN_BACKOFF_MILLIS;
     int timeoutCount = 0;
+    SilentNode silentNode = new SilentNode();
     Duration extraIdleTime = Duration.ZERO;
     try {
       for (int attempt = 0; ; attempt++) {
@@ -67,7 +68,7 @@ final class NodeGroup {
         long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
         try {
           return transport.sendRequest(
-              url, requestFactory.get(), idleTimeout.plus(extraIdleTime), this::preferNode, reader);
+              url, requestFactory.get(), idleTimeout.plus(extraIdleTime), silentNode, this::preferNode, reader);
         } catch (ApiException e) {
           if (!e.isTransient()) {
             throw e;

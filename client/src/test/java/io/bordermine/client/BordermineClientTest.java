@@ -80,6 +80,22 @@ final class BordermineClientTest {
   }
 
   @Test
+  void doesNotFollowRedirectToLeaderThatHasJustTimedOut() throws IOException {
+    URI silent = startServer(exchange -> exchange.sendResponseHeaders(200, 0));
+    URI follower =
+        startServer(
+            exchange -> {
+              exchange.getResponseHeaders().add("Location", silent + "/v1/queries");
+              createReply(307, "").handle(exchange);
+            },
+            createReply(200, EXACT));
+    try (BordermineClient client = createClient(silent, follower)) {
+      assertTrue(client.runQuery(Map.of("heartbeats", true), _ -> {}).isExact());
+    }
+    assertEquals(3, requests.size(), "one request at the leader, and two at the follower");
+  }
+
+  @Test
   void doesNotRepeatPermanentError() throws IOException {
     URI url =
         startServer(
