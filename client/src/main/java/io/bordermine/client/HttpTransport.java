@@ -1,6 +1,5 @@
 package io.bordermine.client;
 
-import java.net.http.HttpTimeoutException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.bordermine.core.Validation;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +69,9 @@ final class HttpTransport implements AutoCloseable {
         }
         url = url.resolve(location);
       } catch (HttpTimeoutException e) {
- silentNode.recordTimeout(url);
- throw e;
- }
+        silentNode.recordTimeout(url);
+        throw e;
+      }
     }
     throw new IOException("more than " + MAX_REDIRECTS + " redirects");
   }

@@ -68,7 +68,12 @@ final class NodeGroup {
         long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
         try {
           return transport.sendRequest(
-              url, requestFactory.get(), idleTimeout.plus(extraIdleTime), silentNode, this::preferNode, reader);
+              url,
+              requestFactory.get(),
+              idleTimeout.plus(extraIdleTime),
+              silentNode,
+              this::preferNode,
+              reader);
         } catch (ApiException e) {
           if (!e.isTransient()) {
             throw e;
