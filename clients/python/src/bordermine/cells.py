@@ -10,9 +10,11 @@ import pandas as pd
 
 from bordermine.errors import create_input_error
 
-MISSING_VALUE = re.compile(r"|nan|n/?a|null|none|\\N|#N/A|#[A-Z/0]+[!?]", re.IGNORECASE)
+MISSING_VALUE = re.compile(
+    r"|nan|n/?a|null|none|\\N|#N/A|#[A-Z/0]+[!?]|[!-/:-@\[-`{-~]+", re.IGNORECASE
+)
 
-_NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>"}
+_NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>", "-", "--", "?"}
 _INVISIBLE = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060"))
 _SPACE = re.compile(r"[^\S\x00-\x9f\u2028\u2029]")
 _ZERO_FRACTION = re.compile(r"\d+[.,](00?|0{4,})")

@@ -57,7 +57,7 @@ class UnusedColumn:
         if is_date(self._cells[0]):
             raise self._create_error("has dates", f"date_column={self._name!r}")
 
-    def check_not_quantities(self) -> None:
+    def check_not_quantities(self, keys: Sequence[Hashable]) -> None:
         counts: Counter[str] = Counter()
         for cell, count in self._value_counts.items():
             if (number := parse_number(cell)) is not None:
@@ -65,7 +65,13 @@ class UnusedColumn:
                 counts["one"] += count if number == 1 else 0
         if 0 < counts["negative"] <= counts["positive"]:
             evidence = "negative numbers, which may be returns"
-        elif 0 < counts["zero"] < counts["one"] and 4 * counts["one"] >= len(self._cells):
+        elif (0 < counts["zero"] < counts["one"] and 4 * counts["one"] >= len(self._cells)) or (
+            # Unlike a weekday or a line number, a quantity varies in a receipt, and is rarely 0.
+            0 < 2 * counts["zero"] < len(set(keys))
+            and all(cell.isdigit() and len(cell) <= 3 for cell in self._value_counts)
+            and self._different_item_count
+            and len(set(zip(keys, self._cells, strict=True))) > len(set(keys))
+        ):
             evidence = "zeros among what may be quantities"
         else:
             return

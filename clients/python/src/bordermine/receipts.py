@@ -80,7 +80,7 @@ def read_receipts(
         if "date_column" not in roles:
             column.check_not_dates()
         if "quantity_column" not in roles:
-            column.check_not_quantities()
+            column.check_not_quantities(sale_keys)
         column.check_not_key(sale_keys, basket_columns)
         if name not in options.get("where", {}):
             column.check_not_flag()
@@ -91,6 +91,12 @@ def read_receipts(
         for item in items:
             sums[key][item] += quantity
     names = {item for items in sale_rows for item in items}
+    for name in names if options.get("null_value") is None else ():
+        if name.lower() in ("total", "subtotal"):
+            raise create_input_error(
+                f"the item {name!r} may be a sum of other rows; pass null_value={name!r}, or"
+                " null_value='' if it is a product"
+            )
     check_items(names, options.get("null_value"), options.get("allow_float_codes", False))
     if not options.get("item_separator") and all(len(items) == 1 for items in sale_rows):
         _check_not_joined(names, len(sale_keys) if len(set(sale_keys)) == len(sale_keys) else 0)
@@ -234,6 +240,13 @@ def _check_ids(ids: Sequence[str]) -> None:
     for text in distinct_ids:
         if not text.isascii() and any(part.isdecimal() and not part.isascii() for part in text):
             raise create_input_error(f"the basket id {text!r} has non-ASCII digits; use 0 to 9")
+    numbers = [text for text in distinct_ids if text.isdigit()]
+    padded_length = max((len(text) for text in numbers if text[0] == "0"), default=0)
+    if any(text[0] != "0" and len(text) < padded_length for text in numbers):
+        raise create_input_error(
+            "some basket ids have leading zeros that shorter ids lack, which may divide a receipt;"
+            " use one spelling"
+        )
     labels = {text for text in distinct_ids if not re.search(r"\d", text)}
     # Random ids of letters and digits may lack digits in any row.
     only_numbers = all(text.isdigit() for text in distinct_ids - labels)
@@ -309,7 +322,7 @@ def _read_quantities(frame: pd.DataFrame, name: str | None) -> list[int]:
 def _check_not_joined(names: Collection[str], single_row_count: int) -> None:
     """``single_row_count`` is the number of receipts if each has one row, otherwise 0."""
     for name in names:
-        for separator in re.findall(r"[,;|\t\n /+&:]", name[1:-1]):
+        for separator in re.findall(r"[,;|\t\n/+&:]| (?![,;|/+&:])", name[1:-1]):
             parts = name.split(separator)
             known = [parts[0].strip() in names, parts[-1].strip() in names]
             is_usual = separator in ",;|\t\n"

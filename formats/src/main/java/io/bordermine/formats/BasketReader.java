@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams the baskets of one table in any {@link InputFormat}, which may have several files. */
 public final class BasketReader {
+  private static final int MAX_PLAUSIBLE_SINGLE_ROW_COUNT = 5;
+
   private final List<Path> paths;
   private final InputSettings settings;
   private final ScanContext context;
@@ -175,7 +177,12 @@ public final class BasketReader {
       new ItemCheck(settings, null).checkItems(grouper.getItemNames());
       grouper.emitBaskets(output, overlapCheck);
       if (hasPlainCells) {
-        grouper.checkNotJoined();
+        ItemCheck.checkNotJoined(
+            grouper.getItemNames(), grouper::hasItem, grouper.getSingleRowCount());
+        if (grouper.getSingleRowCount() > MAX_PLAUSIBLE_SINGLE_ROW_COUNT) {
+          addToReport(
+              "warning: every basket has one row; if the basket column numbers the rows, pass --basket-column");
+        }
       }
       output.flush();
       if (!hasBaskets && grouper.getItemNames().isEmpty() && !settings.rowFilter().isEmpty()) {

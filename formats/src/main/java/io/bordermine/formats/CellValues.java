@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Parses the text, lists, quantities and flags in the cells of a table. */
 final class CellValues {
   static final Pattern MISSING_VALUE =
-      Pattern.compile("|nan|n/?a|null|none|\\\\N|#N/A|#[A-Z/0]+[!?]", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "|nan|n/?a|null|none|\\\\N|#N/A|#[A-Z/0]+[!?]|\\p{Punct}+", Pattern.CASE_INSENSITIVE);
 
   private static final Pattern LIST =
       Pattern.compile("(?s)(?:frozenset\\()?[\\[{](.*)[\\]}]\\)?|c?\\((['\"\\d].*|)\\)");

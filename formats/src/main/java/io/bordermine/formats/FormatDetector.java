@@ -192,7 +192,11 @@ final class FormatDetector {
       return true;
     }
     if (hasCsvExtension()) {
-      if (separators.isEmpty() && hasSpacesInCells(',')) {
+      if (separators.isEmpty() && hasSpacesInCells(',') && settings.itemSeparator() == null) {
+        if (sample.getFirstLine().startsWith("\"") && sample.getFirstLine().matches("[^,;|]*")) {
+          throw new InputException(
+              "each row is one quoted cell; pass --item-separator with the character between items, or none");
+        }
         throw createFormatError("the file is named like CSV, but has spaces and no separator");
       }
       return true;
@@ -214,7 +218,9 @@ final class FormatDetector {
     }
     if (hasFimiExtension() || sample.getLineFraction(getLikelySeparator()) < 0.5) {
       throw createFormatError(
-          "some lines contain the CSV separator " + describeSeparator(getLikelySeparator()));
+          "some lines contain the CSV separator "
+              + describeSeparator(getLikelySeparator())
+              + " (skip comments with --comment-prefix)");
     }
     return true;
   }
@@ -250,7 +256,8 @@ final class FormatDetector {
             .toList();
     boolean stated = settings.format() != null;
     if (!stated) {
-      ShapeCheck.checkBaskets(rows, describeSeparator(separator), format);
+      ShapeCheck.checkBaskets(
+          rows, describeSeparator(separator), settings.itemSeparator() != null, format);
     }
     if (settings.headerRows() == null) {
       LabelCheck.checkHeader(rows, stated || format == InputFormat.FIMI);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Rejects items that show that the text of a file has been misread or damaged. */
 final class ItemCheck {
   private static final Set<String> NULL_MARKERS =
-      Set.of("NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>");
+      Set.of("NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>", "-", "--", "?");
   private static final Pattern LIST_START = Pattern.compile("[\\[{(]['\"]");
   private static final int SIGNIFICANT_BASKET_COUNT = 20;
   private static final int MAX_MARKER_LENGTH = 4;
@@ -140,7 +140,10 @@ final class ItemCheck {
       for (int index = 1; index < name.length() - 1; index++) {
         char character = name.charAt(index);
         boolean usualSeparator = ",;|\t\n".indexOf(character) >= 0;
-        if (!usualSeparator && (singleRowCount < 2 || " /+&:".indexOf(character) < 0)) {
+        if (!usualSeparator
+            && (singleRowCount < 2
+                || " /+&:".indexOf(character) < 0
+                || (character == ' ' && ",;|/+&:".indexOf(name.charAt(index + 1)) >= 0))) {
           continue;
         }
         boolean firstIsItem = isItem.test(name.substring(0, index).trim());

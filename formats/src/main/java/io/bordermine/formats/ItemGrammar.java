@@ -18,6 +18,9 @@ record ItemGrammar(InputFormat format, String forbiddenCharacters, boolean numer
       Pattern.compile(
           "\\p{Punct}+|-\\d+|[-$€£]?\\d+[.,]\\d\\d? ?[€%]?|.*:[\\d.]*|(\\d{4}([-/.])\\d\\d?\\2\\d\\d?|\\d\\d?([-/.])\\d\\d?\\3\\d{4})([ T].*)?");
 
+  /** Starts with a bracket or quote, or closes a bracket that it has not opened. */
+  private static final Pattern FRAGMENT = Pattern.compile("[\\[{(].*|'.*'|[^\\[{(]*[\\]})]");
+
   /** Returns the grammar of a file that starts with {@code rows}. */
   static ItemGrammar createGrammar(InputFormat format, List<TextRow> rows) {
     int numericCount = 0;
@@ -53,6 +56,12 @@ record ItemGrammar(InputFormat format, String forbiddenCharacters, boolean numer
                 + comment.group()
                 + "' to skip such lines");
       }
+    }
+    char edge =
+        Character.isLetterOrDigit(item.charAt(0)) ? item.charAt(item.length() - 1) : item.charAt(0);
+    if (!alphanumeric && "[]{}()'".indexOf(edge) >= 0 && FRAGMENT.matcher(item).matches()) {
+      throw createError(
+          item, "is part of a printed list, or a heading; convert the file to JSON lines");
     }
     if ((numeric && !CellValues.isNumber(item))
         || (!alphanumeric

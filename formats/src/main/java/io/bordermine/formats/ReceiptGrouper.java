@@ -80,12 +80,13 @@ final class ReceiptGrouper implements Closeable {
     return itemNames;
   }
 
-  /** Rejects item cells that may hold several items, after the baskets have been emitted. */
-  void checkNotJoined() {
-    ItemCheck.checkNotJoined(
-        itemNames,
-        itemCodes::containsKey,
-        addedItemCount <= emittedBasketCount ? emittedBasketCount : 0);
+  boolean hasItem(String name) {
+    return itemCodes.containsKey(name);
+  }
+
+  /** Returns the number of emitted baskets if each had one line, otherwise 0. */
+  long getSingleRowCount() {
+    return addedItemCount <= emittedBasketCount ? emittedBasketCount : 0;
   }
 
   /** Selects the part of the table that has the following rows. */

@@ -65,7 +65,8 @@ final class ShapeCheck {
   }
 
   /** Rejects rows unless each is only a list of items. {@code separator} is the option's value. */
-  static void checkBaskets(List<TextRow> rows, String separator, InputFormat format) {
+  static void checkBaskets(
+      List<TextRow> rows, String separator, boolean splitStated, InputFormat format) {
     checkNotNumberMatrix(rows, format);
     if (rows.size() < MIN_ROW_COUNT) {
       return;
@@ -85,6 +86,9 @@ final class ShapeCheck {
                 .formatted(column + 1, alternative));
       }
     }
+    if (!splitStated) {
+      checkNotOneItemALine(rows, alternative);
+    }
     List<String> ids = getColumn(rows, 0);
     if (isIdColumn(ids, rows, rectangular && width <= MAX_RECEIPT_LINE_WIDTH)) {
       throw new InputException(
@@ -97,13 +101,35 @@ final class ShapeCheck {
                           + (Set.copyOf(ids).size() < rows.size() ? " --item-column 2" : ""),
                   alternative));
     }
-    if (isIdColumn(rows.stream().map(row -> row.getValues().getLast()).toList(), rows, false)) {
+    List<String> lastValues = rows.stream().map(row -> row.getValues().getLast()).toList();
+    if (lastValues.stream().allMatch(CellValues::isNumber) && isIdColumn(lastValues, rows, false)) {
       throw new InputException(
           "the last value of each line may be a basket id; remove it, or " + alternative);
     }
-    if (format == InputFormat.BASKET_CSV && (rectangular || hasGaps(rows))) {
+    if (rows.stream().allMatch(row -> row.getValues().getLast().equals("0"))
+        || (rectangular
+            && rows.stream()
+                .anyMatch(row ->
+                    row.cells()
+                        .subList(Math.max(0, row.cells().size() - 2), row.cells().size())
+                        .equals(List.of("0", "0"))))) {
       throw new InputException(
-          "the rows have equal lengths or gaps, like a table; pass --basket-column and --item-column for one item a"
+          "zeros end or pad the lines; pass --null-value 0, or " + alternative);
+    }
+    boolean distinct =
+        rows.stream().map(TextRow::cells).distinct().count()
+            >= Math.max(SIGNIFICANT_ROW_COUNT, 0.8 * rows.size());
+    boolean hasNumberColumn =
+        rectangular
+            && width <= MIN_ROW_COUNT
+            && (isNumberColumn(rows, 0) || isNumberColumn(rows, width - 1));
+    if (format == InputFormat.BASKET_CSV
+        ? rectangular || hasGaps(rows)
+        : distinct && hasNumberColumn) {
+      throw new InputException(
+          "the rows have equal lengths or gaps, like a table; pass --separator "
+              + separator
+              + " with --basket-column and --item-column for one item a"
               + " row (column numbers with --header-rows 0), or --one-hot or --quantity-matrix for a named column"
               + " for each item; "
               + alternative
@@ -118,10 +144,46 @@ final class ShapeCheck {
       throw new InputException(
           "the first line numbers the columns; pass --header-rows 1, or " + alternative);
     }
-    if (format == InputFormat.BASKET_CSV && !rows.stream().allMatch(TextRow::isNumeric)) {
+    if (rows.stream().map(TextRow::cells).distinct().count() > MIN_ROW_COUNT
+        && rows.stream()
+            .allMatch(row ->
+                !row.isNumeric() && row.getValues().stream().anyMatch(CellValues::isNumber))) {
+      throw new InputException(
+          "each line has both text and a number, which may be an id or a quantity; convert the file to one item a row, or "
+              + alternative);
+    }
+    // In FIMI text and among numbers, a sorted attribute has one position too, but not the length
+    // of a date.
+    boolean anyValue =
+        format == InputFormat.BASKET_CSV && !rows.stream().allMatch(TextRow::isNumeric);
+    if (anyValue || ids.stream().allMatch(id -> id.matches("20\\d\\d[01]\\d[0-3]\\d"))) {
       checkNoOuterColumn(rows, "first", List::getFirst, alternative);
       checkNoOuterColumn(rows, "last", List::getLast, alternative);
     }
+  }
+
+  /** Rejects lines of one value each, if the values are joined items or empty lines group them. */
+  private static void checkNotOneItemALine(List<TextRow> rows, String alternative) {
+    if (rows.stream().allMatch(row -> row.getValues().size() == 1)) {
+      List<String> values = rows.stream().map(row -> row.getValues().getFirst()).toList();
+      ItemCheck.checkNotJoined(values, values::contains, MIN_ROW_COUNT);
+      long gapCount =
+          IntStream.range(1, rows.size())
+              .filter(index -> rows.get(index).lineNumber() > rows.get(index - 1).lineNumber() + 1)
+              .count();
+      if (gapCount > 1 && gapCount < rows.size() - 1) {
+        throw new InputException(
+            "empty lines may separate baskets of one item a line; write one basket a line, or "
+                + alternative);
+      }
+    }
+  }
+
+  private static boolean isNumberColumn(List<TextRow> rows, int column) {
+    Set<String> values = Set.copyOf(getColumn(rows, column));
+    return values.stream().allMatch(CellValues::isNumber)
+        && rows.stream().flatMap(row -> row.cells().stream()).filter(values::contains).count()
+            == rows.size();
   }
 
   /** Returns whether most rows have an empty cell before a value, which padding never is. */
@@ -188,11 +250,11 @@ final class ShapeCheck {
       String digits = ids.get(index).replaceAll("\\D", "");
       boolean repeated = index > 0 && ids.get(index).equals(ids.get(index - 1));
       if (rows.get(index).getValues().size() < 2
-          || digits.isEmpty()
+          || (digits.isEmpty() && runsPossible)
           || (repeated ? !runsPossible : !distinctIds.add(ids.get(index)))) {
         return false;
       }
-      long number = Long.parseLong(digits.substring(Math.max(0, digits.length() - 18)));
+      long number = Long.parseLong("0" + digits.substring(Math.max(0, digits.length() - 18)));
       consecutive &= index == 0 || repeated || number == previousNumber + 1;
       previousNumber = number;
     }

@@ -31,6 +31,8 @@ final class TableReader {
   /** The last validated value of each key column. */
   private final String[] keyValues;
 
+  private final int[] maxPaddedLengths;
+  private final int[] minPlainLengths;
   private final Set<String> sites = new HashSet<>();
   private final Map<String, String> sitesByFoldedName = new HashMap<>();
   private String dateText = "";
@@ -76,6 +78,8 @@ final class TableReader {
     unusedColumnCheck = unusedColumnChecks.apply(layout);
     keyCheck = new NumberDamageCheck(settings.exponentsAllowed());
     keyValues = new String[header.size()];
+    maxPaddedLengths = new int[header.size()];
+    minPlainLengths = new int[header.size()];
     int[] itemColumns = layout.itemColumns();
     grouped =
         layout.basketColumns().length > 0
@@ -293,6 +297,12 @@ final class TableReader {
     if (item.isEmpty() || item.equals(settings.nullValue())) {
       return;
     }
+    if (settings.nullValue() == null
+        && (item.equalsIgnoreCase("total") || item.equalsIgnoreCase("subtotal"))) {
+      throw new InputException(
+          "the item '%s' may be a sum of other rows; pass --null-value '%1$s', or --null-value '' if it is a product"
+              .formatted(item));
+    }
     if (grouped) {
       grouper.addItem(item);
       if (layout.quantityColumn() >= 0 || settings.matrix() == InputSettings.Matrix.QUANTITIES) {
@@ -337,12 +347,28 @@ final class TableReader {
                   layout.header().get(column),
                   role == ColumnRole.BASKET ? "" : ", or " + role.getOption() + " none"));
     }
+    if (role == ColumnRole.BASKET && CellValues.isNumber(value)) {
+      checkPadding(column, value);
+    }
     if (role != ColumnRole.DATE) {
       keyCheck.addCode(value);
     }
     checkSpelling(value, role);
     keyValues[column] = value;
     return value;
+  }
+
+  /** Rejects an id with leading zeros in a column that also has a shorter id without them. */
+  private void checkPadding(int column, String id) {
+    if (id.length() > 1 && id.charAt(0) == '0') {
+      maxPaddedLengths[column] = Math.max(maxPaddedLengths[column], id.length());
+    } else if (minPlainLengths[column] == 0 || id.length() < minPlainLengths[column]) {
+      minPlainLengths[column] = id.length();
+    }
+    if (minPlainLengths[column] > 0 && minPlainLengths[column] < maxPaddedLengths[column]) {
+      throw new InputException(
+          "some basket ids have leading zeros that shorter ids lack, which may divide a receipt; use one spelling");
+    }
   }
 
   /** A second spelling of a site or basket id would divide its receipts. */

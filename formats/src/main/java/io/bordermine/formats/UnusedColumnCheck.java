@@ -65,6 +65,7 @@ final class UnusedColumnCheck {
 
     long zeroCount;
     long oneCount;
+    long integerCount;
 
     Column(int index, String name) {
       this.index = index;
@@ -101,6 +102,8 @@ final class UnusedColumnCheck {
       values[index] = value;
       column.hasDates |=
           basketCount == 0 && dateMissing && cell.length() >= 6 && DateParser.isDate(cell);
+      column.integerCount +=
+          !cell.isEmpty() && cell.length() <= 3 && CellValues.isNumber(cell) ? 1 : 0;
       if (CellValues.isNegative(cell)) {
         column.negativeCount++;
       } else if (isPositive(cell)) {
@@ -149,6 +152,13 @@ final class UnusedColumnCheck {
           column.zeroCount > 0
               && column.oneCount > column.zeroCount
               && 4 * column.oneCount >= rowCount;
+      // Unlike a weekday or a line number, a quantity varies within a basket, and is rarely 0.
+      hasZeroQuantities |=
+          column.zeroCount > 0
+              && 2 * column.zeroCount < basketCount
+              && column.integerCount == rowCount
+              && column.differentPairCount > 0
+              && column.differentItemCount > 0;
       if (quantityMissing && (hasReturns || hasZeroQuantities)) {
         throw new InputException(
             ("the column '%s' has %s; pass --quantity-column '%1$s'"

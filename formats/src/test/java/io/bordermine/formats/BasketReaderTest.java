@@ -115,6 +115,18 @@ final class BasketReaderTest {
             "{\"items\":[\"tea\"]}\n".repeat(9000) + "{\"items\":[],\"void\":true}",
             "line 9001: the field 'void'"),
         Arguments.of("a.jsonl", "[0,1,1]\n[1,0,0]\n", "matrix"),
+        Arguments.of("a.csv", "(tea,jam)\n(tea)\n", "printed list"),
+        Arguments.of("a.txt", "tea+jam\ntea\njam+rye\n", "--item-separator '+'"),
+        Arguments.of("a.csv", "\"tea jam\"\n\"tea\"\n", "--item-separator"),
+        Arguments.of("a.csv", "tid,item\n1,tea / jam\n2,tea\n", "--item-separator '/'"),
+        Arguments.of("a.txt", "tea\njam\n\ntea\n\nrye\njam\n", "empty lines"),
+        Arguments.of("a.txt", "tea 2 jam 1\ntea 1\nrye 3\njam 1 rye 1\n", "both text and a number"),
+        Arguments.of("a.txt", "50 1\n50 2\n60 1\n70 3\n50 3\n", "like a table"),
+        Arguments.of("a.txt", "5 6 0\n5 0 0\n6 7 5\n", "--null-value 0"),
+        Arguments.of(
+            "a.csv", "ann,tea,jam\nbob,tea\ncy,jam,rye\ndee,tea,rye\ned,jam\n", "basket id"),
+        Arguments.of(
+            "a.csv", "tid,item\n007,tea\n7,jam\n", "line 3: some basket ids have leading zeros"),
         Arguments.of("a.dat", "0 1 1 0\n1 0 0 0\n", "matrix"),
         Arguments.of("a.txt", "5 6:9:4 5\n6:5:5\n", "line 1: '6:9:4' has a colon"),
         Arguments.of("a.txt", "tea:2 jam:1\ntea:1\n", "has a colon"),
