@@ -1,0 +1,76 @@
+# Multiplied sites
+
+## The problem
+
+The leader's collapse in the real day showed only with 600 full-size sites, on 76 machines, at ten core-hours a minute. With 32 sites
+the same day had 1.2% timeouts instead of 29%, and 600 tiny sites send no large replies. A redesign of the leader needs dozens of runs.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Synthetic replies | Not built. Growth follows from the excesses, so invented ones would decide the result, and no answer could be checked. |
+| Record a real run and play it back | Not built. Plan versions and positions depend on the leader's timing, which is what changes. |
+| Compose the reply for a range from those of single commits | Not built. It would decode vectors and forecasts, and break with each change of the protocol. |
+| A proxy that presents each real site as many, and caches replies by request | Built. It reads probes and heartbeats, and the site, node and id of other messages. |
+
+Decisions within the proxy:
+
+- **The real sites are members of the same deployment,** and the multiplier takes the place of an aggregator. The first clone of a site has its name
+  and certificates, and relays assignments, active plans and plan chains unchanged. So epoch confirmation needs no code in the benchmark.
+- **Clones follow the real site within one commit period.** A site's counts stand at one position, and every distinct range costs it a move. Clones with
+  independent histories would make it rewind all the time. As it is, a real site computed 1 of 58 replies at 150 commits a second.
+- **A cached reply is delayed by the real site's service time.** Otherwise an expiry would arrive seconds early, and without its stragglers.
+- **Inserts pause before an expiry,** until all clones are at one position. With two positions, a real site would have to undo its expiry and count it again.
+- **No flash sale.** At one of 8 real sites it would be a sale at 75 clones, and its pairs would be frequent in the whole chain.
+
+## The release 4f7a00b
+
+Eight real sites with 60M baskets (seed 1, local model) stood for 600 with 4.5B. Three coordinators had 8 cores each, the real sites 16, the multiplier 6
+and the analysts 6, on virtual AMD EPYC machines with an MTU of 60,000. Links were emulated without loss. It is one run, in this order; the last three phases
+followed three minutes after the others, on the new leader. The [reports](data/multiplied-4f7a00b.txt) and the [profile](data/multiplied-4f7a00b-profile.txt) are complete.
+"600 real" is the profiled run on 76 machines, whose data came from another generator.
+
+| Phase | Queries | Median; p99, s | 600 real | Leader's cores; loop | 600 real | Files | `selectVectors` in the loop |
+|---|---|---|---|---|---|---|---|
+| Count-ahead | | 212 s in all | About 240 s | 2.9 | | | |
+| Undisturbed | 619 | 0.24; 0.88 | 0.42; 0.76 | 2.3; 0.35 | 2.3; 0.36 | 12,000 | |
+| 400 analysts | 2,713 | 0.38; 1.7 | 1.1; 5.2 | 4.9; 0.57 | 4.1; 0.50 | 16,000 | |
+| Expiry | 331 | 0.26; 8.8 | 0.50; 14.1 | 4.9; 0.31 | 5.2; 0.32 | 20,000 | |
+| Deep and scoped | 546 | 0.36; 2.9 | 0.57; 4.8 | 3.5; 0.48 | 3.9; 0.60 | 32,000 | |
+| Six sites off | 540 | 0.41; 3.0 | 0.61; 4.3 | 3.8; 0.47 | 3.8; 0.69 | 45,000 | 12% |
+| 150 commits a second | 468 | 0.90; 8.7 | 1.0; 7.0 | 5.3; 0.52 | 5.2; 0.73 | 101,000 | 25% (real: 40%) |
+| Launch, 90 s | 458 | 2.5; 21.9 | 14.7; 22% time out | 5.1; 0.61 | 3.4; 0.76 | 192,000 | 46% (63%) |
+| Launch at 20 a second | 502 | 0.65; 4.1 | 6.0; 25.7 | 4.6; 0.63 | 3.7; 0.88 | 187,000 | 56% (84%) |
+| Leader frozen | 507 | 0.55; 4.6 | 3.3; 5% time out | 3.8 | 4.4; 0.40 | 187,000 | |
+| **The launch again, 180 s** | 414 | **10.6; 30% time out** | | 4.3; 0.81 | | 254,000 | 69% |
+| Then at 20 a second | 75 | 55% time out | | 4.7; 0.72 | | 252,000 | 71% |
+| Then 600 commits a second | 77 | 18.7; 27% time out | | 4.3; 0.79 | | 366,000 | 65% |
+
+The oracle found none of 85,126 rows of 84 results wrong, from the phases up to the frozen leader.
+
+The collapse appears with the same cause, idle cores and the same wrong error code, once the leader holds about as many files as the real one did (248,000).
+I had expected 90 s of launch to be enough. It was not: the leader was younger, and the tiers were smaller (41,000, 1.6M and 9.0M itemsets against 36,000,
+1.8M and 11.3M). The second launch repeated items that were partly tracked already and made only one expansion step in 213 s, so age alone accounts for
+much of it, or growth starved; the run does not tell these apart.
+
+The expiry sent 1.64 GB (2.0 GB in the real run), and the new leader received 1.69 GB again (1.7 GB).
+
+## Limits
+
+- **It is easier than the real thing,** by a factor of 1.4 to 6 in the p99 of five phases before the collapse, and a little harder in two. There is no loss, analysts keep their connections,
+  replicas fetch no plans, and 8 sites have fewer distinct excesses than 600. A target that is met here still needs the run on separate machines.
+- **The real sites can become the bottleneck.** Their refreshes had a median of 20 to 60 ms outside the expiry. At 600 commits a second under the collapsed leader the p99 was
+  15.7 s, probably because clones were so far apart that a move became a recount. The report prints these times for every phase.
+- In the expiry, the real sites computed 48 refreshes where 24 would do, with up to 7 s. A large site expires its day in several batches, and I presume that the clones saw two positions.
+- The multiplier used 0.3 to 1.9 cores. 2,000 and 6,000 sites have not been run.
+
+## The leader that `replay` did not stop
+
+Both 600-site runs of the scorecard lack the leader's failure, and nothing said so. Their logs are gone, so the cause is inferred. A worker on a coordinator's machine has no sites,
+so the analysts' process never waited for it, and it returned as soon as the faults were repaired. Started again for the next workload while the first was still being checked,
+it joined the finished run and returned at once. Workloads did run back to back on that cluster.
+
+Now such a worker waits for a run that has not ended, a run waits for a worker on every coordinator's machine, and a missing election is an error.
+A [rehearsal of the day](data/rehearsal-3a8e26f-day.txt) on 14 machines of 4 cores, with 30 full-size sites, real delay and loss and a day of 200 s, had its election
+and no violation. Eight of its sites had the slowest link, so its waits are no figure for R1.
