@@ -75,6 +75,19 @@ final class RestrictedQueryTest {
   }
 
   @Test
+  void antecedentRestrictsTheSearchOfTheRulesCommand() throws Exception {
+    String rules =
+        Commands.runBordermine(
+                "rules",
+                "--cluster=" + cluster.getClusterFile(),
+                "--min-count=1",
+                "--antecedent=oil",
+                "--format=csv")
+            .assertSuccess();
+    assertEquals(2, rules.lines().count(), rules);
+  }
+
+  @Test
   void kindIsJudgedAmongAllFrequentItemsets() {
     assertEquals(
         "jam tea:3, oil tea:1, tea:4",

@@ -93,6 +93,15 @@ final class ResultExport {
     }
   }
 
+  /** Returns whether only the printed rows are used, and only if every site has counted them. */
+  boolean allowsNarrowerSearch() {
+    return savedName == null
+        && saveName == null
+        && !stopWhenConverged
+        && !approximateAllowed
+        && !allowLag.equalsIgnoreCase("unreachable");
+  }
+
   boolean readsSavedResult() {
     return savedName != null;
   }

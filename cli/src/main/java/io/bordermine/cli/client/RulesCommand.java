@@ -1,5 +1,6 @@
 package io.bordermine.cli.client;
 
+
 import io.bordermine.cli.options.RuleOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,9 +20,10 @@ public final class RulesCommand implements Runnable {
   public void run() {
     // The server would reject an invalid rule option only after the query.
     var _ = rules.toQuery(0);
-    export.exportResult(
-        ResultExport.RowType.RULES,
-        selection.toSearchFields(!export.readsSavedResult()),
+    if (export.allowsNarrowerSearch()) {
+      selection.requireItems(rules.listRequiredItems());
+    }
+    export.exportResult(ResultExport.RowType.RULES, selection.toSearchFields(!export.readsSavedResult()),
         selection,
         rules.toFields());
   }

@@ -1,5 +1,6 @@
 package io.bordermine.cli.client;
 
+import java.util.List;
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.cli.options.ThresholdOptions;
@@ -28,6 +29,10 @@ final class SelectionOptions {
       fields.put("scope", scope.toFields());
     }
     return fields;
+  }
+
+  void requireItems(List<String> items) {
+    filter.requireItems(items);
   }
 
   ScopeOptions getScope() {

@@ -1,5 +1,6 @@
 package io.bordermine.cli.options;
 
+import java.util.stream.Stream;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import java.util.ArrayList;
@@ -54,6 +55,11 @@ public final class FilterOptions {
 
   public void setKind(ItemsetKind kind) {
     this.kind = kind;
+  }
+
+  /** Adds to {@code --include}, which restricts the search and not only the rows. */
+  public void requireItems(List<String> items) {
+    include = Stream.concat(include.stream(), items.stream()).distinct().toList();
   }
 
   public ItemsetFilter toFilter() {

@@ -1,5 +1,6 @@
 package io.bordermine.cli.options;
 
+import java.util.stream.Stream;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleQuery;
@@ -89,6 +90,11 @@ public final class RuleOptions {
     parameters.put("order", order.name().toLowerCase(Locale.ROOT));
     parameters.values().removeIf(Objects::isNull);
     return parameters;
+  }
+
+  /** Returns the items that the itemset of every selected rule has. */
+  public List<String> listRequiredItems() {
+    return Stream.concat(antecedent.stream(), consequent.stream()).toList();
   }
 
   /** Returns the API fields that differ from their defaults. */

@@ -19,6 +19,9 @@ public sealed interface TierAction {
   /** Takes a tier's next step toward its own support, with the margin or only the early polls. */
   record GrowInBackground(long tierId, boolean withMargin) implements TierAction {}
 
+  /** Brings a tier up to date, and with it its statistics. */
+  record Refresh(long tierId) implements TierAction {}
+
   /** Ends the queries that wait for {@code demand}. */
   record Refuse(Demand demand, BordermineException error) implements TierAction {}
 

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.policy;
 
+import java.util.HashSet;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
@@ -47,6 +48,7 @@ public final class TierPolicy {
   private final List<TierAction> actions = new ArrayList<>();
   private final RefusalPolicy refusals;
   private final Map<Long, Threshold> awaitedTiers = new LinkedHashMap<>();
+  private final Set<SearchSpace> loweredSpaces = new HashSet<>();
   private boolean buildStarted;
 
   private TierPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings settings) {
@@ -78,6 +80,8 @@ public final class TierPolicy {
     BackgroundPolicy background = new BackgroundPolicy(tiers, cluster, settings);
     tiers.stream()
         .filter(tier -> !policy.awaitedTiers.containsKey(tier.id()))
+        
+        .filter(tier -> !tier.isServing() || !policy.isBeingReplaced(tier))
         .forEach(tier -> background.selectGrowth(tier).ifPresent(actions::add));
     List<TierAction> evictions =
         new EvictionPolicy(tiers, policy.awaitedTiers.keySet(), cluster, settings)
@@ -165,7 +169,13 @@ public final class TierPolicy {
     return tiers.stream().filter(tier -> tier.space().equals(space));
   }
 
+  /** Returns whether a query waits for a build that will probably replace {@code tier}. */
+  private boolean isBeingReplaced(TierView tier) {
+    return tier.getRole() != TierRole.RUNG && loweredSpaces.contains(tier.space());
+  }
+
   private void awaitBuild(Demand demand) {
+    loweredSpaces.add(demand.space());
     SearchSpace space = demand.space();
     Optional<TierView> parent = findDeepestTier(tiers, space);
     Optional<TierView> chainTier = findChainTier(demand);
@@ -185,8 +195,16 @@ public final class TierPolicy {
       awaitedTiers.put(building.get().id(), Floor.toThreshold(building.get().support()));
       return;
     }
-    Optional<BordermineException> refusal =
-        refusals.findRepeatedDefect(demand, support).or(() -> checkScopedBudget(space));
+    // Far below a large tier, a build may be hopeless, and only current statistics can tell.
+    if (chainTier.isEmpty()
+        && parent.isPresent()
+        && parent.get().size() > settings.tuning().largePlanSize()
+        && parent.get().support() > TierView.MAX_SIMILAR_SUPPORT_RATIO * finalSupport
+        && parent.get().findCurrentStatistics().isEmpty()) {
+      actions.add(new TierAction.Refresh(parent.get().id()));
+      return;
+    }
+    Optional<BordermineException> refusal = refusals.findRepeatedDefect(demand, support).or(() -> checkScopedBudget(space));
     if (refusal.isPresent()) {
       actions.add(new TierAction.Refuse(demand, refusal.get()));
     } else if (!buildStarted && hasBuildSlot(space)) {

@@ -287,6 +287,7 @@ public final class TierManager {
             grow.withMargin() ? Tier.Purpose.MARGIN : Tier.Purpose.NEW_ITEMS,
             new Inputs());
       }
+      case TierAction.Refresh refresh -> requestRefresh(getTier(refresh.tierId()));
       case TierAction.Refuse refuse -> onRefusal.accept(refuse.demand(), refuse.error());
       case TierAction.Discard discard -> discardTier(getTier(discard.tierId()), discard.reason());
     }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.policy;
 
+import org.jspecify.annotations.Nullable;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -147,13 +148,24 @@ class TierPolicyTest {
   /** Adds a build that has met a limit at a cut, after which the window has changed. */
   private void addFailedBuild(boolean countedAhead, long insertedCount, long expiredCount) {
     addTier(SearchSpace.DEFAULT, TierState.BUILDING, 0.0005);
+    var failure =
+        new StepPlanner.TooLarge(Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit", Long.MAX_VALUE, 0);
+    changeLastTier(TierState.BUILDING, countedAhead, insertedCount, expiredCount, failure);
+  }
+
+  private void changeLastTier(
+      TierState state,
+      boolean countedAhead,
+      long insertedCount,
+      long expiredCount,
+      StepPlanner.@Nullable TooLarge failure) {
     TierView build = tiers.removeLast();
     this.expiredCount = expiredCount;
     tiers.add(
         new TierView(
             build.id(),
             build.space(),
-            build.state(),
+            state,
             build.activity(),
             build.support(),
             countedAhead,
@@ -165,9 +177,7 @@ class TierPolicyTest {
             0,
             Duration.ZERO,
             2,
-            build.statistics(),
-            new StepPlanner.TooLarge(
-                Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit", Long.MAX_VALUE, 0)));
+            build.statistics(), failure));
   }
 
   @Test
@@ -272,6 +282,13 @@ class TierPolicyTest {
     assertInstanceOf(TierAction.Refuse.class, decideActions("0.02%").getFirst());
     nowNanos += Duration.ofSeconds(3).toNanos();
     assertInstanceOf(TierAction.Create.class, decideActions("0.02%").getFirst());
+  }
+
+  @Test
+  void mistypedThresholdWaitsForCurrentStatistics() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
+    changeLastTier(TierState.SERVING, false, BASKET_COUNT / 10, 0, null);
+    assertEquals(new TierAction.Refresh(0), decideActions("0.00005%").getFirst());
   }
 
   @Test
