@@ -1,6 +1,5 @@
 package io.bordermine.cli.client;
 
-
 import io.bordermine.cli.options.RuleOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +22,9 @@ public final class RulesCommand implements Runnable {
     if (export.allowsNarrowerSearch()) {
       selection.requireItems(rules.listRequiredItems());
     }
-    export.exportResult(ResultExport.RowType.RULES, selection.toSearchFields(!export.readsSavedResult()),
+    export.exportResult(
+        ResultExport.RowType.RULES,
+        selection.toSearchFields(!export.readsSavedResult()),
         selection,
         rules.toFields());
   }

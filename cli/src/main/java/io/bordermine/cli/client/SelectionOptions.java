@@ -1,10 +1,10 @@
 package io.bordermine.cli.client;
 
-import java.util.List;
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.cli.options.ThresholdOptions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Mixin;
 

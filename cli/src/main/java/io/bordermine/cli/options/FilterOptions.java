@@ -1,6 +1,5 @@
 package io.bordermine.cli.options;
 
-import java.util.stream.Stream;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The conditions that an itemset must meet to be listed. */

@@ -1,6 +1,5 @@
 package io.bordermine.cli.options;
 
-import java.util.stream.Stream;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleQuery;
@@ -14,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

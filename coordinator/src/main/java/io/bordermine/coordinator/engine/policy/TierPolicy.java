@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.policy;
 
-import java.util.HashSet;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
@@ -11,6 +10,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +80,6 @@ public final class TierPolicy {
     BackgroundPolicy background = new BackgroundPolicy(tiers, cluster, settings);
     tiers.stream()
         .filter(tier -> !policy.awaitedTiers.containsKey(tier.id()))
-        
         .filter(tier -> !tier.isServing() || !policy.isBeingReplaced(tier))
         .forEach(tier -> background.selectGrowth(tier).ifPresent(actions::add));
     List<TierAction> evictions =
@@ -204,7 +203,8 @@ public final class TierPolicy {
       actions.add(new TierAction.Refresh(parent.get().id()));
       return;
     }
-    Optional<BordermineException> refusal = refusals.findRepeatedDefect(demand, support).or(() -> checkScopedBudget(space));
+    Optional<BordermineException> refusal =
+        refusals.findRepeatedDefect(demand, support).or(() -> checkScopedBudget(space));
     if (refusal.isPresent()) {
       actions.add(new TierAction.Refuse(demand, refusal.get()));
     } else if (!buildStarted && hasBuildSlot(space)) {

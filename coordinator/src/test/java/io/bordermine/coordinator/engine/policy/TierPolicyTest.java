@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.policy;
 
-import org.jspecify.annotations.Nullable;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The decisions for a chain with 17,000 itemsets at 0.05% and 700,000 at 0.005%. */
@@ -149,7 +149,8 @@ class TierPolicyTest {
   private void addFailedBuild(boolean countedAhead, long insertedCount, long expiredCount) {
     addTier(SearchSpace.DEFAULT, TierState.BUILDING, 0.0005);
     var failure =
-        new StepPlanner.TooLarge(Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit", Long.MAX_VALUE, 0);
+        new StepPlanner.TooLarge(
+            Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit", Long.MAX_VALUE, 0);
     changeLastTier(TierState.BUILDING, countedAhead, insertedCount, expiredCount, failure);
   }
 
@@ -177,7 +178,8 @@ class TierPolicyTest {
             0,
             Duration.ZERO,
             2,
-            build.statistics(), failure));
+            build.statistics(),
+            failure));
   }
 
   @Test
