@@ -1,5 +1,7 @@
 # Detecting the layout of a file
 
+input-grammar.md has the later design, which replaced parts of this one.
+
 **Problem.** Any text is a valid item, so a wrong reading never fails by itself: a header becomes a basket, a CSV row
 becomes one FIMI item, and receipt lines become two-item baskets.
 

@@ -90,7 +90,12 @@ final class CsvRows {
       if (index == MAX_CELL_COUNT) {
         throw new CsvParseException("the row exceeds the limit of " + MAX_CELL_COUNT + " cells");
       }
-      String cell = CellValues.normalizeText(new String(buffer, offset, length));
+      int characterBits = 0;
+      for (int position = offset; position < offset + length; position++) {
+        characterBits |= buffer[position];
+      }
+      String text = new String(buffer, offset, length);
+      String cell = characterBits < 0x80 ? text.trim() : CellValues.normalizeText(text);
       cells.add(cell);
       hasValue |= !cell.isEmpty();
     }

@@ -75,22 +75,35 @@ final class ShapeCheck {
     int width = rows.get(rows.size() / 2).getValues().size();
     long equalWidthCount = rows.stream().filter(row -> row.getValues().size() == width).count();
     boolean rectangular = width > 1 && equalWidthCount >= 0.9 * rows.size();
+    if (!splitStated) {
+      checkNotOneItemALine(rows, alternative);
+    }
+    if (!rectangular) {
+      checkNoItemCount(rows, alternative);
+    }
+    checkNoIds(rows, rectangular && width <= MAX_RECEIPT_LINE_WIDTH, separator, alternative);
+    checkNoZeroPadding(rows, rectangular, alternative);
+    checkNotTable(rows, rectangular, format, separator, alternative);
+    checkNoAttributes(rows, format, alternative);
+  }
+
+  private static void checkNoItemCount(List<TextRow> rows, String alternative) {
     for (int column = 0; column < MIN_ROW_COUNT; column++) {
       int index = column;
-      if (!rectangular
-          && rows.stream()
-              .allMatch(row ->
-                  row.getCell(index).equals(String.valueOf(row.getValues().size() - index - 1)))) {
+      if (rows.stream()
+          .allMatch(row ->
+              row.getCell(index).equals(String.valueOf(row.getValues().size() - index - 1)))) {
         throw new InputException(
             "value %d of each line is the number of values after it; remove the values up to it, or %s"
                 .formatted(column + 1, alternative));
       }
     }
-    if (!splitStated) {
-      checkNotOneItemALine(rows, alternative);
-    }
+  }
+
+  private static void checkNoIds(
+      List<TextRow> rows, boolean runsPossible, String separator, String alternative) {
     List<String> ids = getColumn(rows, 0);
-    if (isIdColumn(ids, rows, rectangular && width <= MAX_RECEIPT_LINE_WIDTH)) {
+    if (isIdColumn(ids, rows, runsPossible)) {
       throw new InputException(
           "the first value of each line may be a basket id; pass --separator %s %s, or %s"
               .formatted(
@@ -106,6 +119,10 @@ final class ShapeCheck {
       throw new InputException(
           "the last value of each line may be a basket id; remove it, or " + alternative);
     }
+  }
+
+  private static void checkNoZeroPadding(
+      List<TextRow> rows, boolean rectangular, String alternative) {
     if (rows.stream().allMatch(row -> row.getValues().getLast().equals("0"))
         || (rectangular
             && rows.stream()
@@ -116,6 +133,15 @@ final class ShapeCheck {
       throw new InputException(
           "zeros end or pad the lines; pass --null-value 0, or " + alternative);
     }
+  }
+
+  private static void checkNotTable(
+      List<TextRow> rows,
+      boolean rectangular,
+      InputFormat format,
+      String separator,
+      String alternative) {
+    int width = rows.get(rows.size() / 2).getValues().size();
     boolean distinct =
         rows.stream().map(TextRow::cells).distinct().count()
             >= Math.max(SIGNIFICANT_ROW_COUNT, 0.8 * rows.size());
@@ -144,6 +170,11 @@ final class ShapeCheck {
       throw new InputException(
           "the first line numbers the columns; pass --header-rows 1, or " + alternative);
     }
+  }
+
+  /** Rejects values that describe a basket or its items, such as a store, a date or quantities. */
+  private static void checkNoAttributes(
+      List<TextRow> rows, InputFormat format, String alternative) {
     if (rows.stream().map(TextRow::cells).distinct().count() > MIN_ROW_COUNT
         && rows.stream()
             .allMatch(row ->
@@ -156,7 +187,8 @@ final class ShapeCheck {
     // of a date.
     boolean anyValue =
         format == InputFormat.BASKET_CSV && !rows.stream().allMatch(TextRow::isNumeric);
-    if (anyValue || ids.stream().allMatch(id -> id.matches("20\\d\\d[01]\\d[0-3]\\d"))) {
+    if (anyValue
+        || getColumn(rows, 0).stream().allMatch(id -> id.matches("20\\d\\d[01]\\d[0-3]\\d"))) {
       checkNoOuterColumn(rows, "first", List::getFirst, alternative);
       checkNoOuterColumn(rows, "last", List::getLast, alternative);
     }

@@ -1,0 +1,61 @@
+# A strict grammar in place of guessing
+
+**Problem.** The detection of input-detection.md accepted a file unless its first 400 lines showed a known sign of another layout.
+39 more files were misread, most with exit status 0: comments after line 400, utilities, joined cells, quantities of 0, return flags,
+partition columns, catalogs whose codes matched nothing. The Python client had almost none of the checks.
+
+**Chosen.** A file without column names is read only if every item fits `ItemGrammar`, and no position in a line has a meaning
+(`ShapeCheck`). The first baskets are always printed. New layouts are options (`--where`, `--quantity-matrix`, `--comment-prefix`) and
+are never detected. The grammar runs on each batch's dictionary, not on its tokens; a refusal reads the file again to find the line.
+
+## Options that were weighed
+
+| Question | Option | Result |
+|---|---|---|
+| How strict? | Only integers without `--input-format` | Not built: it refuses `tea jam` and groceries |
+| | Refuse every first line whose values do not recur | Not built: `oil / tea jam / tea jam` is an ordinary file. Titles stay statistical |
+| | Refuse any value after an empty cell | Built, then dropped: it refused baskets with reordered columns. Half of the rows must have a gap |
+| Quantity 0 | Ask | Not built: a nightly job would stop on the first night with a 0 |
+| | Apply a column named quantity | Chosen, which reverses input-detection.md. complete_journey has 155,518 baskets, not 155,848 |
+| No-break spaces, accents | Refuse two spellings in one file | Not built: it misses Monday's spelling against Tuesday's |
+| | Normalize in every reader and in Python | Chosen. The HTTP API stays opaque, so a program that sends decomposed accents has its own item |
+| `4011.0` | Strip the fraction | Not built: the ids of loaded receipts would change, and a rerun would count them twice |
+| | Refuse | Chosen. It replaced two special cases |
+| Return flags | Refuse every unused column with a dominant value | Not built: payment methods look the same. They get a warning; a type's name or a reversal's word gets a refusal |
+| Rows that `--where` skips | Send their receipts as empty, so that `--replace` removes them | Not built: `--where Store=1` would remove store 1's receipts by the ids of store 2 |
+| Partitions | Statistics over all files | Kept for columns within files. It remembers a bounded number of baskets |
+| | Each basket remembers its part of the table, through the merge | Chosen for directories: it is exact, and costs one `int` a basket |
+| Catalog against the cluster | Check in the coordinator | Not built: it has no dictionary of items. `catalog` asks for the top 100, and an empty answer at a level warns |
+| Python | Run the Java reader | Not built: the client must work without a JDK. The rules exist twice, and receipt-cases.txt tests both |
+
+## Wrong guesses
+
+- **The code did not shrink.** Title detection did: with `FormatDetector` and `TextSample`, from 652 lines to 580. All checks together
+  grew from 1,130 lines to about 1,650, because a grammar of items says nothing about positions, flags or directories.
+- **The known files did not cover their kinds.** After all of them passed, 59 new files of the same kinds still gave 26 silent misreads.
+  Further rules left four: `tea=2 jam=1` and `2x tea`, which are valid items too; a title in the middle of named items; and a column
+  `Units` that is constant in each receipt.
+- **The zero rule** first took the index column of pandas (0, 1, 2) for quantities. It now needs more ones than zeros.
+
+## False alarms
+
+The percentage refused of 300 random slices with 10, 50 and 400 lines:
+
+| Input | Before | Now |
+|---|---|---|
+| groceries, clean | 11.7 / 3.7 / 0.3 | 12.0 / 3.7 / 0.3 |
+| groceries below `corner shop` | 92.7 / 99.3 / 100 | The same |
+| groceries below an unknown header | 61.0 / 98.3 / 100 | The same |
+| retail and kosarak, clean | 0 / 0 / 0 | 0 / 0 / 0 |
+| kosarak with named items in a `.dat` file, clean | 0 / 0 / 0 | 0 / 2.3 / 0.7, because the file name no longer excuses a rare first line |
+
+## Speed
+
+CPU seconds of `mine --min-support 2% --threads 2`, medians of 5 alternating runs on shared cores at a load average of 30 to 60.
+
+| Input | Before | Now | Note |
+|---|---|---|---|
+| kosarak, FIMI | 2.67 | 2.74 | |
+| kosarak with items such as `Sku-17` | 3.05 | 2.90 | It was 7% slower until plain words were checked without decoding |
+| groceries 100 times | 3.73 | 3.80 | |
+| complete_journey | 11.69 | 11.56 | Parsing the quantity costs what checking the unused column did |
