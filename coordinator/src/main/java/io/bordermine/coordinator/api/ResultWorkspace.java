@@ -129,7 +129,6 @@ final class ResultWorkspace {
     }
 
     void writeNdjson(ResultRows rows, boolean zstd, OutputStream output) throws IOException {
-      BacklogLimit.DOWNLOADS.awaitAdmission(this::getBacklog, rows::getRowCount, () -> {});
       ndjsonWriter.writeRows(rows, zstd, getExecutor(), output);
     }
 
@@ -141,12 +140,18 @@ final class ResultWorkspace {
       if (!request.selectsAll(result)) {
         return readFilteredPage(result, request);
       }
-      ResultRows rows = result.rows().getPage(request.offset(), request.limit());
+      ResultRows rows = getStoredPage(result.rows(), request.offset(), request.limit());
       if (request.format().isAppendable() && rows.getRowCount() > 0) {
         return new Page(result.rows().getRowCount(), 0, rows, null);
       }
       reserveReply(rows.getRowCount(), rows.exact());
       return new Page(result.rows().getRowCount(), 0, List.of(rows.readTable()), null);
+    }
+
+    private ResultRows getStoredPage(ResultRows rows, int offset, int limit) {
+      BacklogLimit.DOWNLOADS.awaitAdmission(
+          this::getBacklog, () -> Math.clamp((long) offset + limit, 0, rows.getRowCount()), () -> {});
+      return rows.getPage(offset, limit, getExecutor());
     }
 
     private Page readFilteredPage(Result result, PageRequest request) {
@@ -261,6 +266,8 @@ final class ResultWorkspace {
               result.rows().getRowCount() + otherRowCount,
               result.rows().exact(),
               BYTES_PER_ANALYZED_ROW));
+      // The analysis would store missing rows on one thread.
+      var _ = result.rows().getPage(0, Integer.MAX_VALUE, getExecutor());
       return analysisScheduler.runInTurn(
           connection.getClientId(),
           () -> analysis.apply(result.view().selectMatches(readItemsets(result))));

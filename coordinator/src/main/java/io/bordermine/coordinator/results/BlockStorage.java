@@ -34,7 +34,10 @@ final class BlockStorage {
   private final List<Extent> spilled = new ArrayList<>();
 
   private final List<MemorySegment> resident = new ArrayList<>();
-  private Arena arena = Arena.ofShared();
+  /** The indexes of deleted blocks are not reused, because caches refer to them. */
+ private int deletedCount;
+
+ private Arena arena = Arena.ofShared();
 
   /** Adds the size of its blocks in memory to {@code totalResidentBytes}. */
   BlockStorage(Path file, AtomicLong totalResidentBytes) {
@@ -46,12 +49,13 @@ final class BlockStorage {
   synchronized int addBlock(byte[] bytes) {
     resident.add(arena.allocateFrom(ValueLayout.JAVA_BYTE, bytes));
     totalResidentBytes.addAndGet(bytes.length);
-    return spilled.size() + resident.size() - 1;
+    return deletedCount + spilled.size() + resident.size() - 1;
   }
 
-  byte[] readBlock(int index) {
+  byte[] readBlock(int blockIndex) {
     Extent extent;
     synchronized (this) {
+      int index = blockIndex - deletedCount;
       if (index >= spilled.size()) {
         return resident.get(index - spilled.size()).toArray(ValueLayout.JAVA_BYTE);
       }
@@ -97,6 +101,8 @@ final class BlockStorage {
   }
 
   synchronized void deleteBlocks() {
+    deletedCount += spilled.size() + resident.size();
+    spilled.clear();
     freeMemory();
     try {
       Files.deleteIfExists(file);

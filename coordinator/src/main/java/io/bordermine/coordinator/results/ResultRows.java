@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.results;
 
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.result.Widening;
 import java.util.ArrayList;
@@ -7,48 +10,49 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * A list of stored rows, with the changes that apply when they are read. Equal lists read alike.
+ * A list of rows, with the changes that apply when they are read. Equal lists read alike.
+ *
+ * @param prefix if not null, precedes {@code storedBlocks}, and may not be stored yet
  */
 public record ResultRows(
     String[] itemNames,
-    List<RowBlock> blocks,
-    boolean exact,
+    SortedSnapshot.@Nullable Prefix prefix, List<RowBlock> storedBlocks, boolean exact,
     Widening widening,
     Disclosure disclosure)
     implements Iterable<ItemsetTable> {
 
   public int getRowCount() {
-    return blocks.stream().mapToInt(RowBlock::getRowCount).sum();
+    return (prefix == null ? 0 : prefix.rowCount()) + storedBlocks.stream().mapToInt(RowBlock::getRowCount).sum();
   }
 
   /** Exact rows need no mask, because their threshold was checked. */
   public ResultRows maskBounds(Disclosure mask) {
-    return exact ? this : new ResultRows(itemNames, blocks, false, widening, mask);
+    return exact ? this : new ResultRows(itemNames, prefix, storedBlocks, false, widening, mask);
   }
 
-  public ResultRows getPage(int offset, int limit) {
-    List<RowBlock> page = new ArrayList<>();
-    long start = 0;
-    for (RowBlock block : blocks) {
-      int from = Math.clamp(offset - start, 0, block.getRowCount());
-      int to = Math.clamp(offset - start + limit, 0, block.getRowCount());
-      if (from < to) {
-        page.add(block.slice(from, to - from));
-      }
-      start += block.getRowCount();
+  /** Stores, on {@code executor}, the rows up to the end of the page that are not stored yet. */
+  public ResultRows getPage(int offset, int limit, Executor executor) {
+    List<RowBlock> blocks = new ArrayList<>();
+    if (prefix != null && limit > 0) {
+      blocks.addAll(prefix.readBlocks(Math.clamp((long) offset + limit, 0, Integer.MAX_VALUE), executor));
     }
-    return withBlocks(page);
+    blocks.addAll(storedBlocks);
+    return withBlocks(RowBlock.sliceBlocks(blocks, offset, limit));
+  }
+
+  /** Returns all blocks. This thread stores those that {@link #getPage} has not stored. */
+  List<RowBlock> blocks() {
+    return prefix == null ? storedBlocks : getPage(0, Integer.MAX_VALUE, Runnable::run).storedBlocks;
   }
 
   ResultRows withBlocks(List<RowBlock> newBlocks) {
-    return new ResultRows(itemNames, newBlocks, exact, widening, disclosure);
+    return new ResultRows(itemNames, null, newBlocks, exact, widening, disclosure);
   }
 
   /** Reads the rows in blocks, none of which is empty. */
   @Override
   public Iterator<ItemsetTable> iterator() {
-    return blocks.stream()
-        .map(block -> block.readRows(itemNames, !exact))
+    return blocks().stream().map(block -> block.readRows(itemNames, !exact))
         .map(table -> exact ? table : disclosure.maskTable(widening.widenTable(table)))
         .iterator();
   }

@@ -1,5 +1,10 @@
 package io.bordermine.coordinator.results;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
@@ -30,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each result for the retention time after its last use. Results of one snapshot share their
- * rows. Above three quarters of the memory budget, the oldest rows are spilled to disk, from where
- * they are still read. No result is dropped early: if spilling fails, new work is refused.
+ * rows. Above three quarters of the memory budget, rows that can be stored again are discarded.
+ * Then the oldest of the rest are spilled to disk, from where they are still read. No result is dropped early: if spilling fails, new work is refused.
  */
 public final class ResultStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultStore.class);
@@ -46,7 +51,10 @@ public final class ResultStore implements AutoCloseable {
   private static final long SMALL_VIEW_BYTES = 4096;
 
   private static final int VIEW_BUDGET_DIVISOR = 16;
-  private static final int RESULT_OVERHEAD_BYTES = 512;
+  /** Packed snapshots keep plans and bases on the heap, up to the memory budget divided by this. */
+ private static final int PACKING_BUDGET_DIVISOR = 3;
+
+ private static final int RESULT_OVERHEAD_BYTES = 512;
 
   private static final class Entry {
     final Result result;
@@ -74,7 +82,10 @@ public final class ResultStore implements AutoCloseable {
   /** In order of creation. */
   private final Map<BlockStorage, Integer> referenceCounts = new LinkedHashMap<>();
 
-  private long viewBytes;
+  /** In order of creation. */
+ private final Set<SortedSnapshot> packedSnapshots = new LinkedHashSet<>();
+
+ private long viewBytes;
   private long storageCount;
 
   /** Deletes the files that an earlier process left in {@code spillDirectory}. */
@@ -118,7 +129,7 @@ public final class ResultStore implements AutoCloseable {
   }
 
   /**
-   * Stores the rows of {@code answer} that no earlier answer has stored.
+   * Retains the rows of {@code answer}. Those of a large one are stored only when they are read.
    *
    * @param id null for a result that is needed only during the lease
    */
@@ -134,19 +145,18 @@ public final class ResultStore implements AutoCloseable {
     SortedSnapshot sorted =
         retainSnapshot(
             snapshot, new IncludedItems(snapshot.getItemNames(), answer.restriction().include()));
-    List<BlockStorage> storages = List.of(sorted.getStorage(), createStorage());
+    List<BlockStorage> storages = new ArrayList<>(sorted.getStorages());
+    storages.add(createStorage());
     try {
-      List<RowBlock> blocks = sorted.selectRows(snapshot, listing.minEstimate(), executor);
-      blocks.addAll(
-          sorted.storeItemsets(
-              snapshot,
-              snapshot.sortIndexes(listing.extraIndexes()),
-              storages.getLast(),
-              executor));
+      int rowCount = snapshot.countItemsets(listing.minEstimate(), Long.MAX_VALUE);
+      startPacking(sorted, snapshot, rowCount, executor);
+      sorted.retainRows(snapshot, listing.minEstimate(), executor);
       var rows =
           new ResultRows(
               sorted.getItemNames(),
-              List.copyOf(blocks),
+              new SortedSnapshot.Prefix(sorted, rowCount, listing.minEstimate()),
+              sorted.storeItemsets(
+                  snapshot, snapshot.sortIndexes(listing.extraIndexes()), storages.getLast(), executor),
               listing.exact(),
               listing.widening(),
               Disclosure.UNRESTRICTED);
@@ -217,7 +227,7 @@ public final class ResultStore implements AutoCloseable {
                       storages.getFirst(),
                       executor));
             }
-            return new ResultRows(itemNames, blocks, exact, Widening.NONE, Disclosure.UNRESTRICTED);
+            return new ResultRows(itemNames, null, blocks, exact, Widening.NONE, Disclosure.UNRESTRICTED);
           });
       return addEntry(id, new Entry(result, description, storages, retention));
     } finally {
@@ -284,13 +294,60 @@ public final class ResultStore implements AutoCloseable {
   private synchronized SortedSnapshot retainSnapshot(
       CountSnapshot snapshot, IncludedItems includedItems) {
     SortedSnapshot sorted = sortedSnapshots.get(snapshot);
-    if (sorted != null && referenceCounts.containsKey(sorted.getStorage())) {
-      addReferences(List.of(sorted.getStorage()), 1);
+    if (sorted != null && isRetained(sorted)) {
+      addReferences(sorted.getStorages(), 1);
     } else {
-      sorted = new SortedSnapshot(createStorage(), includedItems);
+      sorted = new SortedSnapshot(createStorage(), createStorage(), includedItems);
       sortedSnapshots.put(snapshot, sorted);
     }
     return sorted;
+  }
+
+  private boolean isRetained(SortedSnapshot sorted) {
+    return referenceCounts.containsKey(sorted.getStorages().getFirst());
+  }
+
+  /** Packs {@code snapshot} without delaying its answer, if that is cheaper than its rows. */
+  private void startPacking(SortedSnapshot sorted, CountSnapshot snapshot, int rowCount, Executor executor) {
+    PackedSnapshot packed;
+    synchronized (this) {
+      long[] base =
+          sorted.getPacked() != null
+              ? null
+              : new PackingBudget(memoryBudgetBytes / PACKING_BUDGET_DIVISOR)
+                  .findBase(
+                      snapshot,
+                      rowCount,
+                      packedSnapshots.stream().map(other -> requireNonNull(other.getPacked())).toList());
+      if (base == null) {
+        return;
+      }
+      packed = sorted.deferRows(snapshot, base);
+      packedSnapshots.add(sorted);
+      addReferences(sorted.getStorages(), 1);
+    }
+    executor.execute(() -> {
+      try {
+        packed.packColumns();
+      } finally {
+        addReferences(sorted.getStorages(), -1);
+      }
+    });
+  }
+
+  private synchronized void discardUnleasedRows(long targetBytes) {
+    Set<SortedSnapshot> leased = new HashSet<>();
+    for (Entry entry : entriesById.values()) {
+      SortedSnapshot.Prefix prefix = entry.result.rows().prefix();
+      if (entry.leaseCount > 0 && prefix != null) {
+        leased.add(prefix.snapshot());
+      }
+    }
+    for (SortedSnapshot sorted : packedSnapshots) {
+      if (getResidentBytes() > targetBytes && !leased.contains(sorted)) {
+        sorted.discardRows();
+      }
+    }
   }
 
   private synchronized void addReferences(List<BlockStorage> storages, int change) {
@@ -326,6 +383,8 @@ public final class ResultStore implements AutoCloseable {
             .map(Map.Entry::getKey)
             .toList();
     unused.forEach(referenceCounts::remove);
+ packedSnapshots.removeIf(sorted -> !isRetained(sorted));
+ sortedSnapshots.values().removeIf(sorted -> !isRetained(sorted));
     return unused;
   }
 
@@ -333,6 +392,7 @@ public final class ResultStore implements AutoCloseable {
     if (getResidentBytes() <= targetBytes) {
       return true;
     }
+    discardUnleasedRows(targetBytes);
     try {
       for (BlockStorage storage : listStorages()) {
         long byteCount = storage.getResidentBytes();

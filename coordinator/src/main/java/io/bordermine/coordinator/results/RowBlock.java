@@ -38,14 +38,26 @@ record RowBlock(BlockStorage storage, int blockIndex, int fromRow, int toRow) {
     return blocks;
   }
 
+  /** Returns the parts of {@code blocks} with up to {@code limit} rows from {@code offset} on. */
+  static List<RowBlock> sliceBlocks(List<RowBlock> blocks, int offset, int limit) {
+    List<RowBlock> page = new ArrayList<>();
+    long start = 0;
+    for (RowBlock block : blocks) {
+      int from = Math.clamp(offset - start, 0, block.getRowCount());
+      int to = Math.clamp(offset - start + limit, 0, block.getRowCount());
+      if (from < to) {
+        page.add(new RowBlock(block.storage, block.blockIndex, block.fromRow + from, block.fromRow + to));
+      }
+      start += block.getRowCount();
+    }
+    return page;
+  }
+
   int getRowCount() {
     return toRow - fromRow;
   }
 
-  /** Returns {@code rowCount} of these rows, from {@code offset} on. */
-  RowBlock slice(int offset, int rowCount) {
-    return new RowBlock(storage, blockIndex, fromRow + offset, fromRow + offset + rowCount);
-  }
+  
 
   ItemsetTable readRows(String[] itemNames, boolean withBounds) {
     return Tables.sliceRows(

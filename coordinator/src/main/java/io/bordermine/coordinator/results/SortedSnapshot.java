@@ -1,62 +1,95 @@
 package io.bordermine.coordinator.results;
 
-import io.bordermine.core.result.CountSnapshot;
-import java.util.ArrayList;
+import java.util.concurrent.locks.ReentrantLock;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
+import io.bordermine.core.result.CountSnapshot;
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 
 /**
  * The stored rows of one {@link CountSnapshot}, by descending estimate. The result at a threshold
  * is a prefix, and a lower threshold appends only the rows that it adds. It does not refer to the
- * snapshot, whose arrays can then be collected.
+ * snapshot, whose arrays can then be collected. Once it has a {@link PackedSnapshot}, rows are
+ * stored only when they are read, and may be discarded again.
  */
 final class SortedSnapshot {
-  private record Entry(RowBlock block, long highestEstimate, long lowestEstimate) {}
-
-  private final BlockStorage storage;
+  private final BlockStorage rowStorage;
+  private final BlockStorage countStorage;
   private final IncludedItems includedItems;
-  private final List<Entry> entries = new CopyOnWriteArrayList<>();
-  private volatile long storedMinEstimate = Long.MAX_VALUE;
+  private final ReentrantLock writeLock = new ReentrantLock();
+ private volatile StoredRows stored = StoredRows.NONE;
+  private volatile @Nullable PackedSnapshot packed;
 
-  SortedSnapshot(BlockStorage storage, IncludedItems includedItems) {
+  /** All rows with at least {@code minEstimate}. */
+  private record StoredRows(List<RowBlock> blocks, int rowCount, long minEstimate) {
+    static final StoredRows NONE = new StoredRows(List.of(), 0, Long.MAX_VALUE);
+  }
+
+  /** The first {@code rowCount} rows, which are those with at least {@code minEstimate}. */
+  record Prefix(SortedSnapshot snapshot, int rowCount, long minEstimate) {
+    /** Returns the blocks of the first {@code limit} rows, and stores them if necessary. */
+    List<RowBlock> readBlocks(int limit, Executor executor) {
+      int neededCount = Math.min(rowCount, limit);
+      StoredRows rows = snapshot.stored;
+      if (rows.rowCount() < neededCount) {
+        CountSnapshot counts = requireNonNull(snapshot.packed).readSnapshot();
+        // A sample can mislead. Each miss, and each later page, at least doubles the stored rows.
+        for (long rank = neededCount; rows.rowCount() < neededCount; rank *= 2) {
+          long estimate = rank >= rowCount / 4 ? minEstimate : counts.findEstimateOfRank((int) rank);
+          rows = snapshot.appendRows(counts, Math.max(minEstimate, estimate), executor);
+        }
+      }
+      return RowBlock.sliceBlocks(rows.blocks(), 0, neededCount);
+    }
+  }
+
+  SortedSnapshot(BlockStorage rowStorage, BlockStorage countStorage, IncludedItems includedItems) {
+    this.rowStorage = rowStorage;
+    this.countStorage = countStorage;
     this.includedItems = includedItems;
-    this.storage = storage;
   }
 
   String[] getItemNames() {
     return includedItems.getItemNames();
   }
 
-  BlockStorage getStorage() {
-    return storage;
+  List<BlockStorage> getStorages() {
+    return List.of(rowStorage, countStorage);
   }
 
-  /** Returns the rows of {@code snapshot} with an estimate of at least {@code minEstimate}. */
-  List<RowBlock> selectRows(CountSnapshot snapshot, long minEstimate, Executor executor) {
-    if (minEstimate < storedMinEstimate) {
+  @Nullable PackedSnapshot getPacked() {
+    return packed;
+  }
+
+  /** Returns a copy of {@code snapshot} that the caller must pack. Call it at most once. */
+  PackedSnapshot deferRows(CountSnapshot snapshot, long[] base) {
+    var created = new PackedSnapshot(snapshot, base, countStorage);
+    packed = created;
+    return created;
+  }
+
+  /** Stores the rows with at least {@code minEstimate}, unless they can be stored later. */
+  void retainRows(CountSnapshot snapshot, long minEstimate, Executor executor) {
+    if (packed == null && minEstimate < stored.minEstimate()) {
       appendRows(snapshot, minEstimate, executor);
     }
-    List<RowBlock> blocks = new ArrayList<>();
-    for (Entry entry : entries) {
-      if (entry.lowestEstimate() >= minEstimate) {
-        blocks.add(entry.block());
-      } else if (entry.highestEstimate() >= minEstimate) {
-        long[] estimates = entry.block().readRows(getItemNames(), false).counts();
-        blocks.add(
-            entry
-                .block()
-                .slice(
-                    0,
-                    (int)
-                        Arrays.stream(estimates)
-                            .filter(estimate -> estimate >= minEstimate)
-                            .count()));
+  }
+
+  /** Frees the rows unless more are being stored. No request may be reading them. */
+  void discardRows() {
+    if (packed != null && writeLock.tryLock()) {
+      try {
+        stored = StoredRows.NONE;
+        rowStorage.deleteBlocks();
+      } finally {
+        writeLock.unlock();
       }
     }
-    return blocks;
   }
 
   /** Stores the itemsets at the plan {@code indexes} in {@code target}. */
@@ -71,26 +104,23 @@ final class SortedSnapshot {
         executor);
   }
 
-  private synchronized void appendRows(
-      CountSnapshot snapshot, long minEstimate, Executor executor) {
-    if (minEstimate >= storedMinEstimate) {
-      return;
+  private StoredRows appendRows(CountSnapshot snapshot, long minEstimate, Executor executor) {
+    writeLock.lock();
+    try {
+      StoredRows earlier = stored;
+      if (minEstimate < earlier.minEstimate()) {
+        // The executor also limits how many sort buffers exist at once.
+        int[] indexes =
+            CompletableFuture.supplyAsync(
+                    () -> snapshot.selectIndexes(minEstimate, earlier.minEstimate() - 1), executor)
+                .join();
+        List<RowBlock> blocks = new ArrayList<>(earlier.blocks());
+        blocks.addAll(storeItemsets(snapshot, indexes, rowStorage, executor));
+        stored = new StoredRows(blocks, earlier.rowCount() + indexes.length, minEstimate);
+      }
+      return stored;
+    } finally {
+      writeLock.unlock();
     }
-    // The executor also limits how many sort buffers exist at once.
-    int[] indexes =
-        CompletableFuture.supplyAsync(
-                () -> snapshot.selectIndexes(minEstimate, storedMinEstimate - 1), executor)
-            .join();
-    List<Entry> added = new ArrayList<>();
-    int start = 0;
-    for (RowBlock block : storeItemsets(snapshot, indexes, storage, executor)) {
-      int end = start + block.getRowCount();
-      added.add(
-          new Entry(
-              block, snapshot.getEstimate(indexes[start]), snapshot.getEstimate(indexes[end - 1])));
-      start = end;
-    }
-    entries.addAll(added);
-    storedMinEstimate = minEstimate;
   }
 }

@@ -112,7 +112,7 @@ class SharedResultTest {
   @Test
   void higherThresholdsAndWidenedAnswersStoreNoRows() throws Exception {
     CountSnapshot snapshot = createSnapshot();
-    createResult(ItemsetListing.ofExact(snapshot, 1));
+    api.sendGet(createResult(ItemsetListing.ofExact(snapshot, 1)));
     double byteCount = api.getResidentBytes();
     createResult(ItemsetListing.ofExact(snapshot, 333));
     createResult(ItemsetListing.ofExact(snapshot, 1).widen(5, 9, BASKET_COUNT));

@@ -314,4 +314,10 @@ public final class Plan {
   public static int getKeyItem(long key) {
     return (int) key;
   }
+
+  /** Returns whether this version and {@code other} take little more memory than one of them. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean sharesNodesWith(Plan other) {
+    return tree.parents == other.tree.parents;
+  }
 }

@@ -1,5 +1,7 @@
 package io.bordermine.core.result;
 
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.WeakCache;
 import io.bordermine.core.plan.Plan;
@@ -17,7 +19,10 @@ public final class CountSnapshot {
   private static final WeakCache<Plan, ItemOrder> ITEM_ORDERS =
       new WeakCache<>(CountSnapshot::sortItems);
 
-  private final Plan plan;
+  /** This many sampled itemsets lie above a rank, which makes its error about a fifth. */
+ private static final int RANK_SAMPLE_COUNT = 32;
+
+ private final Plan plan;
   private final long[] estimates;
   private final long[] lowerBounds;
   private final long[] upperBounds;
@@ -42,6 +47,37 @@ public final class CountSnapshot {
   /** Creates a snapshot in which every interval has width 0. */
   public CountSnapshot(Plan plan, long[] counts) {
     this(plan, counts, counts, counts);
+  }
+
+  public Plan getPlan() {
+    return plan;
+  }
+
+  /** Returns the estimates, followed by the lower and the upper bounds if those differ. */
+  public List<long[]> getColumns() {
+    return hasBounds ? List.of(estimates, lowerBounds, upperBounds) : List.of(estimates);
+  }
+
+  /** Returns, from a sample, an estimate that somewhat more than {@code rowCount} itemsets reach. */
+  public long findEstimateOfRank(int rowCount) {
+    int stride = 1 + rowCount / RANK_SAMPLE_COUNT;
+    long[] sample = new long[(plan.size() - 1) / stride];
+    Arrays.setAll(sample, index -> estimates[1 + index * stride]);
+    int rank = rowCount / stride * 2;
+    return rank >= sample.length ? 0 : selectDescending(sample, rank);
+  }
+
+  private static long selectDescending(long[] values, int rank) {
+    var highest = new LongHeapPriorityQueue(rank + 1);
+    for (long value : values) {
+      if (highest.size() <= rank) {
+        highest.enqueue(value);
+      } else if (value > highest.firstLong()) {
+        highest.dequeueLong();
+        highest.enqueue(value);
+      }
+    }
+    return highest.firstLong();
   }
 
   public long getEstimate(int planIndex) {

@@ -1,0 +1,134 @@
+package io.bordermine.coordinator.results;
+
+import org.jspecify.annotations.Nullable;
+import io.bordermine.core.plan.Plan;
+import java.util.Collection;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.io.IOException;
+import java.util.List;
+import io.bordermine.core.result.CountSnapshot;
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.lang.ref.WeakReference;
+
+/**
+ * A {@link CountSnapshot} as compressed differences from the estimates of an earlier one. That is
+ * far smaller, and faster to make, than its sorted rows. Thread-safe.
+ */
+final class PackedSnapshot {
+  private static final int CHUNK_LENGTH = 1 << 16;
+  private static final int SAMPLE_COUNT = 256;
+  private static final int MAX_VARINT_BYTES = 10;
+
+  /** With larger differences, a snapshot becomes the base of later ones. */
+  private static final int MAX_MEAN_BITS = 7;
+
+  final Plan plan;
+  final long[] base;
+  private final BlockStorage storage;
+  private final int columnCount;
+  private WeakReference<CountSnapshot> decoded;
+  private volatile @Nullable CountSnapshot unpacked;
+
+  /** Holds {@code snapshot} until {@link #packColumns} has written it to the empty {@code storage}. */
+  PackedSnapshot(CountSnapshot snapshot, long[] base, BlockStorage storage) {
+    this.plan = snapshot.getPlan();
+    this.base = base;
+    this.storage = storage;
+    columnCount = snapshot.getColumns().size();
+    decoded = new WeakReference<>(snapshot);
+    unpacked = snapshot;
+  }
+
+  /** Returns the closest of {@code bases}, or the estimates of {@code snapshot} if none is close. */
+  static long[] selectBase(CountSnapshot snapshot, Collection<long[]> bases) {
+    long[] estimates = snapshot.getColumns().getFirst();
+    long[] best = estimates;
+    long bestBits = (long) MAX_MEAN_BITS * SAMPLE_COUNT;
+    for (long[] base : bases) {
+      long bits = 0;
+      for (long sample = 0; sample < SAMPLE_COUNT; sample++) {
+        int index = (int) (sample * snapshot.getPlan().size() / SAMPLE_COUNT);
+        long difference = estimates[index] - getValue(base, index);
+        bits += Long.SIZE - Long.numberOfLeadingZeros(CodedOutputStream.encodeZigZag64(difference));
+      }
+      if (bits < bestBits) {
+        best = base;
+        bestBits = bits;
+      }
+    }
+    return best;
+  }
+
+  /** A later plan version appends itemsets. */
+  private static long getValue(long[] column, int index) {
+    return index < column.length ? column[index] : 0;
+  }
+
+  /** Returns the heap of the columns that are still to be packed. */
+  long getUnpackedBytes() {
+    return unpacked == null ? 0 : (long) Long.BYTES * columnCount * plan.size();
+  }
+
+  /** Call it once. The bounds are stored as differences from the estimates. */
+  void packColumns() {
+    List<long[]> columns = requireNonNull(unpacked).getColumns();
+    byte[] buffer = new byte[MAX_VARINT_BYTES * Math.min(plan.size(), CHUNK_LENGTH)];
+    try {
+      for (int column = 0; column < columnCount; column++) {
+        long[] values = columns.get(column);
+        long[] reference = column == 0 ? base : columns.getFirst();
+        for (int start = 0; start < plan.size(); start += CHUNK_LENGTH) {
+          CodedOutputStream output = CodedOutputStream.newInstance(buffer);
+          for (int index = start, end = getChunkEnd(start); index < end; index++) {
+            output.writeSInt64NoTag(values[index] - getValue(reference, index));
+          }
+          storage.addBlock(Zstd.compress(Arrays.copyOf(buffer, output.getTotalBytesWritten()), 1));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    unpacked = null;
+  }
+
+  private int getChunkEnd(int start) {
+    return Math.min(plan.size(), start + CHUNK_LENGTH);
+  }
+
+  /** Returns the original while anything refers to it, and otherwise an equal snapshot. */
+  synchronized CountSnapshot readSnapshot() {
+    CountSnapshot snapshot = decoded.get();
+    if (snapshot == null) {
+      List<long[]> columns = unpackColumns();
+      snapshot = new CountSnapshot(plan, columns.getFirst(), columns.get(columnCount / 2), columns.getLast());
+      decoded = new WeakReference<>(snapshot);
+    }
+    return snapshot;
+  }
+
+  private List<long[]> unpackColumns() {
+    List<long[]> columns = new ArrayList<>();
+    try {
+      for (int blockIndex = 0; columns.size() < columnCount; ) {
+        long[] values = new long[plan.size()];
+        long[] reference = columns.isEmpty() ? base : columns.getFirst();
+        for (int start = 0; start < plan.size(); start += CHUNK_LENGTH) {
+          CodedInputStream input = CodedInputStream.newInstance(Zstd.decompress(storage.readBlock(blockIndex++)));
+          for (int index = start, end = getChunkEnd(start); index < end; index++) {
+            values[index] = getValue(reference, index) + input.readSInt64();
+          }
+        }
+        columns.add(values);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return columns;
+  }
+}

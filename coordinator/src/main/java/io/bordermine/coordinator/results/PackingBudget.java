@@ -1,0 +1,49 @@
+package io.bordermine.coordinator.results;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import io.bordermine.core.plan.Plan;
+import java.util.List;
+import io.bordermine.core.result.CountSnapshot;
+import java.util.Collections;
+import java.util.ArrayList;
+
+import java.util.IdentityHashMap;
+
+/** Decides which snapshots are packed, within a budget for the heap that they keep reachable. */
+record PackingBudget(long maxHeapBytes) {
+  /** Fewer rows are stored at once, in about the time that packing would take. */
+  private static final int MIN_ROW_COUNT = 2 * RowBlock.MAX_ROW_COUNT;
+
+  private static final int MAX_ITEMSETS_PER_ROW = 16;
+  private static final int PLAN_BYTES_PER_ITEMSET = 22;
+
+  /** Returns the base for {@code snapshot}, or null if its {@code rowCount} rows must be stored. */
+  long @Nullable [] findBase(CountSnapshot snapshot, int rowCount, List<PackedSnapshot> retained) {
+    Plan plan = snapshot.getPlan();
+    if (rowCount < Math.max(MIN_ROW_COUNT, plan.size() / MAX_ITEMSETS_PER_ROW)) {
+      return null;
+    }
+    Set<long[]> bases = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Plan> versions = Collections.newSetFromMap(new IdentityHashMap<>());
+    versions.add(plan);
+    long byteCount = 0;
+    for (PackedSnapshot packed : retained) {
+      bases.add(packed.base);
+      versions.add(packed.plan);
+      byteCount += packed.getUnpackedBytes();
+    }
+    long[] base = PackedSnapshot.selectBase(snapshot, bases);
+    bases.add(base);
+    byteCount += bases.stream().mapToLong(column -> (long) Long.BYTES * column.length).sum();
+    List<Plan> trees = new ArrayList<>();
+    for (Plan version : versions) {
+      boolean isShared = trees.stream().anyMatch(version::sharesNodesWith);
+      byteCount += (long) version.size() * (isShared ? 1 : PLAN_BYTES_PER_ITEMSET);
+      if (!isShared) {
+        trees.add(version);
+      }
+    }
+    return byteCount <= maxHeapBytes ? base : null;
+  }
+}

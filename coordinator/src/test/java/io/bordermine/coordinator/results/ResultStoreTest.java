@@ -1,0 +1,112 @@
+package io.bordermine.coordinator.results;
+
+import io.bordermine.coordinator.Answer;
+import java.time.Duration;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.plan.Plan;
+import java.io.IOException;
+import java.util.List;
+import io.bordermine.core.result.CountSnapshot;
+import org.junit.jupiter.api.io.TempDir;
+import io.bordermine.core.ItemsetTable;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import io.bordermine.core.Membership;
+import io.bordermine.core.Cut;
+import java.nio.file.Files;
+import io.bordermine.core.result.ItemsetListing;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import io.bordermine.core.plan.PlanDelta;
+import java.util.ArrayList;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Timeout;
+import java.lang.ref.WeakReference;
+
+/** Large results are retained as packed counts, and their rows are stored when they are read. */
+@Timeout(120)
+class ResultStoreTest {
+  private static final int ITEM_COUNT = 100_000;
+  private static final long MEMORY_BYTES = 24 << 20;
+  private static final int RESULT_COUNT = 100;
+
+  private final Path directory;
+  @AutoClose private final ResultStore store;
+  private final Random random = new Random(1);
+  private final Plan plan =
+      Plan.EMPTY.extend(
+          new PlanDelta(0, IntStream.range(0, ITEM_COUNT).mapToObj("i%06d"::formatted).toList(), new long[0], new int[0]));
+
+  ResultStoreTest(@TempDir Path directory) throws IOException {
+    this.directory = directory;
+    store = new ResultStore(directory, MEMORY_BYTES, Duration.ofMinutes(5));
+  }
+
+  @Test
+  void pageOfEachCutCostsLittleAndEveryResultStaysReadable() throws IOException {
+    long[] counts = random.longs(plan.size(), 1, 1 << 20).toArray();
+    List<Integer> expectedHashes = new ArrayList<>();
+    List<WeakReference<CountSnapshot>> snapshots = new ArrayList<>();
+    for (int cut = 0; cut < RESULT_COUNT; cut++) {
+      random.ints(100, 1, plan.size()).forEach(index -> counts[index]++);
+      ItemsetListing listing = createListing(counts.clone(), cut % 2 == 0);
+      expectedHashes.add(computeHash(listing.toTable()));
+      snapshots.add(new WeakReference<>(listing.snapshot()));
+      try (var lease = addResult(cut, listing)) {
+        assertEquals(10, lease.getResult().rows().getPage(0, 10, Runnable::run).readTable().getRowCount());
+      }
+    }
+    assertTrue(store.getResidentBytes() < RESULT_COUNT * ITEM_COUNT / 2, "bytes: " + store.getResidentBytes());
+
+    while (!snapshots.stream().allMatch(snapshot -> snapshot.refersTo(null))) {
+      System.gc();
+    }
+    // All rows together exceed the budget, so the second pass stores them again.
+    for (int pass = 0; pass < 2 * RESULT_COUNT; pass++) {
+      try (var lease = requireNonNull(store.findResult("r" + pass % RESULT_COUNT))) {
+        store.reclaimMemory();
+        assertEquals(expectedHashes.get(pass % RESULT_COUNT), computeHash(lease.getResult().rows().readTable()));
+      }
+    }
+    assertTrue(store.getResidentBytes() <= MEMORY_BYTES);
+    try (Stream<Path> files = Files.list(directory)) {
+      assertEquals(List.of(), files.toList());
+    }
+  }
+
+  @Test
+  void unrelatedSnapshotsKeepOnlyABoundedHeapReachable() {
+    List<WeakReference<long[]>> columns = new ArrayList<>();
+    for (int cut = 0; cut < 30; cut++) {
+      long[] counts = random.longs(plan.size(), 1, 1 << 20).toArray();
+      columns.add(new WeakReference<>(counts));
+      addResult(cut, createListing(counts, true)).close();
+    }
+    while (columns.stream().filter(column -> !column.refersTo(null)).count() * Long.BYTES * ITEM_COUNT > MEMORY_BYTES / 3) {
+      System.gc();
+    }
+    assertTrue(store.getResidentBytes() > 10L * ITEM_COUNT, "the later results are stored as rows");
+  }
+
+  private ItemsetListing createListing(long[] counts, boolean exact) {
+    long[] upper = exact ? counts : Arrays.stream(counts).map(count -> count + (count % 100 == 0 ? 7 : 0)).toArray();
+    return new ItemsetListing(new CountSnapshot(plan, counts, counts, upper), 1000, new int[0], exact);
+  }
+
+  private ResultStore.Lease addResult(int cut, ItemsetListing listing) {
+    var answer =
+        new Answer(
+            Cut.EMPTY, 0, Membership.createInitial(List.of()), 1000, 999, List.of(), List.of(), listing, 1 << 30, false, QueryEngine.Restriction.NONE);
+    return store.addAnswer("r" + cut, "{}", answer, QueryEngine.Scope.ALL, ResultView.ALL, Runnable::run);
+  }
+
+  private static int computeHash(ItemsetTable table) {
+    return Arrays.deepHashCode(new Object[] {table.items(), table.counts(), table.getIntervals().lower(), table.getIntervals().upper()});
+  }
+}
