@@ -1,5 +1,10 @@
 package io.bordermine.coordinator.api;
 
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,11 +14,20 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
-/** Grants a fixed number of turns on the cores, in round-robin order among the waiting clients. */
+/**
+ * Grants a fixed number of turns on the cores, in round-robin order among the waiting clients.
+ * Within a client the earliest deadline is first, so a short request passes the later tasks of long
+ * ones, and no request starves.
+ */
 final class FairScheduler {
+  /** Each task of an executor is due this long after the previous one. */
+  private static final long TASK_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+  private record Waiter(long deadlineNanos, Runnable onGrant) {}
+
   private final int turnCount;
   private final Executor threads;
-  private final SequencedMap<String, Queue<Runnable>> waitersByClient = new LinkedHashMap<>();
+  private final SequencedMap<String, Queue<Waiter>> waitersByClient = new LinkedHashMap<>();
   private int freeTurnCount;
 
   FairScheduler(int turnCount, Executor threads) {
@@ -24,9 +38,10 @@ final class FairScheduler {
 
   /** Returns an executor that runs each task in one turn of {@code clientId}. */
   Executor getExecutor(String clientId) {
+    AtomicLong nextDeadlineNanos = new AtomicLong(System.nanoTime());
     return task ->
         requestTurn(
-            clientId,
+            clientId, nextDeadlineNanos.getAndAdd(TASK_INTERVAL_NANOS),
             () ->
                 threads.execute(() -> {
                   try {
@@ -59,20 +74,20 @@ final class FairScheduler {
 
   /** Returns the queued tasks of {@code clientId} for each turn. */
   synchronized int getBacklog(String clientId) {
-    Queue<Runnable> waiters = waitersByClient.get(clientId);
+    Queue<Waiter> waiters = waitersByClient.get(clientId);
     return waiters == null ? 0 : waiters.size() / turnCount;
   }
 
   private void awaitTurn(String clientId) {
     Semaphore granted = new Semaphore(0);
-    requestTurn(clientId, granted::release);
+    requestTurn(clientId, System.nanoTime(), granted::release);
     granted.acquireUninterruptibly();
   }
 
-  private void requestTurn(String clientId, Runnable onGrant) {
+  private void requestTurn(String clientId, long deadlineNanos, Runnable onGrant) {
     synchronized (this) {
       if (freeTurnCount == 0) {
-        waitersByClient.computeIfAbsent(clientId, _ -> new ArrayDeque<>()).add(onGrant);
+        waitersByClient.computeIfAbsent(clientId, _ -> new PriorityQueue<>(Comparator.comparingLong(Waiter::deadlineNanos))).add(new Waiter(deadlineNanos, onGrant));
         return;
       }
       freeTurnCount--;
@@ -83,12 +98,12 @@ final class FairScheduler {
   private void releaseTurn() {
     Runnable onGrant;
     synchronized (this) {
-      Map.Entry<String, Queue<Runnable>> next = waitersByClient.pollFirstEntry();
+      Map.Entry<String, Queue<Waiter>> next = waitersByClient.pollFirstEntry();
       if (next == null) {
         freeTurnCount++;
         return;
       }
-      onGrant = next.getValue().remove();
+      onGrant = next.getValue().remove().onGrant();
       if (!next.getValue().isEmpty()) {
         waitersByClient.putLast(next.getKey(), next.getValue());
       }

@@ -148,7 +148,7 @@ public final class ResultStore implements AutoCloseable {
     List<BlockStorage> storages = new ArrayList<>(sorted.getStorages());
     storages.add(createStorage());
     try {
-      int rowCount = snapshot.countItemsets(listing.minEstimate(), Long.MAX_VALUE);
+      int rowCount = sorted.countRows(snapshot, listing.minEstimate());
       startPacking(sorted, snapshot, rowCount, executor);
       sorted.retainRows(snapshot, listing.minEstimate(), executor);
       var rows =

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.results;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+
 import java.util.concurrent.locks.ReentrantLock;
 
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +24,8 @@ final class SortedSnapshot {
   private final BlockStorage rowStorage;
   private final BlockStorage countStorage;
   private final IncludedItems includedItems;
-  private final ReentrantLock writeLock = new ReentrantLock();
+  private final Map<Long, Integer> rowCountsByMinEstimate = new ConcurrentHashMap<>();
+ private final ReentrantLock writeLock = new ReentrantLock();
  private volatile StoredRows stored = StoredRows.NONE;
   private volatile @Nullable PackedSnapshot packed;
 
@@ -60,6 +64,10 @@ final class SortedSnapshot {
 
   List<BlockStorage> getStorages() {
     return List.of(rowStorage, countStorage);
+  }
+
+  int countRows(CountSnapshot snapshot, long minEstimate) {
+    return rowCountsByMinEstimate.computeIfAbsent(minEstimate, _ -> snapshot.countItemsets(minEstimate, Long.MAX_VALUE));
   }
 
   @Nullable PackedSnapshot getPacked() {

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api;
 
+import java.util.concurrent.Executor;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -27,6 +29,21 @@ class FairSchedulerTest {
       started.remove().run();
     }
     assertEquals("aabcabaa", order.toString());
+  }
+
+  @Test
+  void shortRequestPassesTheLaterTasksOfALongOneOfItsClient() {
+    Queue<Runnable> started = new ArrayDeque<>();
+    var scheduler = new FairScheduler(1, started::add);
+    StringBuilder order = new StringBuilder();
+    Executor shortRequest = scheduler.getExecutor("a");
+    Executor longRequest = scheduler.getExecutor("a");
+    IntStream.range(0, 6).forEach(_ -> longRequest.execute(() -> order.append('L')));
+    shortRequest.execute(() -> order.append('S'));
+    while (!started.isEmpty()) {
+      started.remove().run();
+    }
+    assertEquals("LSLLLLL", order.toString());
   }
 
   @Test

@@ -86,16 +86,17 @@ public final class CountSnapshot {
 
   /** Returns the number of itemsets with an estimate in the inclusive range. */
   public int countItemsets(long minEstimate, long maxEstimate) {
-    int count = 0;
-    for (int index = 1; index < plan.size(); index++) {
+    // With one type throughout, the compiler vectorizes this loop.
+    long count = 0;
+    for (int index = 1, size = plan.size(); index < size; index++) {
       count += isInRange(estimates[index], minEstimate, maxEstimate);
     }
-    return count;
+    return (int) count;
   }
 
   /** Returns 1 or 0, because a branch would be unpredictable. */
-  private static int isInRange(long value, long minimum, long maximum) {
-    return (int) (~((value - minimum) | (maximum - value)) >>> (Long.SIZE - 1));
+  private static long isInRange(long value, long minimum, long maximum) {
+    return ~((value - minimum) | (maximum - value)) >>> (Long.SIZE - 1);
   }
 
   /** Returns the plan indexes with an estimate in the inclusive range, in result order. */
@@ -103,7 +104,7 @@ public final class CountSnapshot {
     int[] indexes = new int[countItemsets(minEstimate, maxEstimate)];
     for (int index = 1, count = 0; count < indexes.length; index++) {
       indexes[count] = index;
-      count += isInRange(estimates[index], minEstimate, maxEstimate);
+ count += (int) isInRange(estimates[index], minEstimate, maxEstimate);
     }
     RadixSort.sortByDescendingKey(indexes, estimates);
     return indexes;

@@ -28,10 +28,18 @@ public final class Approximation {
   private final long maxCount;
 
   private final long minCount;
-  private final BitSet listed = new BitSet();
+  
   private final IntArrayList extraIndexes = new IntArrayList();
   private final CountSnapshot counts;
+  private BitSet listed = new BitSet();
+
+  /** Every itemset with this estimate or a higher one is listed. */
+  private long minEstimate;
+
   private long unlistedBound;
+
+  /** The intervals of a snapshot at a later cut, which the answers at all thresholds share. */
+  record SharedIntervals(CutChanges widening, float[] predictedSupports, Approximation unlisted) {}
 
   private Approximation(
       SearchSpace space,
@@ -59,6 +67,36 @@ public final class Approximation {
    */
   public static Approximation create(
       TierSnapshot snapshot, CutChanges widening, long minCount, float[] predictedSupports) {
+    Approximation shared = getSharedIntervals(snapshot, widening, predictedSupports);
+    var result =
+        new Approximation(
+            shared.space,
+            shared.plan,
+            new long[][] {shared.estimates, shared.lowerBounds, shared.upperBounds},
+            shared.counts,
+            shared.widening,
+            shared.maxCount,
+            minCount);
+    result.listItemsets(shared.unlistedBound, new BitSet());
+    return result;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A step has one array of predictions.
+  private static Approximation getSharedIntervals(TierSnapshot snapshot, CutChanges widening, float[] predictedSupports) {
+    synchronized (snapshot.sharedIntervals) {
+      SharedIntervals last = snapshot.sharedIntervals.get();
+      if (last == null
+          || !last.widening().equals(widening)
+          || (last.predictedSupports() != predictedSupports && last.predictedSupports().length + predictedSupports.length > 0)) {
+        last = new SharedIntervals(widening, predictedSupports, computeIntervals(snapshot, widening, predictedSupports));
+        snapshot.sharedIntervals.set(last);
+      }
+      return last.unlisted();
+    }
+  }
+
+  /** Returns an approximation that lists nothing, and bounds only the untracked itemsets. */
+  private static Approximation computeIntervals(TierSnapshot snapshot, CutChanges widening, float[] predictedSupports) {
     TierLayout layout = snapshot.getLayout();
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     long maxCount =
@@ -71,9 +109,8 @@ public final class Approximation {
             new long[][] {snapshot.estimates, snapshot.lowerBounds, snapshot.upperBounds},
             snapshot.getCounts(),
             widening,
-            maxCount,
-            minCount);
-    long untrackedBound = Math.min(maxCount, snapshot.getUntrackedBound() + widening.inserted());
+            maxCount, Long.MAX_VALUE);
+ long untrackedBound = Math.min(maxCount, snapshot.getUntrackedBound() + widening.inserted());
     double growth = (double) basketCount / Math.max(1, layout.basketCount());
     int predictedEnd = Math.min(predictedSupports.length, layout.plan().size());
     if (Math.abs(growth - 1) > MIN_SCALED_CHANGE || predictedEnd > layout.settled().size()) {
@@ -92,7 +129,7 @@ public final class Approximation {
             index, Math.round((double) predictedSupports[index] * basketCount), 0, untrackedBound);
       }
     }
-    result.listItemsets(untrackedBound, new BitSet());
+    result.unlistedBound = untrackedBound;
     return result;
   }
 
@@ -141,19 +178,29 @@ public final class Approximation {
    */
   private void listItemsets(long untrackedBound, BitSet retained) {
     long minLowerBound = minCount - TierSnapshot.computeAllowance(minCount);
-    unlistedBound = untrackedBound;
-    for (int index = 1; index < plan.size(); index++) {
-      long upper = estimates[index] < 0 ? 0 : getUpperBound(index);
-      if (upper >= minCount && getEstimate(index) >= minCount) {
-        listed.set(index);
-      } else if (upper >= minCount
-          && (getLowerBound(index) >= minLowerBound || retained.get(index))) {
-        listed.set(index);
-        extraIndexes.add(index);
-      } else {
-        unlistedBound = Math.max(unlistedBound, upper);
+    long[] words = new long[plan.size() / Long.SIZE + 1];
+    long highestUpperBound = untrackedBound;
+    long highestEstimate = 0;
+    // Masks replace the branches that would be unpredictable. Each is 0 or all ones.
+    for (int index = 1, size = plan.size(); index < size; index++) {
+      long upper = getUpperBound(index) & ~(estimates[index] >> 63);
+      long unlistedMask = (upper - minCount) >> 63;
+      if ((~unlistedMask & (getEstimate(index) - minCount)) < 0) {
+        if (getLowerBound(index) >= minLowerBound || retained.get(index)) {
+          extraIndexes.add(index);
+        } else {
+          unlistedMask = -1;
+        }
       }
+      words[index / Long.SIZE] |= (unlistedMask + 1) << index;
+      highestUpperBound = Math.max(highestUpperBound, upper & unlistedMask);
+      highestEstimate = Math.max(highestEstimate, estimates[index] & unlistedMask);
     }
+    listed = BitSet.valueOf(words);
+    unlistedBound = highestUpperBound;
+    // Rows above a threshold are shared with other answers, while extra rows are stored for each.
+    minEstimate = Math.min(minCount, highestEstimate + 1);
+    extraIndexes.removeIf((int index) -> estimates[index] >= minEstimate);
   }
 
   /**
@@ -248,7 +295,7 @@ public final class Approximation {
   }
 
   public ItemsetListing getListing() {
-    return new ItemsetListing(counts, minCount, extraIndexes.toIntArray(), false)
+    return new ItemsetListing(counts, minEstimate, extraIndexes.toIntArray(), false)
         .widen(widening.expired(), widening.inserted(), maxCount);
   }
 

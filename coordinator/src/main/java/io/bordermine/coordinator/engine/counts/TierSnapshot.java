@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
 import io.bordermine.core.Cut;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
@@ -15,6 +18,7 @@ public final class TierSnapshot {
   final long[] lowerBounds;
   final long[] upperBounds;
   final long[] estimates;
+ final AtomicReference<Approximation.@Nullable SharedIntervals> sharedIntervals = new AtomicReference<>();
   private final TierLayout layout;
   private final CountSnapshot counts;
   private final long untrackedBound;

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
+import java.util.concurrent.Executor;
+
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
@@ -44,7 +46,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   private final Consumer<Answer> onAnswer;
   private final Map<Long, Evaluation> evaluationsByTier = new HashMap<>();
-  private Demand demand;
+  private final LagFinder lagFinder;
+ private Demand demand;
   private State state = State.WAITING;
   private boolean demanding;
   private boolean approximating;
@@ -78,6 +81,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       Consumer<Answer> onAnswer) {
     super(sources, request, resolveSites(sources, request, query.scope()));
     this.query = query;
+ this.lagFinder = new LagFinder(this, query.allowLag());
     this.demand = createDemand(query);
     this.onAnswer = onAnswer;
     this.nextApproximationNanos = startNanos + FIRST_ANSWER_DELAY.toNanos();
@@ -167,7 +171,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     for (Tier tier : serving) {
       sources.tiers().requestRefresh(tier);
       tier.markUsed();
-      Lag lag = Lag.findAcceptable(tier, this, query.allowLag()).orElse(null);
+      Lag lag = lagFinder.findAcceptableLag(tier).orElse(null);
       if (lag == null || (!lag.permitsExact() && lag.unreachableSites().equals(convergedWithout))) {
         return;
       }
@@ -209,6 +213,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
           if (lag.permitsExact() && basis.isExact()) {
             sendExactAnswer(basis, lag);
           } else if ((isSmallest || demanding)
+              // The lag and isStepIncomplete say nothing about a version that has settled since.
+              && basis.snapshot().getLayout().settled().equals(settled)
               && !basis.needsGrowth()
               && !(isStepIncomplete && basis.mayOmitFrequentItemsets())
               && !lag.unreachableSites().isEmpty()
@@ -254,8 +260,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             sources.tiers().flushVectors(lag.unreachableSites()));
     continueWith(
         CompletableFuture.supplyAsync(
-                () -> basis.listExactResult(demand.space(), context.settings()),
-                context.runtime().workers())
+                () -> basis.listExactResult(demand.space(), context.settings()), getExecutor(basis))
             .thenCombine(durable, (listing, _) -> listing),
         listing ->
             deliverAnswer(
@@ -336,6 +341,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         });
   }
 
+  /** Work on a smaller plan goes first. */
+  private Executor getExecutor(AnswerBasis basis) {
+    return task -> context.work().submitTask(basis.snapshot().getLayout().plan().size(), task);
+  }
+
   private double getAnsweredSupport() {
     return request.lastApproximation == null
         ? Double.POSITIVE_INFINITY
@@ -361,8 +371,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
               return previous == null
                   ? current
                   : previous.refineSuccessor(basis.cut(), current, demand.space());
-            },
-            context.runtime().workers());
+            }, getExecutor(basis));
     continueWith(
         content.thenCombine(publishCut(basis.cut(), basis.cutTimeMillis()), (result, _) -> result),
         approximation -> {

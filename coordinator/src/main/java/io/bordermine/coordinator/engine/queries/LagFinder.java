@@ -1,0 +1,75 @@
+package io.bordermine.coordinator.engine.queries;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.tiers.Contribution;
+import io.bordermine.coordinator.engine.tiers.Tier;
+import io.bordermine.coordinator.engine.tiers.TierCounts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Finds the {@link Lag} of the tiers for one query. */
+final class LagFinder {
+  private final Execution query;
+  private final QueryEngine.AllowLag allowLag;
+
+  /** The index of the last site that the query had to wait for. */
+  private int awaitedIndex;
+
+  LagFinder(Execution query, QueryEngine.AllowLag allowLag) {
+    this.query = query;
+    this.allowLag = allowLag;
+  }
+
+  /** Returns the lag of {@code tier} if the query need not wait for any site. */
+  Optional<Lag> findAcceptableLag(Tier tier) {
+    TierCounts counts = tier.getCounts();
+    boolean mayHoldSlowSites = allowLag != QueryEngine.AllowLag.NONE && query.isPastSlowSiteDelay();
+    List<String> sites = new ArrayList<>();
+    List<String> unreachableSites = new ArrayList<>();
+    boolean permitsExact = true;
+    // Starting at that site, all passes of a waiting query together visit each site about once.
+    for (int offset = 0; offset < query.sites.size(); offset++) {
+      int index = (awaitedIndex + offset) % query.sites.size();
+      Site site = query.sites.get(index);
+      Contribution contribution = counts.getContribution(site);
+      if (contribution.position().isFresh(query.probeRound) && !counts.lacksSettledVersion(contribution)) {
+        continue;
+      }
+      if (site.isUnreachable()) {
+        unreachableSites.add(site.getName());
+        permitsExact &= allowLag == QueryEngine.AllowLag.UNREACHABLE;
+      } else if (mayHoldSlowSites) {
+        permitsExact &= isSlow(site, tier);
+      } else {
+        awaitedIndex = index;
+        return Optional.empty();
+      }
+      sites.add(site.getName());
+    }
+    // If most sites are late, the cause is on this side, such as a pause of the coordinator.
+    boolean areMostLate =
+        sites.size() - unreachableSites.size() > Math.max(1, query.sites.size() / 2);
+    return areMostLate || (!permitsExact && unreachableSites.isEmpty())
+        ? Optional.empty()
+        : Optional.of(
+            new Lag(
+                sites.stream().sorted().toList(),
+                unreachableSites.stream().sorted().toList(),
+                permitsExact));
+  }
+
+  /** A site that has just returned, or that counts a bulk load, is busy and not slow. */
+  private boolean isSlow(Site site, Tier tier) {
+    long backlog =
+        site.getVerified()
+            .getPosition()
+            .countChangesSince(tier.getCounts().getContribution(site).state().position());
+    return site.hasBeenReachableFor(Execution.SLOW_SITE_DELAY)
+        && (!query.hasAnsweredProbe(site)
+            || (tier.isRefreshOverdue(site)
+                && backlog <= query.context.tuning().bulkChangeCount()));
+  }
+}
