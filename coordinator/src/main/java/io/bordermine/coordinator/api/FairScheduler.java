@@ -1,17 +1,15 @@
 package io.bordermine.coordinator.api;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Comparator;
-import java.util.PriorityQueue;
-
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -41,7 +39,8 @@ final class FairScheduler {
     AtomicLong nextDeadlineNanos = new AtomicLong(System.nanoTime());
     return task ->
         requestTurn(
-            clientId, nextDeadlineNanos.getAndAdd(TASK_INTERVAL_NANOS),
+            clientId,
+            nextDeadlineNanos.getAndAdd(TASK_INTERVAL_NANOS),
             () ->
                 threads.execute(() -> {
                   try {
@@ -87,7 +86,10 @@ final class FairScheduler {
   private void requestTurn(String clientId, long deadlineNanos, Runnable onGrant) {
     synchronized (this) {
       if (freeTurnCount == 0) {
-        waitersByClient.computeIfAbsent(clientId, _ -> new PriorityQueue<>(Comparator.comparingLong(Waiter::deadlineNanos))).add(new Waiter(deadlineNanos, onGrant));
+        waitersByClient
+            .computeIfAbsent(
+                clientId, _ -> new PriorityQueue<>(Comparator.comparingLong(Waiter::deadlineNanos)))
+            .add(new Waiter(deadlineNanos, onGrant));
         return;
       }
       freeTurnCount--;

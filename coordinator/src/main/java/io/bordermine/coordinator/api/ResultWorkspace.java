@@ -150,7 +150,9 @@ final class ResultWorkspace {
 
     private ResultRows getStoredPage(ResultRows rows, int offset, int limit) {
       BacklogLimit.DOWNLOADS.awaitAdmission(
-          this::getBacklog, () -> Math.clamp((long) offset + limit, 0, rows.getRowCount()), () -> {});
+          this::getBacklog,
+          () -> Math.clamp((long) offset + limit, 0, rows.getRowCount()),
+          () -> {});
       return rows.getPage(offset, limit, getExecutor());
     }
 

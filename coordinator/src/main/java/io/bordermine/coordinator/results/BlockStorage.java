@@ -34,10 +34,11 @@ final class BlockStorage {
   private final List<Extent> spilled = new ArrayList<>();
 
   private final List<MemorySegment> resident = new ArrayList<>();
-  /** The indexes of deleted blocks are not reused, because caches refer to them. */
- private int deletedCount;
 
- private Arena arena = Arena.ofShared();
+  /** The indexes of deleted blocks are not reused, because caches refer to them. */
+  private int deletedCount;
+
+  private Arena arena = Arena.ofShared();
 
   /** Adds the size of its blocks in memory to {@code totalResidentBytes}. */
   BlockStorage(Path file, AtomicLong totalResidentBytes) {

@@ -28,7 +28,7 @@ public final class DeliveryWarmUp {
   private static final int ITEM_COUNT = 300;
   private static final int ITEMSET_COUNT = 20_000;
   private static final long MIN_COUNT = 1 << 16;
- private static final int REPEAT_COUNT = 100;
+  private static final int REPEAT_COUNT = 100;
 
   private DeliveryWarmUp() {}
 
@@ -52,12 +52,22 @@ public final class DeliveryWarmUp {
       // Nothing is spilled, so the path is not used.
       var storage = new BlockStorage(Path.of(""), new AtomicLong());
       var countStorage = new BlockStorage(Path.of(""), new AtomicLong());
-      var sorted = new SortedSnapshot(storage, countStorage, new IncludedItems(snapshot.getItemNames(), List.of()));
+      var sorted =
+          new SortedSnapshot(
+              storage, countStorage, new IncludedItems(snapshot.getItemNames(), List.of()));
       try {
         sorted.deferRows(snapshot, counts).packColumns();
-        var prefix = new SortedSnapshot.Prefix(sorted, snapshot.countItemsets(MIN_COUNT, Long.MAX_VALUE), MIN_COUNT);
+        var prefix =
+            new SortedSnapshot.Prefix(
+                sorted, snapshot.countItemsets(MIN_COUNT, Long.MAX_VALUE), MIN_COUNT);
         writer.writeRows(
-            new ResultRows(sorted.getItemNames(), prefix, List.of(), exact, Widening.NONE, new Disclosure(2))
+            new ResultRows(
+                    sorted.getItemNames(),
+                    prefix,
+                    List.of(),
+                    exact,
+                    Widening.NONE,
+                    new Disclosure(2))
                 .getPage(0, Integer.MAX_VALUE, Runnable::run),
             true,
             Runnable::run,

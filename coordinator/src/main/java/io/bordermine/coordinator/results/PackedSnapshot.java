@@ -1,20 +1,20 @@
 package io.bordermine.coordinator.results;
 
-import org.jspecify.annotations.Nullable;
-import io.bordermine.core.plan.Plan;
-import java.util.Collection;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.io.IOException;
-import java.util.List;
-import io.bordermine.core.result.CountSnapshot;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.result.CountSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link CountSnapshot} as compressed differences from the estimates of an earlier one. That is
@@ -35,7 +35,9 @@ final class PackedSnapshot {
   private WeakReference<CountSnapshot> decoded;
   private volatile @Nullable CountSnapshot unpacked;
 
-  /** Holds {@code snapshot} until {@link #packColumns} has written it to the empty {@code storage}. */
+  /**
+   * Holds {@code snapshot} until {@link #packColumns} has written it to the empty {@code storage}.
+   */
   PackedSnapshot(CountSnapshot snapshot, long[] base, BlockStorage storage) {
     this.plan = snapshot.getPlan();
     this.base = base;
@@ -45,7 +47,9 @@ final class PackedSnapshot {
     unpacked = snapshot;
   }
 
-  /** Returns the closest of {@code bases}, or the estimates of {@code snapshot} if none is close. */
+  /**
+   * Returns the closest of {@code bases}, or the estimates of {@code snapshot} if none is close.
+   */
   static long[] selectBase(CountSnapshot snapshot, Collection<long[]> bases) {
     long[] estimates = snapshot.getColumns().getFirst();
     long[] best = estimates;
@@ -106,7 +110,9 @@ final class PackedSnapshot {
     CountSnapshot snapshot = decoded.get();
     if (snapshot == null) {
       List<long[]> columns = unpackColumns();
-      snapshot = new CountSnapshot(plan, columns.getFirst(), columns.get(columnCount / 2), columns.getLast());
+      snapshot =
+          new CountSnapshot(
+              plan, columns.getFirst(), columns.get(columnCount / 2), columns.getLast());
       decoded = new WeakReference<>(snapshot);
     }
     return snapshot;
@@ -119,7 +125,8 @@ final class PackedSnapshot {
         long[] values = new long[plan.size()];
         long[] reference = columns.isEmpty() ? base : columns.getFirst();
         for (int start = 0; start < plan.size(); start += CHUNK_LENGTH) {
-          CodedInputStream input = CodedInputStream.newInstance(Zstd.decompress(storage.readBlock(blockIndex++)));
+          CodedInputStream input =
+              CodedInputStream.newInstance(Zstd.decompress(storage.readBlock(blockIndex++)));
           for (int index = start, end = getChunkEnd(start); index < end; index++) {
             values[index] = getValue(reference, index) + input.readSInt64();
           }

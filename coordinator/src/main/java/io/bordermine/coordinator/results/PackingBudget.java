@@ -1,14 +1,13 @@
 package io.bordermine.coordinator.results;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.bordermine.core.plan.Plan;
-import java.util.List;
 import io.bordermine.core.result.CountSnapshot;
-import java.util.Collections;
 import java.util.ArrayList;
-
+import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which snapshots are packed, within a budget for the heap that they keep reachable. */
 record PackingBudget(long maxHeapBytes) {

@@ -1,13 +1,12 @@
 package io.bordermine.coordinator.results;
 
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.result.Widening;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A list of rows, with the changes that apply when they are read. Equal lists read alike.
@@ -16,13 +15,16 @@ import java.util.List;
  */
 public record ResultRows(
     String[] itemNames,
-    SortedSnapshot.@Nullable Prefix prefix, List<RowBlock> storedBlocks, boolean exact,
+    SortedSnapshot.@Nullable Prefix prefix,
+    List<RowBlock> storedBlocks,
+    boolean exact,
     Widening widening,
     Disclosure disclosure)
     implements Iterable<ItemsetTable> {
 
   public int getRowCount() {
-    return (prefix == null ? 0 : prefix.rowCount()) + storedBlocks.stream().mapToInt(RowBlock::getRowCount).sum();
+    return (prefix == null ? 0 : prefix.rowCount())
+        + storedBlocks.stream().mapToInt(RowBlock::getRowCount).sum();
   }
 
   /** Exact rows need no mask, because their threshold was checked. */
@@ -34,7 +36,8 @@ public record ResultRows(
   public ResultRows getPage(int offset, int limit, Executor executor) {
     List<RowBlock> blocks = new ArrayList<>();
     if (prefix != null && limit > 0) {
-      blocks.addAll(prefix.readBlocks(Math.clamp((long) offset + limit, 0, Integer.MAX_VALUE), executor));
+      blocks.addAll(
+          prefix.readBlocks(Math.clamp((long) offset + limit, 0, Integer.MAX_VALUE), executor));
     }
     blocks.addAll(storedBlocks);
     return withBlocks(RowBlock.sliceBlocks(blocks, offset, limit));
@@ -42,7 +45,9 @@ public record ResultRows(
 
   /** Returns all blocks. This thread stores those that {@link #getPage} has not stored. */
   List<RowBlock> blocks() {
-    return prefix == null ? storedBlocks : getPage(0, Integer.MAX_VALUE, Runnable::run).storedBlocks;
+    return prefix == null
+        ? storedBlocks
+        : getPage(0, Integer.MAX_VALUE, Runnable::run).storedBlocks;
   }
 
   ResultRows withBlocks(List<RowBlock> newBlocks) {
@@ -52,7 +57,8 @@ public record ResultRows(
   /** Reads the rows in blocks, none of which is empty. */
   @Override
   public Iterator<ItemsetTable> iterator() {
-    return blocks().stream().map(block -> block.readRows(itemNames, !exact))
+    return blocks().stream()
+        .map(block -> block.readRows(itemNames, !exact))
         .map(table -> exact ? table : disclosure.maskTable(widening.widenTable(table)))
         .iterator();
   }

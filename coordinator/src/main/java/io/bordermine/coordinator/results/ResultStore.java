@@ -1,8 +1,5 @@
 package io.bordermine.coordinator.results;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.Answer;
@@ -21,9 +18,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps each result for the retention time after its last use. Results of one snapshot share their
  * rows. Above three quarters of the memory budget, rows that can be stored again are discarded.
- * Then the oldest of the rest are spilled to disk, from where they are still read. No result is dropped early: if spilling fails, new work is refused.
+ * Then the oldest of the rest are spilled to disk, from where they are still read. No result is
+ * dropped early: if spilling fails, new work is refused.
  */
 public final class ResultStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultStore.class);
@@ -51,10 +52,11 @@ public final class ResultStore implements AutoCloseable {
   private static final long SMALL_VIEW_BYTES = 4096;
 
   private static final int VIEW_BUDGET_DIVISOR = 16;
-  /** Packed snapshots keep plans and bases on the heap, up to the memory budget divided by this. */
- private static final int PACKING_BUDGET_DIVISOR = 3;
 
- private static final int RESULT_OVERHEAD_BYTES = 512;
+  /** Packed snapshots keep plans and bases on the heap, up to the memory budget divided by this. */
+  private static final int PACKING_BUDGET_DIVISOR = 3;
+
+  private static final int RESULT_OVERHEAD_BYTES = 512;
 
   private static final class Entry {
     final Result result;
@@ -83,9 +85,9 @@ public final class ResultStore implements AutoCloseable {
   private final Map<BlockStorage, Integer> referenceCounts = new LinkedHashMap<>();
 
   /** In order of creation. */
- private final Set<SortedSnapshot> packedSnapshots = new LinkedHashSet<>();
+  private final Set<SortedSnapshot> packedSnapshots = new LinkedHashSet<>();
 
- private long viewBytes;
+  private long viewBytes;
   private long storageCount;
 
   /** Deletes the files that an earlier process left in {@code spillDirectory}. */
@@ -156,7 +158,10 @@ public final class ResultStore implements AutoCloseable {
               sorted.getItemNames(),
               new SortedSnapshot.Prefix(sorted, rowCount, listing.minEstimate()),
               sorted.storeItemsets(
-                  snapshot, snapshot.sortIndexes(listing.extraIndexes()), storages.getLast(), executor),
+                  snapshot,
+                  snapshot.sortIndexes(listing.extraIndexes()),
+                  storages.getLast(),
+                  executor),
               listing.exact(),
               listing.widening(),
               Disclosure.UNRESTRICTED);
@@ -227,7 +232,8 @@ public final class ResultStore implements AutoCloseable {
                       storages.getFirst(),
                       executor));
             }
-            return new ResultRows(itemNames, null, blocks, exact, Widening.NONE, Disclosure.UNRESTRICTED);
+            return new ResultRows(
+                itemNames, null, blocks, exact, Widening.NONE, Disclosure.UNRESTRICTED);
           });
       return addEntry(id, new Entry(result, description, storages, retention));
     } finally {
@@ -308,7 +314,8 @@ public final class ResultStore implements AutoCloseable {
   }
 
   /** Packs {@code snapshot} without delaying its answer, if that is cheaper than its rows. */
-  private void startPacking(SortedSnapshot sorted, CountSnapshot snapshot, int rowCount, Executor executor) {
+  private void startPacking(
+      SortedSnapshot sorted, CountSnapshot snapshot, int rowCount, Executor executor) {
     PackedSnapshot packed;
     synchronized (this) {
       long[] base =
@@ -318,7 +325,9 @@ public final class ResultStore implements AutoCloseable {
                   .findBase(
                       snapshot,
                       rowCount,
-                      packedSnapshots.stream().map(other -> requireNonNull(other.getPacked())).toList());
+                      packedSnapshots.stream()
+                          .map(other -> requireNonNull(other.getPacked()))
+                          .toList());
       if (base == null) {
         return;
       }
@@ -383,8 +392,8 @@ public final class ResultStore implements AutoCloseable {
             .map(Map.Entry::getKey)
             .toList();
     unused.forEach(referenceCounts::remove);
- packedSnapshots.removeIf(sorted -> !isRetained(sorted));
- sortedSnapshots.values().removeIf(sorted -> !isRetained(sorted));
+    packedSnapshots.removeIf(sorted -> !isRetained(sorted));
+    sortedSnapshots.values().removeIf(sorted -> !isRetained(sorted));
     return unused;
   }
 

@@ -46,7 +46,9 @@ record RowBlock(BlockStorage storage, int blockIndex, int fromRow, int toRow) {
       int from = Math.clamp(offset - start, 0, block.getRowCount());
       int to = Math.clamp(offset - start + limit, 0, block.getRowCount());
       if (from < to) {
-        page.add(new RowBlock(block.storage, block.blockIndex, block.fromRow + from, block.fromRow + to));
+        page.add(
+            new RowBlock(
+                block.storage, block.blockIndex, block.fromRow + from, block.fromRow + to));
       }
       start += block.getRowCount();
     }
@@ -56,8 +58,6 @@ record RowBlock(BlockStorage storage, int blockIndex, int fromRow, int toRow) {
   int getRowCount() {
     return toRow - fromRow;
   }
-
-  
 
   ItemsetTable readRows(String[] itemNames, boolean withBounds) {
     return Tables.sliceRows(

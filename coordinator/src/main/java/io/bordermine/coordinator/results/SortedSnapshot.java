@@ -1,18 +1,17 @@
 package io.bordermine.coordinator.results;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.locks.ReentrantLock;
-
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import java.util.List;
 import io.bordermine.core.result.CountSnapshot;
 import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored rows of one {@link CountSnapshot}, by descending estimate. The result at a threshold
@@ -25,8 +24,8 @@ final class SortedSnapshot {
   private final BlockStorage countStorage;
   private final IncludedItems includedItems;
   private final Map<Long, Integer> rowCountsByMinEstimate = new ConcurrentHashMap<>();
- private final ReentrantLock writeLock = new ReentrantLock();
- private volatile StoredRows stored = StoredRows.NONE;
+  private final ReentrantLock writeLock = new ReentrantLock();
+  private volatile StoredRows stored = StoredRows.NONE;
   private volatile @Nullable PackedSnapshot packed;
 
   /** All rows with at least {@code minEstimate}. */
@@ -44,7 +43,8 @@ final class SortedSnapshot {
         CountSnapshot counts = requireNonNull(snapshot.packed).readSnapshot();
         // A sample can mislead. Each miss, and each later page, at least doubles the stored rows.
         for (long rank = neededCount; rows.rowCount() < neededCount; rank *= 2) {
-          long estimate = rank >= rowCount / 4 ? minEstimate : counts.findEstimateOfRank((int) rank);
+          long estimate =
+              rank >= rowCount / 4 ? minEstimate : counts.findEstimateOfRank((int) rank);
           rows = snapshot.appendRows(counts, Math.max(minEstimate, estimate), executor);
         }
       }
@@ -67,7 +67,8 @@ final class SortedSnapshot {
   }
 
   int countRows(CountSnapshot snapshot, long minEstimate) {
-    return rowCountsByMinEstimate.computeIfAbsent(minEstimate, _ -> snapshot.countItemsets(minEstimate, Long.MAX_VALUE));
+    return rowCountsByMinEstimate.computeIfAbsent(
+        minEstimate, _ -> snapshot.countItemsets(minEstimate, Long.MAX_VALUE));
   }
 
   @Nullable PackedSnapshot getPacked() {

@@ -1,33 +1,33 @@
 package io.bordermine.coordinator.results;
 
-import io.bordermine.coordinator.Answer;
-import java.time.Duration;
-import java.util.Random;
-import org.junit.jupiter.api.AutoClose;
-import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.core.plan.Plan;
-import java.io.IOException;
-import java.util.List;
-import io.bordermine.core.result.CountSnapshot;
-import org.junit.jupiter.api.io.TempDir;
-import io.bordermine.core.ItemsetTable;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import io.bordermine.core.Membership;
-import io.bordermine.core.Cut;
-import java.nio.file.Files;
-import io.bordermine.core.result.ItemsetListing;
-import java.util.Arrays;
-import java.util.stream.Stream;
-import io.bordermine.core.plan.PlanDelta;
-import java.util.ArrayList;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.api.Timeout;
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.Cut;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Membership;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Large results are retained as packed counts, and their rows are stored when they are read. */
 @Timeout(120)
@@ -41,7 +41,11 @@ class ResultStoreTest {
   private final Random random = new Random(1);
   private final Plan plan =
       Plan.EMPTY.extend(
-          new PlanDelta(0, IntStream.range(0, ITEM_COUNT).mapToObj("i%06d"::formatted).toList(), new long[0], new int[0]));
+          new PlanDelta(
+              0,
+              IntStream.range(0, ITEM_COUNT).mapToObj("i%06d"::formatted).toList(),
+              new long[0],
+              new int[0]));
 
   ResultStoreTest(@TempDir Path directory) throws IOException {
     this.directory = directory;
@@ -59,10 +63,13 @@ class ResultStoreTest {
       expectedHashes.add(computeHash(listing.toTable()));
       snapshots.add(new WeakReference<>(listing.snapshot()));
       try (var lease = addResult(cut, listing)) {
-        assertEquals(10, lease.getResult().rows().getPage(0, 10, Runnable::run).readTable().getRowCount());
+        assertEquals(
+            10, lease.getResult().rows().getPage(0, 10, Runnable::run).readTable().getRowCount());
       }
     }
-    assertTrue(store.getResidentBytes() < RESULT_COUNT * ITEM_COUNT / 2, "bytes: " + store.getResidentBytes());
+    assertTrue(
+        store.getResidentBytes() < RESULT_COUNT * ITEM_COUNT / 2,
+        "bytes: " + store.getResidentBytes());
 
     while (!snapshots.stream().allMatch(snapshot -> snapshot.refersTo(null))) {
       System.gc();
@@ -71,7 +78,9 @@ class ResultStoreTest {
     for (int pass = 0; pass < 2 * RESULT_COUNT; pass++) {
       try (var lease = requireNonNull(store.findResult("r" + pass % RESULT_COUNT))) {
         store.reclaimMemory();
-        assertEquals(expectedHashes.get(pass % RESULT_COUNT), computeHash(lease.getResult().rows().readTable()));
+        assertEquals(
+            expectedHashes.get(pass % RESULT_COUNT),
+            computeHash(lease.getResult().rows().readTable()));
       }
     }
     assertTrue(store.getResidentBytes() <= MEMORY_BYTES);
@@ -88,25 +97,46 @@ class ResultStoreTest {
       columns.add(new WeakReference<>(counts));
       addResult(cut, createListing(counts, true)).close();
     }
-    while (columns.stream().filter(column -> !column.refersTo(null)).count() * Long.BYTES * ITEM_COUNT > MEMORY_BYTES / 3) {
+    while (columns.stream().filter(column -> !column.refersTo(null)).count()
+            * Long.BYTES
+            * ITEM_COUNT
+        > MEMORY_BYTES / 3) {
       System.gc();
     }
     assertTrue(store.getResidentBytes() > 10L * ITEM_COUNT, "the later results are stored as rows");
   }
 
   private ItemsetListing createListing(long[] counts, boolean exact) {
-    long[] upper = exact ? counts : Arrays.stream(counts).map(count -> count + (count % 100 == 0 ? 7 : 0)).toArray();
-    return new ItemsetListing(new CountSnapshot(plan, counts, counts, upper), 1000, new int[0], exact);
+    long[] upper =
+        exact
+            ? counts
+            : Arrays.stream(counts).map(count -> count + (count % 100 == 0 ? 7 : 0)).toArray();
+    return new ItemsetListing(
+        new CountSnapshot(plan, counts, counts, upper), 1000, new int[0], exact);
   }
 
   private ResultStore.Lease addResult(int cut, ItemsetListing listing) {
     var answer =
         new Answer(
-            Cut.EMPTY, 0, Membership.createInitial(List.of()), 1000, 999, List.of(), List.of(), listing, 1 << 30, false, QueryEngine.Restriction.NONE);
-    return store.addAnswer("r" + cut, "{}", answer, QueryEngine.Scope.ALL, ResultView.ALL, Runnable::run);
+            Cut.EMPTY,
+            0,
+            Membership.createInitial(List.of()),
+            1000,
+            999,
+            List.of(),
+            List.of(),
+            listing,
+            1 << 30,
+            false,
+            QueryEngine.Restriction.NONE);
+    return store.addAnswer(
+        "r" + cut, "{}", answer, QueryEngine.Scope.ALL, ResultView.ALL, Runnable::run);
   }
 
   private static int computeHash(ItemsetTable table) {
-    return Arrays.deepHashCode(new Object[] {table.items(), table.counts(), table.getIntervals().lower(), table.getIntervals().upper()});
+    return Arrays.deepHashCode(
+        new Object[] {
+          table.items(), table.counts(), table.getIntervals().lower(), table.getIntervals().upper()
+        });
   }
 }

@@ -1,11 +1,10 @@
 package io.bordermine.core.result;
 
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.WeakCache;
 import io.bordermine.core.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,9 +19,9 @@ public final class CountSnapshot {
       new WeakCache<>(CountSnapshot::sortItems);
 
   /** This many sampled itemsets lie above a rank, which makes its error about a fifth. */
- private static final int RANK_SAMPLE_COUNT = 32;
+  private static final int RANK_SAMPLE_COUNT = 32;
 
- private final Plan plan;
+  private final Plan plan;
   private final long[] estimates;
   private final long[] lowerBounds;
   private final long[] upperBounds;
@@ -58,7 +57,9 @@ public final class CountSnapshot {
     return hasBounds ? List.of(estimates, lowerBounds, upperBounds) : List.of(estimates);
   }
 
-  /** Returns, from a sample, an estimate that somewhat more than {@code rowCount} itemsets reach. */
+  /**
+   * Returns, from a sample, an estimate that somewhat more than {@code rowCount} itemsets reach.
+   */
   public long findEstimateOfRank(int rowCount) {
     int stride = 1 + rowCount / RANK_SAMPLE_COUNT;
     long[] sample = new long[(plan.size() - 1) / stride];
@@ -104,7 +105,7 @@ public final class CountSnapshot {
     int[] indexes = new int[countItemsets(minEstimate, maxEstimate)];
     for (int index = 1, count = 0; count < indexes.length; index++) {
       indexes[count] = index;
- count += (int) isInRange(estimates[index], minEstimate, maxEstimate);
+      count += (int) isInRange(estimates[index], minEstimate, maxEstimate);
     }
     RadixSort.sortByDescendingKey(indexes, estimates);
     return indexes;

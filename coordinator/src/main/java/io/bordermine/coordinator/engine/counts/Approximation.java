@@ -28,7 +28,7 @@ public final class Approximation {
   private final long maxCount;
 
   private final long minCount;
-  
+
   private final IntArrayList extraIndexes = new IntArrayList();
   private final CountSnapshot counts;
   private BitSet listed = new BitSet();
@@ -82,13 +82,19 @@ public final class Approximation {
   }
 
   @SuppressWarnings("ReferenceEquality") // A step has one array of predictions.
-  private static Approximation getSharedIntervals(TierSnapshot snapshot, CutChanges widening, float[] predictedSupports) {
+  private static Approximation getSharedIntervals(
+      TierSnapshot snapshot, CutChanges widening, float[] predictedSupports) {
     synchronized (snapshot.sharedIntervals) {
       SharedIntervals last = snapshot.sharedIntervals.get();
       if (last == null
           || !last.widening().equals(widening)
-          || (last.predictedSupports() != predictedSupports && last.predictedSupports().length + predictedSupports.length > 0)) {
-        last = new SharedIntervals(widening, predictedSupports, computeIntervals(snapshot, widening, predictedSupports));
+          || (last.predictedSupports() != predictedSupports
+              && last.predictedSupports().length + predictedSupports.length > 0)) {
+        last =
+            new SharedIntervals(
+                widening,
+                predictedSupports,
+                computeIntervals(snapshot, widening, predictedSupports));
         snapshot.sharedIntervals.set(last);
       }
       return last.unlisted();
@@ -96,7 +102,8 @@ public final class Approximation {
   }
 
   /** Returns an approximation that lists nothing, and bounds only the untracked itemsets. */
-  private static Approximation computeIntervals(TierSnapshot snapshot, CutChanges widening, float[] predictedSupports) {
+  private static Approximation computeIntervals(
+      TierSnapshot snapshot, CutChanges widening, float[] predictedSupports) {
     TierLayout layout = snapshot.getLayout();
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     long maxCount =
@@ -109,8 +116,9 @@ public final class Approximation {
             new long[][] {snapshot.estimates, snapshot.lowerBounds, snapshot.upperBounds},
             snapshot.getCounts(),
             widening,
-            maxCount, Long.MAX_VALUE);
- long untrackedBound = Math.min(maxCount, snapshot.getUntrackedBound() + widening.inserted());
+            maxCount,
+            Long.MAX_VALUE);
+    long untrackedBound = Math.min(maxCount, snapshot.getUntrackedBound() + widening.inserted());
     double growth = (double) basketCount / Math.max(1, layout.basketCount());
     int predictedEnd = Math.min(predictedSupports.length, layout.plan().size());
     if (Math.abs(growth - 1) > MIN_SCALED_CHANGE || predictedEnd > layout.settled().size()) {

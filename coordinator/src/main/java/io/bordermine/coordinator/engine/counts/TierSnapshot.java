@@ -1,14 +1,13 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
-
 import io.bordermine.core.Cut;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of what a tier knows at its cut. It serves every threshold. */
 public final class TierSnapshot {
@@ -18,7 +17,8 @@ public final class TierSnapshot {
   final long[] lowerBounds;
   final long[] upperBounds;
   final long[] estimates;
- final AtomicReference<Approximation.@Nullable SharedIntervals> sharedIntervals = new AtomicReference<>();
+  final AtomicReference<Approximation.@Nullable SharedIntervals> sharedIntervals =
+      new AtomicReference<>();
   private final TierLayout layout;
   private final CountSnapshot counts;
   private final long untrackedBound;

@@ -7,7 +7,6 @@ import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierCounts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Finds the {@link Lag} of the tiers for one query. */
@@ -35,7 +34,8 @@ final class LagFinder {
       int index = (awaitedIndex + offset) % query.sites.size();
       Site site = query.sites.get(index);
       Contribution contribution = counts.getContribution(site);
-      if (contribution.position().isFresh(query.probeRound) && !counts.lacksSettledVersion(contribution)) {
+      if (contribution.position().isFresh(query.probeRound)
+          && !counts.lacksSettledVersion(contribution)) {
         continue;
       }
       if (site.isUnreachable()) {

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.queries;
 
-import java.util.concurrent.Executor;
-
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
@@ -23,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private final Consumer<Answer> onAnswer;
   private final Map<Long, Evaluation> evaluationsByTier = new HashMap<>();
   private final LagFinder lagFinder;
- private Demand demand;
+  private Demand demand;
   private State state = State.WAITING;
   private boolean demanding;
   private boolean approximating;
@@ -81,7 +80,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       Consumer<Answer> onAnswer) {
     super(sources, request, resolveSites(sources, request, query.scope()));
     this.query = query;
- this.lagFinder = new LagFinder(this, query.allowLag());
+    this.lagFinder = new LagFinder(this, query.allowLag());
     this.demand = createDemand(query);
     this.onAnswer = onAnswer;
     this.nextApproximationNanos = startNanos + FIRST_ANSWER_DELAY.toNanos();
@@ -371,7 +370,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
               return previous == null
                   ? current
                   : previous.refineSuccessor(basis.cut(), current, demand.space());
-            }, getExecutor(basis));
+            },
+            getExecutor(basis));
     continueWith(
         content.thenCombine(publishCut(basis.cut(), basis.cutTimeMillis()), (result, _) -> result),
         approximation -> {
