@@ -1,0 +1,79 @@
+# The reply log, and followers that keep every tier
+
+## The problem
+
+Release 0.2.0 stored each reply as a file, on three machines, in a replicated key store. At 600 sites:
+
+| Symptom | Cause |
+|---|---|
+| The loop spent 40 to 84% in `VectorCompactor.selectVectors`, and 0.97 cores without any write | Twice a second it looked up every key of every vector in a `TreeSet` of strings |
+| 248,000 files and 14 GB after 20 minutes | One thread merged a vector every 32 commits, at 1 s for the deep tier. It fell behind from about 26 commits a second. |
+| A failover took 38 s, and the sites sent 1.7 GB again | Followers only copied files. The successor read them all, and forecasts were not restored. |
+
+## The limits
+
+A commit brings 5.5 + 41 + 92 KB for three tiers: 21 MB/s at 150 commits a second, and 83 MB/s at 600. The vectors and
+forecasts of 600 sites are about L = 7 GB, and the disk budget is 12 GB. A reply can be deleted only after its vector was
+written again, so a log that holds L + G rewrites L bytes for every G bytes of replies. G = L/2 gives 10.5 GB, three bytes
+written for each one received (63 MB/s at 150 commits a second), and about 3.6 merges a second in each tier. With 1 s a deep
+merge, that is more CPU than applying the replies (1.3 cores). No layout within 12 GB avoids it; it can only be moved.
+
+## Options
+
+These were compared on paper. Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| One log, equal byte for byte on all three, cleaned from its start | Chosen. An empty disk needs no second protocol, a record's address is its offset everywhere, and any coordinator can read any vector. |
+| A logical log, and a base file for each tier and site that each coordinator merges itself | A third of the network traffic, but three times the merges, 4,200 files, and a snapshot transfer for empty disks |
+| Merging only the deltas, as in a levelled LSM tree | Fewer bytes rewritten, but the base vectors then pin every segment, so deletion can no longer be a prefix |
+| Asking the site for its whole vector instead of merging | 8 MB over a 2 Mbit/s link |
+| The replies as Raft entries | Publications would wait behind 80 MB/s |
+| Followers running `TierCounts` | It is keyed by the leader's `Site` objects. Followers instead call the same `CountSums` methods, which commute, so they need no queue. |
+
+## Decisions
+
+**Pace, not threshold.** The first design cleaned when the log passed 1.5 L. Working through the first cycle refuted it: after a
+build all base vectors are contiguous, so rewriting them frees nothing until the last one is done. At 21 MB/s the log would overshoot
+by about 5 GB, and the vectors would stay bunched in every later cycle. Now each byte of a refresh pays for two rewritten bytes from
+the start. The threshold remains for the garbage of evicted tiers.
+
+**Followers merge.** They have the same records at the same offsets, so the request is a list of offsets. A follower merges the prefix
+that it has copied. It checks the segments' epochs before and after: a new leader could have replaced those offsets with other valid
+records. If no follower answers, the leader merges.
+
+**Manifests instead of a record for each kind of change.** A fork, a set of sites, a retirement, a reset and a borrowed vector all log
+the tier's contributions. A follower subtracts and adds the vectors that differ, and starts a new tier as a copy of the one that has most
+of them in common. The same rule repairs any gap, so a full disk or a corrupt segment needs no other mechanism. It relies on a
+report being a function of site, plan version and position.
+
+**A restart is a follower that starts late.** It scans only headers, and then takes the last checkpoint and the later replies. If those fail
+it adds up the vectors, and leaves out the sites whose vectors fail. Each fallback is tried once, so nothing loops.
+
+**A new leader fetches before it writes.** Raft may elect the coordinator with the shorter reply log, and followers discard what their
+leader lacks. A copy that was current within 5 s waits for one peer only, because the other one is usually the frozen leader.
+
+**Deletion waits for the copy.** A follower that deleted a prefix on seeing the leader's list could lose a vector whose merged
+replacement it had not fetched yet. It deletes only after it has reached the end of the list that showed the deletion.
+
+## Failures and wrong guesses
+
+- Segments of 64 MiB with four of slack let a tiny cluster's log grow by 3 MB a year towards 128 MiB, which `SiteAgeTest` caught. A
+  floor relative to L would make a small, busy cluster merge all the time. A segment now holds 30 s of records or 1/128 of the log.
+- The cleaner's flush replaced the future that answers with absent sites wait for, so each round would have delayed them. Found by reading.
+- Refreshes were first throttled whenever the log exceeded 1.7 L. In a real run an evicted tier of 7.8M itemsets kept it there for 75 s,
+  and a tier in construction makes L look small. Only unpaid refresh bytes throttle now.
+- A simulation seed gave negative upper bounds, and a double-counted forecast was the guess. No vector was negative. The workload had asked
+  a restarted coordinator for a result from before the loss of its disk.
+- With the tiers ready 0.16 s after the election, the slowest query still took 3.35 s. The client timed out at the frozen leader after
+  1.5 s, a follower redirected it there again just before the election ended, and it waited another 1.5 s. It now avoids that node for 1 s.
+
+## Measurements
+
+MEASUREMENTS
+
+## Not done
+
+- A merge allocates about 500 MB for the deep tier, because the codec decodes to two `long` arrays. A streaming codec would avoid that.
+- Fetching is stop-and-wait with 8 MiB a request.
+- Checkpoints of sums are encoded by the leader, at 2% of a core at most. A follower could do that too.
