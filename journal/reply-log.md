@@ -35,8 +35,10 @@ These were compared on paper. Only the chosen one was built.
 
 **Pace, not threshold.** The first design cleaned when the log passed 1.5 L. Working through the first cycle refuted it: after a
 build all base vectors are contiguous, so rewriting them frees nothing until the last one is done. At 21 MB/s the log would overshoot
-by about 5 GB, and the vectors would stay bunched in every later cycle. Now each byte of a refresh pays for two rewritten bytes from
-the start. The threshold remains for the garbage of evicted tiers.
+by about 5 GB, and the vectors would stay bunched in every later cycle. Now each byte of a refresh pays for rewritten bytes from
+the start. The threshold remains for the garbage of evicted tiers. The ratio was first fixed at 2. The full-scale store of 0.2.0
+had 8.0 GB right after count-ahead, which with slack would have passed 12 GB, so it is now 3, for half as many merges again.
+A ratio that follows L, from 1 to 3, was tried. It saves merges only where they are cheap anyway, and was dropped.
 
 **Followers merge.** They have the same records at the same offsets, so the request is a list of offsets. A follower merges the prefix
 that it has copied. It checks the segments' epochs before and after: a new leader could have replaced those offsets with other valid
@@ -70,7 +72,23 @@ replacement it had not fetched yet. It deletes only after it has reached the end
 
 ## Measurements
 
-MEASUREMENTS
+All runs used multiplied sites on one machine of 32 cores whose load from other jobs was 40 to 90, so times are upper
+bounds. They had 150 clones of 2 real sites with 2M baskets each, TLS and emulated links, and three coordinators limited to 4
+processors and 4 GB. The tiers had 47,000, 1.4M and 3.9M itemsets, and one site was off. There was one run of each, with a ratio
+of 2, and none of 0.2.0 at this size.
+
+| Run | Result |
+|---|---|
+| 100 commits a second for 150 s, the leader merging | Leader 2.3 cores, followers 0.6 and 0.7. The log moved between 1.3 and 1.8 GB in 20 to 27 files. |
+| The same for 30 and 40 s, the followers merging | Leader 1.9 and 1.6 cores with twice the analysts, followers 1.1 to 1.6. Other changes of the leader lie between the two builds. |
+| 300 commits a second for 70 s | 1.9 to 2.1 GB in up to 35 files. The real sites were the bottleneck. |
+| Election to all tiers in service, leader frozen under load | 0.16, 0.04 and 0.11 s. No tier was built again. |
+| The same, leader killed 1 s after its successor had become ready from an empty disk | 0.2 s for three tiers, and 1.7 s for the deepest |
+| Election to all tiers after a restart of all three | 2.7 and 3.9 s |
+| Start with an empty disk to ready, for a log of about 1.5 GB | 14 to 17 s, against 7 to 9 s with its own or an old disk |
+| 240 s at 100 commits a second: a follower paused, killed and given an old disk; all three disks emptied in turn, each after readiness; the leader frozen | 590 queries, none failed, p99 2.0 s, slowest 2.4 s. 0 of 4,775 recounted rows were wrong. |
+
+A follower's profile showed 11% in growing the merge's dense array for each growth step in a vector, so it now has headroom.
 
 ## Not done
 

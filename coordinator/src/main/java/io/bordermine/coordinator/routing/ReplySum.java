@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.routing;
 
+import java.util.Arrays;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.wire.Reply;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -60,8 +61,11 @@ public final class ReplySum {
   private synchronized void addCounts(CountChanges changes) {
     SparseVector added = changes.counts();
     if (added.size() > 0) {
-      counts =
-          LongArrays.ensureCapacity(counts, Math.toIntExact(added.keys()[added.size() - 1] + 1));
+      int length = Math.toIntExact(added.keys()[added.size() - 1] + 1);
+      if (counts.length < length) {
+        // The headroom spares a copy for each growth step in a vector.
+        counts = Arrays.copyOf(counts, length + length / 32);
+      }
       added.addTo(counts);
     }
     changes.addItemExcessesTo(itemExcesses, 1);

@@ -23,12 +23,12 @@ final class LogCleaner {
    * The bytes written again for each byte of a refresh. The log levels at 1 + 1 / this times its
    * live bytes. A threshold instead of this pace would merge all vectors at once.
    */
-  private static final int REWRITE_RATIO = 2;
+  private static final int REWRITE_RATIO = 3;
 
   /**
    * Above this multiple of the live bytes, as after a tier's eviction, rounds follow each other.
    */
-  private static final double MAX_SIZE_RATIO = 1.6;
+  private static final double MAX_SIZE_RATIO = 1.4;
 
   private static final long MIN_SEGMENT_COUNT = 4;
 
