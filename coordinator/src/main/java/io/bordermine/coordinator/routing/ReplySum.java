@@ -1,10 +1,9 @@
 package io.bordermine.coordinator.routing;
 
-import java.util.Arrays;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.wire.Reply;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
