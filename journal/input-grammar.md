@@ -14,7 +14,7 @@ are never detected. The grammar runs on each batch's dictionary, not on its toke
 |---|---|---|
 | How strict? | Only integers without `--input-format` | Not built: it refuses `tea jam` and groceries |
 | | Refuse every first line whose values do not recur | Not built: `oil / tea jam / tea jam` is an ordinary file. Titles stay statistical |
-| | Refuse any value after an empty cell | Built, then dropped: it refused baskets with reordered columns. Half of the rows must have a gap |
+| | Refuse any value after an empty cell | Built, then dropped: one empty cell refused a file. Half of the rows must have a gap, as they still do if columns are reordered |
 | Quantity 0 | Ask | Not built: a nightly job would stop on the first night with a 0 |
 | | Apply a column named quantity | Chosen, which reverses input-detection.md. complete_journey has 155,518 baskets, not 155,848 |
 | No-break spaces, accents | Refuse two spellings in one file | Not built: it misses Monday's spelling against Tuesday's |
@@ -58,4 +58,5 @@ CPU seconds of `mine --min-support 2% --threads 2`, medians of 5 alternating run
 | kosarak, FIMI | 2.67 | 2.74 | |
 | kosarak with items such as `Sku-17` | 3.05 | 2.90 | It was 7% slower until plain words were checked without decoding |
 | groceries 100 times | 3.73 | 3.80 | |
+| The same, with every cell quoted | 4.05 | 4.28 | Each cell is scanned for characters to normalize; 10% slower before the scan moved to the buffer |
 | complete_journey | 11.69 | 11.56 | Parsing the quantity costs what checking the unused column did |
