@@ -46,7 +46,9 @@ record DrainingHandler(Handler delegate) implements Handler {
 
   private static void discardBody(Context context) {
     try {
-      var _ = context.bodyInputStream().skip(MAX_DISCARDED_BYTES);
+      if (!context.req().getInputStream().isFinished()) {
+var _ = context.bodyInputStream().skip(MAX_DISCARDED_BYTES);
+}
     } catch (IOException e) {
       LOGGER.debug("the client stopped sending its body", e);
     }

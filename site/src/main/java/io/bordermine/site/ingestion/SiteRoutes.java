@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class SiteRoutes {
   private static final int MAX_BATCH_ID_BYTES = 256;
   private static final String BATCH_PATH = "/v1/sites/{site}/batches/{batchId}";
-  private static final String DATE_FORMAT = "YYYY-MM-DD";
+  private static final int MAX_PART_COUNT = 100_000;
   private static final int WRITE_TIMEOUT_SECONDS = 30;
-  private static final Set<String> REPEATABLE_PARAMETERS = Set.of("prefix", "ignore");
+  
   private static final Map<String, InsertOptions.Mode> MODES_BY_FLAG =
       Map.of(
           "replace",
@@ -106,9 +106,9 @@ public final class SiteRoutes {
   private CompletableFuture<?> insertBatch(IngestionService site, Context context)
       throws InterruptedException {
     String batchId = parseBatchId(context);
-    checkParameterNames(context, "date", "replace", "additional", "replaceDates", "stage", "parts");
-    LocalDate date = parseDate(context, "date");
-    InsertOptions options = parseInsertOptions(context, date != null);
+    var parameters = new QueryParameters(context, "date", "replace", "additional", "replaceDates", "stage", "parts");
+    LocalDate date = parameters.parseDate("date");
+    InsertOptions options = parseInsertOptions(parameters, date != null);
     EncodedBatch batch =
         batches.readBatch(
             new BatchReader.Body(
@@ -119,32 +119,29 @@ public final class SiteRoutes {
     return site.insertBatch(batchId, date, batch, options).thenApply(SiteRoutes::formatReply);
   }
 
-  private static InsertOptions parseInsertOptions(Context context, boolean hasDate) {
-    List<InsertOptions.Mode> modes =
-        MODES_BY_FLAG.entrySet().stream()
-            .filter(flag -> parseFlag(context, flag.getKey()))
-            .map(Map.Entry::getValue)
-            .toList();
-    Validation.checkArgument(modes.size() <= 1, "pass only one of replace, replaceDates and stage");
-    InsertOptions.Mode mode = modes.isEmpty() ? InsertOptions.Mode.ADD : modes.getFirst();
+  private static InsertOptions parseInsertOptions(QueryParameters parameters, boolean hasDate) {
+    InsertOptions.Mode mode = InsertOptions.Mode.ADD;
+    for (Map.Entry<String, InsertOptions.Mode> flag : MODES_BY_FLAG.entrySet()) {
+      if (parameters.parseFlag(flag.getKey())) {
+        Validation.checkArgument(mode == InsertOptions.Mode.ADD, "pass only one of replace, replaceDates and stage");
+        mode = flag.getValue();
+      }
+    }
     Validation.checkArgument(
         hasDate || mode == InsertOptions.Mode.ADD || mode == InsertOptions.Mode.REPLACE_RECEIPTS,
         "replaceDates and stage need the parameter date");
-    String parts = requireNonNullElse(getParameter(context, "parts"), "0");
-    if (!parts.matches(mode == InsertOptions.Mode.REPLACE_DATES ? "[0-9]{1,6}" : "0")) {
-      throw createParameterError(
-          "parts", parts, "the number of staged batches, with replaceDates=true");
-    }
-    return new InsertOptions(mode, parseFlag(context, "additional"), Integer.parseInt(parts));
+    int maxPartCount = mode == InsertOptions.Mode.REPLACE_DATES ? MAX_PART_COUNT : 0;
+    long partCount = parameters.parseNumber("parts", maxPartCount, "up to " + MAX_PART_COUNT + " staged batches, with replaceDates=true");
+    return new InsertOptions(mode, parameters.parseFlag("additional"), (int) partCount);
   }
 
   private static CompletableFuture<?> expireBatch(IngestionService site, Context context) {
-    checkParameterNames(context, "force", "ignore");
+    var parameters = new QueryParameters(context, "force", "ignore");
     var expiry =
         new WriteRequest.Expiry(
             parseBatchId(context),
-            parseFlag(context, "force"),
-            Set.copyOf(Requests.getQueryParameters(context).getOrDefault("ignore", List.of())));
+            parameters.parseFlag("force"),
+            Set.copyOf(parameters.getValues("ignore")));
     return site.expireBatch(expiry).thenApply(SiteRoutes::formatReply);
   }
 
@@ -168,23 +165,23 @@ public final class SiteRoutes {
 
   private void listOperations(Context context) throws IOException {
     IngestionService site = findSite(context);
-    checkParameterNames(context, "from");
-    long from = parseFrom(requireNonNullElse(getParameter(context, "from"), "1"));
+    var parameters = new QueryParameters(context, "from");
+    long from = parameters.parseNumber("from", Long.MAX_VALUE, "a sequence number");
     new LogListing(site, context).writeOperations(from, _ -> true);
   }
 
   private void listLiveBatches(Context context) throws IOException {
     IngestionService site = findSite(context);
-    checkParameterNames(context, "fromDate", "toDate", "prefix", "expired");
-    long firstDay = requireNonNullElse(parseDate(context, "fromDate"), LocalDate.MIN).toEpochDay();
-    long lastDay = requireNonNullElse(parseDate(context, "toDate"), LocalDate.MAX).toEpochDay();
+    var parameters = new QueryParameters(context, "fromDate", "toDate", "prefix", "expired");
+    long firstDay = requireNonNullElse(parameters.parseDate("fromDate"), LocalDate.MIN).toEpochDay();
+    long lastDay = requireNonNullElse(parameters.parseDate("toDate"), LocalDate.MAX).toEpochDay();
     var filter =
         new LogListing.Filter(
             firstDay,
             lastDay,
-            Requests.getQueryParameters(context).getOrDefault("prefix", List.of()));
+            parameters.getValues("prefix"));
     var listing = new LogListing(site, context);
-    if (parseFlag(context, "expired")) {
+    if (parameters.parseFlag("expired")) {
       listing.writeOperations(1, header -> !header.isInsert() && filter.matchesBatch(header));
     } else {
       listing.writeLiveBatches(filter);
@@ -200,26 +197,7 @@ public final class SiteRoutes {
     return site;
   }
 
-  /**
-   * Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day.
-   */
-  private static void checkParameterNames(Context context, String... expectedNames) {
-    Requests.getQueryParameters(context)
-        .forEach((name, values) -> {
-          if (!Arrays.asList(expectedNames).contains(name)) {
-            throw createParameterError(
-                "a parameter name", name, String.join(" or ", expectedNames));
-          }
-          Validation.checkArgument(
-              values.size() <= 1 || REPEATABLE_PARAMETERS.contains(name),
-              "the parameter " + name + " is repeated");
-        });
-  }
-
-  private static @Nullable String getParameter(Context context, String name) {
-    List<String> values = Requests.getQueryParameters(context).get(name);
-    return values == null ? null : values.getFirst();
-  }
+  
 
   private static String parseBatchId(Context context) {
     String batchId = context.pathParam("batchId");
@@ -231,36 +209,5 @@ public final class SiteRoutes {
     return batchId;
   }
 
-  private static @Nullable LocalDate parseDate(Context context, String name) {
-    String text = getParameter(context, name);
-    try {
-      // The length check excludes the signed years of ISO 8601.
-      if (text == null || text.length() == DATE_FORMAT.length()) {
-        return text == null ? null : LocalDate.parse(text);
-      }
-      throw createParameterError(name, text, DATE_FORMAT);
-    } catch (DateTimeParseException e) {
-      throw createParameterError(name, e.getParsedString(), DATE_FORMAT);
-    }
-  }
-
-  private static boolean parseFlag(Context context, String name) {
-    String text = requireNonNullElse(getParameter(context, name), "false");
-    if (!text.equals("true") && !text.equals("false")) {
-      throw createParameterError(name, text, "true or false");
-    }
-    return text.equals("true");
-  }
-
-  private static long parseFrom(String text) {
-    if (!text.matches("[0-9]{1,18}")) {
-      throw createParameterError("from", text, "a sequence number");
-    }
-    return Math.max(1, Long.parseLong(text));
-  }
-
-  private static BordermineException createParameterError(
-      String name, String value, String expected) {
-    return Validation.createError(name + " is \"" + value + "\", expected " + expected);
-  }
+  
 }

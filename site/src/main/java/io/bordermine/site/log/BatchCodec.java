@@ -124,6 +124,11 @@ public final class BatchCodec {
 
   /** Decodes a payload, or throws if it is malformed. */
   static BatchContent decodeBatch(byte[] payload) throws IOException {
+    return decodeBatch(payload, true);
+  }
+
+  /** Counting needs no ids. */
+  static BatchContent decodeBatch(byte[] payload, boolean withIds) throws IOException {
     ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
     try {
       ByteBuffer input = ByteBuffer.wrap(payload);
@@ -148,9 +153,8 @@ public final class BatchCodec {
       }
       checkFormat(nextCode == nameCount, "name count");
       var baskets = new BasketBatch(names, offsets, items);
-      PackedNames ids = input.hasRemaining() ? readIds(input, basketCount, decompressor) : null;
-      return input.hasRemaining()
-          ? new BatchContent(baskets, ids, readIds(input, input.getInt(), decompressor))
+      PackedNames ids = withIds && input.hasRemaining() ? readIds(input, basketCount, decompressor) : null;
+      return withIds && input.hasRemaining() ? new BatchContent(baskets, ids, readIds(input, input.getInt(), decompressor))
           : new BatchContent(baskets, ids);
     } catch (ZstdException | BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IOException("malformed batch payload of " + payload.length + " bytes", e);

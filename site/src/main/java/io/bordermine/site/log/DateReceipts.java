@@ -73,12 +73,13 @@ final class DateReceipts {
     boolean hasUnknownReceipt = false;
     // The index of each receipt with other items, by id hash.
     Long2IntMap changed = new Long2IntLinkedOpenHashMap();
-    for (int basket = 0; basket < basketCount; basket++) {
+    boolean[] candidates = receipts.findCandidates(hashes.idHashes());
+for (int basket = 0; basket < basketCount; basket++) {
       long idHash = hashes.idHashes()[basket];
       if (idHash == BasketHashes.NO_ID || outcome.skipped.get(basket)) {
         continue;
       }
-      long slot = findLiveSlot(idHash);
+      long slot = candidates[basket] ? findLiveSlot(idHash) : NativeHashTable.ABSENT;
       if (slot != NativeHashTable.ABSENT
           && receipts.getValue(slot, ITEM_HASH) == hashes.itemHashes()[basket]) {
         outcome.skipped.set(basket);
@@ -215,8 +216,7 @@ final class DateReceipts {
     for (int basket = 0; basket < hashes.idHashes().length; basket++) {
       long idHash = hashes.idHashes()[basket];
       if (idHash != BasketHashes.NO_ID && !absentBaskets.get(basket)) {
-        long slot = receipts.findSlot(idHash);
-        slot = slot == NativeHashTable.ABSENT ? receipts.addSlot(idHash) : slot;
+        long slot = receipts.findOrAddSlot(idHash);
         receipts.setValue(slot, ITEM_HASH, hashes.itemHashes()[basket]);
         receipts.setValue(slot, LOCATION, insertSequence << INDEX_BITS | basket);
       }

@@ -125,16 +125,16 @@ public final class LogStore implements Closeable {
   }
 
   /** Reads what {@code revisionCount} revisions leave of a batch, or null if it has no payload. */
-  public @Nullable BatchContent readContent(long insertSequence, int revisionCount)
+  public @Nullable BasketBatch readBaskets(long insertSequence, int revisionCount)
       throws IOException {
-    return readBaskets(insertSequence, index.findAbsentBaskets(insertSequence, revisionCount));
+    return decodeBaskets(insertSequence, index.findAbsentBaskets(insertSequence, revisionCount));
   }
 
   /**
    * Reads the baskets that a batch has after {@code revisionCount} but not {@code otherCount}
    * revisions.
    */
-  public @Nullable BatchContent readDifference(
+  public @Nullable BasketBatch readDifference(
       long insertSequence, int revisionCount, int otherCount) throws IOException {
     BitSet selected = index.findAbsentBaskets(insertSequence, otherCount);
     selected.andNot(index.findAbsentBaskets(insertSequence, revisionCount));
@@ -143,16 +143,16 @@ public final class LogStore implements Closeable {
       return null;
     }
     if (selected.isEmpty()) {
-      return new BatchContent(new BasketBatch(new String[0], new int[1], new int[0]), null);
+      return new BasketBatch(new String[0], new int[1], new int[0]);
     }
     selected.flip(0, entry.header().summary().getStoredCount());
-    return readBaskets(insertSequence, selected);
+    return decodeBaskets(insertSequence, selected);
   }
 
-  private @Nullable BatchContent readBaskets(long insertSequence, BitSet absentBaskets)
+  private @Nullable BasketBatch decodeBaskets(long insertSequence, BitSet absentBaskets)
       throws IOException {
     byte[] payload = files.readPayload(insertSequence);
-    return payload == null ? null : BatchCodec.decodeBatch(payload).removeBaskets(absentBaskets);
+    return payload == null ? null : BatchCodec.decodeBatch(payload, false).removeBaskets(absentBaskets).baskets();
   }
 
   /** Hashes the whole payload of a batch, whatever its revisions; null if it has none. */

@@ -38,6 +38,32 @@ final class NativeHashTable {
     return findNextSlot(hash, hash - 1);
   }
 
+  /**
+   * Returns whether the table may contain each of {@code hashes}. Each needs one read and
+   * no branch, so the cache misses overlap, and a later search or addition finds its slot cached.
+   */
+  boolean[] findCandidates(long[] hashes) {
+    boolean[] candidates = new boolean[hashes.length];
+    for (int index = 0; index < hashes.length; index++) {
+      candidates[index] = getHash(hashes[index] & mask) != 0;
+    }
+    return candidates;
+  }
+
+  /** Returns the first slot with {@code hash}, or a new one whose values the caller must set. */
+  long findOrAddSlot(long hash) {
+    reserveSlots(size + 1);
+    long slot = hash & mask;
+    for (long stored; (stored = getHash(slot)) != 0; slot = (slot + 1) & mask) {
+      if (stored == hash) {
+        return slot;
+      }
+    }
+    size++;
+    setHash(slot, hash);
+    return slot;
+  }
+
   long findNextSlot(long hash, long previousSlot) {
     for (long slot = (previousSlot + 1) & mask; getHash(slot) != 0; slot = (slot + 1) & mask) {
       if (getHash(slot) == hash) {

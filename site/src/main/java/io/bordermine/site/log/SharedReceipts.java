@@ -32,12 +32,12 @@ public record SharedReceipts(LogStore store) {
             .filter(other -> index.countRemainingBaskets(other) < other.summary().getRequestCount())
             .filter(other -> index.isActive(other) && !ignored.test(other))
             .toList();
-    BatchContent content =
-        candidates.isEmpty() ? null : store.readContent(insert.getSequence(), Integer.MAX_VALUE);
-    if (content == null) {
+    BasketHashes hashes = candidates.isEmpty() ? null : store.readHashes(insert.getSequence());
+    if (hashes == null) {
       return;
     }
-    LongSet idHashes = new LongOpenHashSet(BasketHashes.of(content).idHashes());
+    LongSet idHashes = new LongOpenHashSet(hashes.idHashes());
+    index.findAbsentBaskets(insert.getSequence(), Integer.MAX_VALUE).stream().forEach(basket -> idHashes.remove(hashes.idHashes()[basket]));
     idHashes.remove(BasketHashes.NO_ID);
     List<String> batchIds = new ArrayList<>();
     for (RecordHeader other : candidates) {

@@ -100,7 +100,7 @@ final class PlainNdjsonParser {
 
   private boolean readId() {
     if (!skipToken('"')) {
-      return false;
+      return readIntegerId();
     }
     int start = offset;
     // A byte outside ASCII is negative.
@@ -113,6 +113,17 @@ final class PlainNdjsonParser {
     BatchCodec.checkIdSize(offset - start);
     ids.addId(text, start, offset - start);
     return offset > start && skipToken('"');
+  }
+
+  /** Leaves a sign or a leading zero to the general parser. */
+  private boolean readIntegerId() {
+    int start = offset;
+    while (offset < text.length && text[offset] >= '0' && text[offset] <= '9') {
+      offset++;
+    }
+    BatchCodec.checkIdSize(offset - start);
+    ids.addId(text, start, offset - start);
+    return offset > start && text[start] != '0';
   }
 
   private boolean readItems() {

@@ -1,5 +1,8 @@
 package io.bordermine.site.ndjson;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
+
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.site.log.BatchContent;
@@ -12,16 +15,19 @@ final class ReceiptIds {
   private final IdList emptyIds = new IdList();
 
   private static final class IdList {
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private byte[] bytes = new byte[0];
+private int size;
     private final IntArrayList offsets = IntArrayList.of(0);
 
     void addId(byte[] source, int offset, int length) {
-      bytes.write(source, offset, length);
-      offsets.add(bytes.size());
+      bytes = ByteArrays.grow(bytes, size + length);
+System.arraycopy(source, offset, bytes, size, length);
+size += length;
+offsets.add(size);
     }
 
     PackedNames packIds() {
-      return new PackedNames(bytes.toByteArray(), offsets.toIntArray());
+      return new PackedNames(Arrays.copyOf(bytes, size), offsets.toIntArray());
     }
   }
 
@@ -36,7 +42,7 @@ final class ReceiptIds {
   }
 
   BatchContent createContent(BasketBatch baskets) {
-    return basketIds.bytes.size() == 0 && emptyIds.bytes.size() == 0
+    return basketIds.size == 0 && emptyIds.size == 0
         ? new BatchContent(baskets, null)
         : new BatchContent(baskets, basketIds.packIds(), emptyIds.packIds());
   }

@@ -175,7 +175,7 @@ public final class ReplicatedLog implements CommittedLog {
     long insertSequence = CommittedLog.getInsertSequence(batchKey);
     return requireBaskets(
         insertSequence,
-        copy.store().readContent(insertSequence, CommittedLog.getRevisionCount(batchKey)));
+        copy.store().readBaskets(insertSequence, CommittedLog.getRevisionCount(batchKey)));
   }
 
   @Override
@@ -192,10 +192,9 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   /** Returns null for a reclaimed batch, and throws for a corrupt one. */
-  private @Nullable BasketBatch requireBaskets(long insertSequence, @Nullable BatchContent content)
-      throws IOException {
-    if (content != null) {
-      return content.baskets();
+  private @Nullable BasketBatch requireBaskets(long insertSequence, @Nullable BasketBatch baskets) throws IOException {
+if (baskets != null) {
+return baskets;
     }
     if (index.isExpiredAt(insertSequence, index.getCommitted().sequence())) {
       return null;

@@ -19,6 +19,7 @@ class NdjsonParserTest {
   private static final byte[] BODY =
       """
       {"id":"1001","items":["4011","whole milk, 2%","4011"]}
+      {"id": 207,"items":["4011"]}
       ["Müsli", "12345678", "a]"]\r
        { "id": "till 3", "items": [ "4046" ] }\
       """
@@ -28,7 +29,7 @@ class NdjsonParserTest {
   void fastPathAcceptsOnlyWhatTheGeneralParserReadsEqually() {
     assertNotNull(PlainNdjsonParser.tryParse(BODY, BatchLimits.INGESTION));
     SplittableRandom random = new SplittableRandom(1);
-    byte[] symbols = "\"\\[]{},: \n\r\t1".getBytes(UTF_8);
+    byte[] symbols = "\"\\[]{},: \n\r\t10.-".getBytes(UTF_8);
     int acceptedCount = 0;
     for (int iteration = 0; iteration < 30_000; iteration++) {
       byte[] body = iteration % 2 == 0 ? BODY.clone() : TestBatches.mutateBytes(BODY, random);

@@ -1,0 +1,81 @@
+package io.bordermine.site.ingestion;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Validation;
+import io.bordermine.server.Requests;
+import io.javalin.http.Context;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNullElse;
+
+
+/** The query string of one request to a site. */
+final class QueryParameters {
+  private static final String DATE_FORMAT = "YYYY-MM-DD";
+  private static final Set<String> REPEATABLE_NAMES = Set.of("prefix", "ignore");
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+
+  private final Map<String, List<String>> valuesByName;
+
+  /** Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day. */
+  QueryParameters(Context context, String... expectedNames) {
+    valuesByName = Requests.getQueryParameters(context);
+    valuesByName.forEach((name, values) -> {
+      if (!Arrays.asList(expectedNames).contains(name)) {
+        throw createError("a parameter name", name, String.join(" or ", expectedNames));
+      }
+      if (values.size() > 1 && !REPEATABLE_NAMES.contains(name)) {
+        throw Validation.createError("the parameter " + name + " is repeated");
+      }
+    });
+  }
+
+  List<String> getValues(String name) {
+    return valuesByName.getOrDefault(name, List.of());
+  }
+
+  @Nullable LocalDate parseDate(String name) {
+    String text = findValue(name);
+    try {
+      // The length check excludes the signed years of ISO 8601.
+      if (text == null || text.length() == DATE_FORMAT.length()) {
+        return text == null ? null : LocalDate.parse(text);
+      }
+      throw createError(name, text, DATE_FORMAT);
+    } catch (DateTimeParseException e) {
+      throw createError(name, e.getParsedString(), DATE_FORMAT);
+    }
+  }
+
+  boolean parseFlag(String name) {
+    String text = requireNonNullElse(findValue(name), "false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw createError(name, text, "true or false");
+    }
+    return text.equals("true");
+  }
+
+  /** Returns 0 if the parameter is absent. {@code meaning} completes the error message. */
+  long parseNumber(String name, long maxValue, String meaning) {
+    String text = findValue(name);
+    if (text != null && (!NUMBER.matcher(text).matches() || Long.parseLong(text) > maxValue)) {
+      throw createError(name, text, meaning);
+    }
+    return text == null ? 0 : Long.parseLong(text);
+  }
+
+  private @Nullable String findValue(String name) {
+    List<String> values = valuesByName.get(name);
+    return values == null ? null : values.getFirst();
+  }
+
+  private static BordermineException createError(String name, String value, String expected) {
+    return Validation.createError(name + " is \"" + value + "\", expected " + expected);
+  }
+}
