@@ -107,3 +107,10 @@ sends them unless the whole date is its own earlier run. Undated receipts are se
 
 **A rerun after a correction** advised `--replace`, which undid it, and would have brought a voided receipt back silently. The replaced
 versions are still in the old batch's payload, so the date's index knows them at no cost on disk, and skips them.
+
+**The cost of one correction.** Counting saw the whole batch leave and its remainder enter. A refresh now reads only the baskets that differ
+between the two revisions. With 5 replacements a second in days of 83,000 receipts, the p99 of a warm query fell from 1.70 s (0.054 s beside
+inserts) to 0.081 s (0.080 s beside inserts); one run each on a busy machine. It still decodes the batch's payload.
+
+A check with a real 0.1.0 cluster found that an undated file without ids, renamed and edited at its start, middle and end, loses all three
+sampled runs and counts again. Refusing every undated file beside batches of 0.1.0 would stop nightly jobs for 90 days, so that remains.

@@ -143,3 +143,33 @@ and `HeapLimitTest` runs the worst bodies under that heap.
 The first 413 was sent without reading the body. Python's `http.client`, which sends everything before it reads,
 saw a broken pipe instead, and the API tells a client to repeat after that. The server now replies and then discards
 up to 1 GiB.
+
+## Small batches with ids, third attempt
+
+`IngestionBenchmark --ids`, the primary pinned to one core of a machine at a load average of 30 to 80. Equal runs differed by up to 40%.
+The target is 5.0 CPU seconds for each third.
+
+| Build | Primary CPU s |
+|---|---|
+| Before | 16.7, 8.6, 7.7 and 15.0, 8.2, 7.7 |
+| The changes below | 17.4, 9.8, 7.4; 17.4, 8.4, 6.9; 15.1, 7.7, 5.6; in a quieter minute 10.9, 6.8, 5.7 |
+| Also one parser at a time (not kept) | 13.4, 7.6, 6.4 |
+| The same, and C2 at niceness 0 (not kept) | 16.4, 8.4, 6.5 |
+
+**The target is still missed, and the changes are within the noise of a whole process.** In a loop, in thread CPU microseconds for a batch:
+
+| Step | Before | After |
+|---|---|---|
+| Parse, ids as strings | 169 | 159 |
+| Parse, ids as integers, which took the general parser | 627 to 757 | 156 to 173 |
+| Receipt check, now with overlapping cache misses and one probe to add | 46 to 53 | 30 to 38 |
+| Encode and hash | 156 | Unchanged |
+
+That work is 0.35 ms of the 1.3 ms that a batch takes in the last third. The target allows 15 s for the load, of which the compilers
+alone take 5 to 7 s. The compilation log shows why the first third is slow: under 32 runnable request threads, C2 finished about 150
+methods in its first 10 s, and the receipt check ran with profiling for 11 s. The guess that more CPU for C2 would fix it was wrong:
+the compilations cost the same whenever they run. A smaller Zstandard hash table saves 25 microseconds, and was not kept because it
+was not measured on large batches.
+
+A request with several batches would remove the remaining cost, which is for each request. It was not built: a store that catches up sends at
+most 144 batches for each day, and `ingest` loads a history in batches of a day, which meet the target.

@@ -142,3 +142,29 @@ A real node with those options built tiers of 35,000, 1.1M and 6.3M itemsets and
 second (`IngestionBenchmark --rate 1 --supports 0.05%,0.005%,0.002% --turnovers 0.006`; one reported processor, not pinned).
 In three runs the primary peaked at 1,501 to 1,649 MiB and the replica at 1,148 to 1,280. Through the query at 0.005% the
 primary's peak was 1,122 MiB after a bulk load, and 749 and 817 MiB after a restart, so 1 GiB no longer holds reliably there.
+
+## Memory that waited for the collector
+
+Two kinds of memory were freed only by a collection of the old generation, which a half-empty heap does not run.
+
+| Memory | Before | After |
+|---|---|---|
+| Small segments, after 5,000 batches through a window of 64 MiB | 758 MiB of direct memory (reported) | 76 MiB, level from the first 1,000 |
+| Item codes of replaced counts, with a new item in each basket | 39 bytes of heap for each expired item | 1 |
+
+| Option for segments (only the last was built) | Outcome |
+|---|---|
+| A shared arena for each | Closing it waits for every thread; see scaling.md |
+| `malloc` and `free` | A late reader would crash the process |
+| A periodic collection | Another JVM option, and memory still follows the rate |
+| **A pool of blocks in eight sizes for each doubling, held weakly** | Reuse needs no collection, and the collector can still shrink the pool |
+
+A reused block could give a late reader another batch's baskets, so a read checks its segment's reference count afterwards.
+
+Counts now release their item codes when they are replaced, dropped, or have served as a fork. The cleaner remains for cancelled forks.
+`SiteAgeTest` now has a new item in each basket, overlaps and corrections. After one and two years it has 51.3 and 51.2 MB of heap, 3.5 MB of
+index and 3.9 MB on disk.
+
+**Not solved: memory follows the number of requests within the retention.** A million one-receipt requests take 181 MB of index and
+298 MB of disk, and 1.4 to 2.3 s to recover. A window of 7.5M such requests would hold 22M records, or 4 GB. Reading old headers from the
+segments would put I/O on the event loop.

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param basketCount the baskets that were neither skipped nor replaced later
  * @param requestCount the baskets of the request, which the hashes cover
  * @param receiptHash null unless the request had receipt ids
+ * @param staged whether the batch waits for a replacement of its date to activate it
  */
 public record BatchEntry(
     long sequence,
@@ -18,7 +19,7 @@ public record BatchEntry(
     int basketCount,
     int requestCount,
     @Nullable String contentHash,
-    @Nullable String receiptHash) {
+    @Nullable String receiptHash, boolean staged) {
   public boolean isExpired() {
     return type.equals("expire");
   }

@@ -233,7 +233,7 @@ final class FileIngester {
 
   private Resolution resolveInput(String source, List<StoredBatch> stored) {
     return new SourceResolver(input, partitions, settings, source, sites.size())
-        .resolveInput(stored);
+        .resolveInput(stored.stream().filter(batch -> !batch.entry().staged()).toList());
   }
 
   /**

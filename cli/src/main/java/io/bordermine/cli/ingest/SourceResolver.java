@@ -74,23 +74,24 @@ final class SourceResolver {
 
   /** Throws if loading the input might count a basket of {@code stored} again. */
   Resolution resolveInput(List<StoredBatch> stored) {
+    List<StoredBatch> current = stored.stream().filter(batch -> !batch.isEmptied()).toList();
+    Set<Partition> loadedPartitions = groupByPartition(current).keySet();
+    groupBatches(stored.stream().filter(StoredBatch::isEmptied).toList(), StoredBatch::source)
+        .forEach(batches -> compareReplacedContent(batches, loadedPartitions));
     for (List<StoredBatch> batches :
-        groupBatches(
-            stored.stream().sorted(Comparator.comparing(batch -> !batch.isEmptied())).toList(),
-            batch -> List.of(batch.source(), batch.hasIds(), batch.isEmptied()))) {
+        groupBatches(current, batch -> List.of(batch.source(), batch.hasIds()))) {
       String source = batches.getFirst().source();
       if (settings.source() != null && !source.equals(ownSource)) {
         continue;
       }
       if (input.hasIds() && batches.getFirst().hasIds()) {
         compareReceipts(source, batches);
-      } else if (batches.getFirst().isEmptied()) {
-        compareReplacedContent(batches);
+      
       } else {
         compareContent(source, batches);
       }
     }
-    if (input.hasIds() && !settings.additional()) {
+    if (!settings.additional()) {
       checkLegacyBatches();
     }
     unrelatedBatches.forEach(this::checkOverlap);
@@ -130,10 +131,10 @@ final class SourceResolver {
   }
 
   /** A rerun of an input whose dates have since been replaced must not add its baskets again. */
-  private void compareReplacedContent(List<StoredBatch> batches) {
+  private void compareReplacedContent(List<StoredBatch> batches, Set<Partition> loadedPartitions) {
     groupByPartition(batches)
         .forEach((partition, group) -> {
-          if (!input.hasIds() && contentMatcher.equalsPartition(group, partition)) {
+          if (!settings.replace() && loadedPartitions.contains(partition) && contentMatcher.equalsPartition(group, partition)) {
             present.set(partition.start(), partition.end());
             replacedPartitions.add(partition);
           }
@@ -148,9 +149,7 @@ final class SourceResolver {
     checkOtherTargets(source, batches, related);
     groups.forEach((partition, group) -> {
       boolean legacyTable =
-          input.hasIds()
-              && partition.date() != null
-              && group.stream().anyMatch(StoredBatch::datedLegacy);
+          partition.date() != null && group.stream().anyMatch(StoredBatch::datedLegacy);
       if (!related && !legacyTable) {
         // The other sites have the rest of a source that was spread.
         unrelatedBatches
@@ -215,15 +214,15 @@ final class SourceResolver {
     }
   }
 
-  /** Batches of 0.1.0 have no ids, so other receipts of their site and date may repeat theirs. */
+  /** Batches of 0.1.0 have no ids, so other baskets of their site and date may repeat theirs. */
   private void checkLegacyBatches() {
     unmatchedLegacySources.forEach((partition, source) -> {
       if (present.nextClearBit(partition.start()) < partition.end()) {
         throw Validation.createError(
             """
-            release 0.1.0 stored no receipt ids, so the receipts of %s may repeat those of the source %s.
+            release 0.1.0 stored no receipt ids, so the baskets of %s may repeat those of the source %s.
               If the input is the whole content of its sites and dates, pass --replace-dates
-              If none of its receipts has been loaded, pass --additional\
+              If none of its baskets has been loaded, pass --additional\
             """
                 .formatted(partition.date(), source));
       }

@@ -109,7 +109,7 @@ record StoredBatch(
     return entry.receiptHash() != null;
   }
 
-  /** Returns whether the batch has no ids, and is staged or has been replaced with its date. */
+  /** Returns whether the batch has no ids, and its date has been replaced. */
   boolean isEmptied() {
     return !hasIds() && entry.basketCount() == 0;
   }

@@ -98,7 +98,10 @@ final class LogListing {
     startLine(json, insert, index.countRemainingBaskets(insert))
         .writeNumberProperty("requestCount", summary.getRequestCount())
         .writeStringProperty("contentHash", HexFormat.of().toHexDigits(summary.contentHash()));
-    if (summary.receipts().hasIds()) {
+    if (index.awaitsActivation(insert)) {
+json.writeBooleanProperty("staged", true);
+}
+if (summary.receipts().hasIds()) {
       json.writeStringProperty(
           "receiptHash", HexFormat.of().toHexDigits(summary.receipts().hash()));
     }

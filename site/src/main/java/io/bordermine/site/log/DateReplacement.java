@@ -48,9 +48,7 @@ record DateReplacement(LogStore store, String batchId) {
     LogIndex index = store.getIndex();
     RecordHeader part = index.findInsert(partId);
     if (part == null
-        || !part.summary().receipts().isStaged()
-        || index.findExpiry(part.getSequence()) != null
-        || !index.getRevisions(part.getSequence()).isEmpty()) {
+        || !index.awaitsActivation(part) || index.findExpiry(part.getSequence()) != null) {
       throw new BordermineException(
           ErrorCode.BATCH_CONFLICT,
           "batch " + partId + " is not staged; repeat all parts with a new batch id");

@@ -153,6 +153,11 @@ public final class LogIndex {
     return count;
   }
 
+  /** Returns whether {@code insert} is staged and has not been activated. */
+  public synchronized boolean awaitsActivation(RecordHeader insert) {
+    return insert.summary().receipts().isStaged() && getRevisionMap(insert.getSequence()).isEmpty();
+  }
+
   /** Returns false for a batch that is still staged, or whose date has since been replaced. */
   synchronized boolean isActive(RecordHeader insert) {
     Map.Entry<Long, Revision> last = getRevisionMap(insert.getSequence()).lastEntry();

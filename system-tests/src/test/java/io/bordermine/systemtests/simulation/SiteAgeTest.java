@@ -1,5 +1,9 @@
 package io.bordermine.systemtests.simulation;
 
+import io.bordermine.site.log.InsertOptions;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,7 +25,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Runs one site for two years with an automatic window, by moving the clocks twice a day. */
+/** Runs one site for two years with an automatic window, by moving the clocks twice a day. Each step has an overlap and a correction, and each batch new items. */
 class SiteAgeTest {
   private static final int WINDOW_DAYS = 90;
   private static final int BATCHES_PER_STEP = 24;
@@ -83,7 +87,9 @@ class SiteAgeTest {
       site.getCopies().forEach(copy -> copy.machine.setClockSkew(skew));
       cluster.getLeader().machine.setClockSkew(skew);
       cluster.simulation.runFor(Duration.ofSeconds(12));
-      IntStream.range(0, BATCHES_PER_STEP).forEach(_ -> insertBatch());
+      IntStream.range(0, BATCHES_PER_STEP).forEach(_ -> insertReceipts("batch", ++batchCount, "", InsertOptions.Mode.ADD));
+      insertReceipts("overlap", batchCount, "", InsertOptions.Mode.ADD);
+      insertReceipts("correction", batchCount - 1, " jam", InsertOptions.Mode.REPLACE_RECEIPTS);
       if (step % 73 == 0) {
         long liveSteps = Math.min(stepCount, 2 * (WINDOW_DAYS + 1) - stepCount % 2);
         assertEquals(
@@ -94,18 +100,18 @@ class SiteAgeTest {
     return measureUsage();
   }
 
-  private void insertBatch() {
-    String name = "batch-" + batchCount++;
-    BasketBatch baskets =
-        FimiParser.parse(
-            ("tea " + batchCount % ITEM_COUNT + "\n").repeat(BASKETS_PER_BATCH).getBytes(UTF_8));
+  private void insertReceipts(String kind, int number, String addedItems, InsertOptions.Mode mode) {
     String[] ids =
         IntStream.range(0, BASKETS_PER_BATCH)
-            .mapToObj(basket -> name + "-" + basket)
+            .mapToObj(basket -> number + "-" + basket)
             .toArray(String[]::new);
-    EncodedBatch batch = EncodedBatch.of(new BatchContent(baskets, PackedNames.of(ids)));
+    String text =
+        Arrays.stream(ids)
+            .map(id -> "tea %d coupon-%s%s\n".formatted(number % ITEM_COUNT, id, addedItems))
+            .collect(Collectors.joining());
+    EncodedBatch batch = EncodedBatch.of(new BatchContent(FimiParser.parse(text.getBytes(UTF_8)), PackedNames.of(ids)));
     cluster.simulation.waitFor(
-        site.primary().getIngestion().insertBatch(name, null, batch), SimulatedCluster.TIMEOUT);
+        site.primary().getIngestion().insertBatch(kind + "-" + number, null, batch, new InsertOptions(mode, false, 0)), SimulatedCluster.TIMEOUT);
   }
 
   private Usage measureUsage() throws IOException {
