@@ -19,7 +19,8 @@ public record BatchEntry(
     int basketCount,
     int requestCount,
     @Nullable String contentHash,
-    @Nullable String receiptHash, boolean staged) {
+    @Nullable String receiptHash,
+    boolean staged) {
   public boolean isExpired() {
     return type.equals("expire");
   }

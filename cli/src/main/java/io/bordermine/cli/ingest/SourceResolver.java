@@ -6,7 +6,6 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -86,7 +85,7 @@ final class SourceResolver {
       }
       if (input.hasIds() && batches.getFirst().hasIds()) {
         compareReceipts(source, batches);
-      
+
       } else {
         compareContent(source, batches);
       }
@@ -134,7 +133,9 @@ final class SourceResolver {
   private void compareReplacedContent(List<StoredBatch> batches, Set<Partition> loadedPartitions) {
     groupByPartition(batches)
         .forEach((partition, group) -> {
-          if (!settings.replace() && loadedPartitions.contains(partition) && contentMatcher.equalsPartition(group, partition)) {
+          if (!settings.replace()
+              && loadedPartitions.contains(partition)
+              && contentMatcher.equalsPartition(group, partition)) {
             present.set(partition.start(), partition.end());
             replacedPartitions.add(partition);
           }

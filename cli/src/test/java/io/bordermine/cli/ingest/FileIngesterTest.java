@@ -1,13 +1,12 @@
 package io.bordermine.cli.ingest;
 
-import io.bordermine.client.DatedBody;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.cli.ingest.FileIngester.Settings;
+import io.bordermine.client.DatedBody;
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
@@ -215,7 +214,11 @@ final class FileIngesterTest {
   @Test
   void inputWithoutIdsForADateOfTheFirstReleaseMustBeDeclaredAdditional() throws IOException {
     insertLegacyBatch("a", "x.dat-00000000.1.site.2024-03-01.x.0", formatBaskets(0, 5));
-    assertRefused("--additional", "y.dat", "4\n3\n1\n", new Settings("a", false, DATE, null, false, false, false));
+    assertRefused(
+        "--additional",
+        "y.dat",
+        "4\n3\n1\n",
+        new Settings("a", false, DATE, null, false, false, false));
     ingestText("y.dat", "7\n", new Settings("a", false, DATE, null, false, false, true));
     assertBaskets(formatBaskets(0, 5) + "7\n");
   }
@@ -224,7 +227,10 @@ final class FileIngesterTest {
   void rerunOfAFileOfTheFirstReleaseDoesNotUndoTheReplacementOfItsDate() throws IOException {
     String night = HEADER + formatReceipts(10, 20);
     insertLegacyBatch("a", "night.csv-00000000.1.column.x.2024-03-01.0", formatBaskets(10, 20));
-    ingestText("fix.csv", HEADER + formatReceipts(10, 19), new Settings(null, false, null, "fix", false, true, false));
+    ingestText(
+        "fix.csv",
+        HEADER + formatReceipts(10, 19),
+        new Settings(null, false, null, "fix", false, true, false));
     ingestText("night.csv", night, COLUMNS);
     assertBaskets(formatBaskets(10, 19));
     runExpire("--source=fix");
@@ -238,7 +244,12 @@ final class FileIngesterTest {
     ingestText("x.dat", "1\n", dated);
     var part = new DatedBody(DATE, () -> RequestBody.ofText("2\n".getBytes(UTF_8)));
     var invalid = new DatedBody(DATE, () -> RequestBody.ofNdjson("{".getBytes(UTF_8)));
-    assertThrows(BordermineException.class, () -> sites.getClient().replaceDates("a", "ingest.y.0000000000000000", List.of(part, invalid)));
+    assertThrows(
+        BordermineException.class,
+        () ->
+            sites
+                .getClient()
+                .replaceDates("a", "ingest.y.0000000000000000", List.of(part, invalid)));
     assertBaskets("1\n");
     ingestText("y.dat", "2\n", dated);
     assertBaskets("1\n2\n");

@@ -47,8 +47,8 @@ record DrainingHandler(Handler delegate) implements Handler {
   private static void discardBody(Context context) {
     try {
       if (!context.req().getInputStream().isFinished()) {
-var _ = context.bodyInputStream().skip(MAX_DISCARDED_BYTES);
-}
+        var _ = context.bodyInputStream().skip(MAX_DISCARDED_BYTES);
+      }
     } catch (IOException e) {
       LOGGER.debug("the client stopped sending its body", e);
     }

@@ -99,9 +99,9 @@ final class LogListing {
         .writeNumberProperty("requestCount", summary.getRequestCount())
         .writeStringProperty("contentHash", HexFormat.of().toHexDigits(summary.contentHash()));
     if (index.awaitsActivation(insert)) {
-json.writeBooleanProperty("staged", true);
-}
-if (summary.receipts().hasIds()) {
+      json.writeBooleanProperty("staged", true);
+    }
+    if (summary.receipts().hasIds()) {
       json.writeStringProperty(
           "receiptHash", HexFormat.of().toHexDigits(summary.receipts().hash()));
     }

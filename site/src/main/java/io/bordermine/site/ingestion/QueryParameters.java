@@ -1,5 +1,7 @@
 package io.bordermine.site.ingestion;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.server.Requests;
@@ -12,8 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
-
 
 /** The query string of one request to a site. */
 final class QueryParameters {
@@ -23,7 +23,9 @@ final class QueryParameters {
 
   private final Map<String, List<String>> valuesByName;
 
-  /** Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day. */
+  /**
+   * Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day.
+   */
   QueryParameters(Context context, String... expectedNames) {
     valuesByName = Requests.getQueryParameters(context);
     valuesByName.forEach((name, values) -> {

@@ -18,17 +18,13 @@ import io.javalin.http.Handler;
 import io.javalin.http.Header;
 import java.io.IOException;
 import java.time.LocalDate;
-import java.time.format.DateTimeParseException;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /** The HTTP endpoints of all site copies in one process. */
 public final class SiteRoutes {
@@ -36,7 +32,7 @@ public final class SiteRoutes {
   private static final String BATCH_PATH = "/v1/sites/{site}/batches/{batchId}";
   private static final int MAX_PART_COUNT = 100_000;
   private static final int WRITE_TIMEOUT_SECONDS = 30;
-  
+
   private static final Map<String, InsertOptions.Mode> MODES_BY_FLAG =
       Map.of(
           "replace",
@@ -106,7 +102,9 @@ public final class SiteRoutes {
   private CompletableFuture<?> insertBatch(IngestionService site, Context context)
       throws InterruptedException {
     String batchId = parseBatchId(context);
-    var parameters = new QueryParameters(context, "date", "replace", "additional", "replaceDates", "stage", "parts");
+    var parameters =
+        new QueryParameters(
+            context, "date", "replace", "additional", "replaceDates", "stage", "parts");
     LocalDate date = parameters.parseDate("date");
     InsertOptions options = parseInsertOptions(parameters, date != null);
     EncodedBatch batch =
@@ -123,7 +121,8 @@ public final class SiteRoutes {
     InsertOptions.Mode mode = InsertOptions.Mode.ADD;
     for (Map.Entry<String, InsertOptions.Mode> flag : MODES_BY_FLAG.entrySet()) {
       if (parameters.parseFlag(flag.getKey())) {
-        Validation.checkArgument(mode == InsertOptions.Mode.ADD, "pass only one of replace, replaceDates and stage");
+        Validation.checkArgument(
+            mode == InsertOptions.Mode.ADD, "pass only one of replace, replaceDates and stage");
         mode = flag.getValue();
       }
     }
@@ -131,7 +130,11 @@ public final class SiteRoutes {
         hasDate || mode == InsertOptions.Mode.ADD || mode == InsertOptions.Mode.REPLACE_RECEIPTS,
         "replaceDates and stage need the parameter date");
     int maxPartCount = mode == InsertOptions.Mode.REPLACE_DATES ? MAX_PART_COUNT : 0;
-    long partCount = parameters.parseNumber("parts", maxPartCount, "up to " + MAX_PART_COUNT + " staged batches, with replaceDates=true");
+    long partCount =
+        parameters.parseNumber(
+            "parts",
+            maxPartCount,
+            "up to " + MAX_PART_COUNT + " staged batches, with replaceDates=true");
     return new InsertOptions(mode, parameters.parseFlag("additional"), (int) partCount);
   }
 
@@ -173,13 +176,10 @@ public final class SiteRoutes {
   private void listLiveBatches(Context context) throws IOException {
     IngestionService site = findSite(context);
     var parameters = new QueryParameters(context, "fromDate", "toDate", "prefix", "expired");
-    long firstDay = requireNonNullElse(parameters.parseDate("fromDate"), LocalDate.MIN).toEpochDay();
+    long firstDay =
+        requireNonNullElse(parameters.parseDate("fromDate"), LocalDate.MIN).toEpochDay();
     long lastDay = requireNonNullElse(parameters.parseDate("toDate"), LocalDate.MAX).toEpochDay();
-    var filter =
-        new LogListing.Filter(
-            firstDay,
-            lastDay,
-            parameters.getValues("prefix"));
+    var filter = new LogListing.Filter(firstDay, lastDay, parameters.getValues("prefix"));
     var listing = new LogListing(site, context);
     if (parameters.parseFlag("expired")) {
       listing.writeOperations(1, header -> !header.isInsert() && filter.matchesBatch(header));
@@ -197,8 +197,6 @@ public final class SiteRoutes {
     return site;
   }
 
-  
-
   private static String parseBatchId(Context context) {
     String batchId = context.pathParam("batchId");
     int size = batchId.getBytes(UTF_8).length;
@@ -208,6 +206,4 @@ public final class SiteRoutes {
     }
     return batchId;
   }
-
-  
 }

@@ -153,8 +153,10 @@ public final class BatchCodec {
       }
       checkFormat(nextCode == nameCount, "name count");
       var baskets = new BasketBatch(names, offsets, items);
-      PackedNames ids = withIds && input.hasRemaining() ? readIds(input, basketCount, decompressor) : null;
-      return withIds && input.hasRemaining() ? new BatchContent(baskets, ids, readIds(input, input.getInt(), decompressor))
+      PackedNames ids =
+          withIds && input.hasRemaining() ? readIds(input, basketCount, decompressor) : null;
+      return withIds && input.hasRemaining()
+          ? new BatchContent(baskets, ids, readIds(input, input.getInt(), decompressor))
           : new BatchContent(baskets, ids);
     } catch (ZstdException | BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IOException("malformed batch payload of " + payload.length + " bytes", e);

@@ -74,7 +74,7 @@ final class DateReceipts {
     // The index of each receipt with other items, by id hash.
     Long2IntMap changed = new Long2IntLinkedOpenHashMap();
     boolean[] candidates = receipts.findCandidates(hashes.idHashes());
-for (int basket = 0; basket < basketCount; basket++) {
+    for (int basket = 0; basket < basketCount; basket++) {
       long idHash = hashes.idHashes()[basket];
       if (idHash == BasketHashes.NO_ID || outcome.skipped.get(basket)) {
         continue;

@@ -48,7 +48,8 @@ record DateReplacement(LogStore store, String batchId) {
     LogIndex index = store.getIndex();
     RecordHeader part = index.findInsert(partId);
     if (part == null
-        || !index.awaitsActivation(part) || index.findExpiry(part.getSequence()) != null) {
+        || !index.awaitsActivation(part)
+        || index.findExpiry(part.getSequence()) != null) {
       throw new BordermineException(
           ErrorCode.BATCH_CONFLICT,
           "batch " + partId + " is not staged; repeat all parts with a new batch id");

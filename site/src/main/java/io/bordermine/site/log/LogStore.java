@@ -152,7 +152,9 @@ public final class LogStore implements Closeable {
   private @Nullable BasketBatch decodeBaskets(long insertSequence, BitSet absentBaskets)
       throws IOException {
     byte[] payload = files.readPayload(insertSequence);
-    return payload == null ? null : BatchCodec.decodeBatch(payload, false).removeBaskets(absentBaskets).baskets();
+    return payload == null
+        ? null
+        : BatchCodec.decodeBatch(payload, false).removeBaskets(absentBaskets).baskets();
   }
 
   /** Hashes the whole payload of a batch, whatever its revisions; null if it has none. */

@@ -39,8 +39,8 @@ final class NativeHashTable {
   }
 
   /**
-   * Returns whether the table may contain each of {@code hashes}. Each needs one read and
-   * no branch, so the cache misses overlap, and a later search or addition finds its slot cached.
+   * Returns whether the table may contain each of {@code hashes}. Each needs one read and no
+   * branch, so the cache misses overlap, and a later search or addition finds its slot cached.
    */
   boolean[] findCandidates(long[] hashes) {
     boolean[] candidates = new boolean[hashes.length];

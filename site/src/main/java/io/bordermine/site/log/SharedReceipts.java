@@ -37,7 +37,8 @@ public record SharedReceipts(LogStore store) {
       return;
     }
     LongSet idHashes = new LongOpenHashSet(hashes.idHashes());
-    index.findAbsentBaskets(insert.getSequence(), Integer.MAX_VALUE).stream().forEach(basket -> idHashes.remove(hashes.idHashes()[basket]));
+    index.findAbsentBaskets(insert.getSequence(), Integer.MAX_VALUE).stream()
+        .forEach(basket -> idHashes.remove(hashes.idHashes()[basket]));
     idHashes.remove(BasketHashes.NO_ID);
     List<String> batchIds = new ArrayList<>();
     for (RecordHeader other : candidates) {

@@ -1,13 +1,11 @@
 package io.bordermine.site.ndjson;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.util.Arrays;
-
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.site.log.BatchContent;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 
 /** Collects the receipt ids of a request. */
 final class ReceiptIds {
@@ -16,14 +14,14 @@ final class ReceiptIds {
 
   private static final class IdList {
     private byte[] bytes = new byte[0];
-private int size;
+    private int size;
     private final IntArrayList offsets = IntArrayList.of(0);
 
     void addId(byte[] source, int offset, int length) {
       bytes = ByteArrays.grow(bytes, size + length);
-System.arraycopy(source, offset, bytes, size, length);
-size += length;
-offsets.add(size);
+      System.arraycopy(source, offset, bytes, size, length);
+      size += length;
+      offsets.add(size);
     }
 
     PackedNames packIds() {

@@ -9,7 +9,6 @@ import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.ScheduledExpiry;
 import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.SiteSettings;
-import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
@@ -192,9 +191,10 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   /** Returns null for a reclaimed batch, and throws for a corrupt one. */
-  private @Nullable BasketBatch requireBaskets(long insertSequence, @Nullable BasketBatch baskets) throws IOException {
-if (baskets != null) {
-return baskets;
+  private @Nullable BasketBatch requireBaskets(long insertSequence, @Nullable BasketBatch baskets)
+      throws IOException {
+    if (baskets != null) {
+      return baskets;
     }
     if (index.isExpiredAt(insertSequence, index.getCommitted().sequence())) {
       return null;

@@ -1,31 +1,32 @@
 package io.bordermine.systemtests.simulation;
 
-import io.bordermine.site.log.InsertOptions;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.log.LogStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Runs one site for two years with an automatic window, by moving the clocks twice a day. Each step has an overlap and a correction, and each batch new items. */
+/**
+ * Runs one site for two years with an automatic window, by moving the clocks twice a day. Each step
+ * has an overlap and a correction, and each batch new items.
+ */
 class SiteAgeTest {
   private static final int WINDOW_DAYS = 90;
   private static final int BATCHES_PER_STEP = 24;
@@ -87,7 +88,8 @@ class SiteAgeTest {
       site.getCopies().forEach(copy -> copy.machine.setClockSkew(skew));
       cluster.getLeader().machine.setClockSkew(skew);
       cluster.simulation.runFor(Duration.ofSeconds(12));
-      IntStream.range(0, BATCHES_PER_STEP).forEach(_ -> insertReceipts("batch", ++batchCount, "", InsertOptions.Mode.ADD));
+      IntStream.range(0, BATCHES_PER_STEP)
+          .forEach(_ -> insertReceipts("batch", ++batchCount, "", InsertOptions.Mode.ADD));
       insertReceipts("overlap", batchCount, "", InsertOptions.Mode.ADD);
       insertReceipts("correction", batchCount - 1, " jam", InsertOptions.Mode.REPLACE_RECEIPTS);
       if (step % 73 == 0) {
@@ -109,9 +111,14 @@ class SiteAgeTest {
         Arrays.stream(ids)
             .map(id -> "tea %d coupon-%s%s\n".formatted(number % ITEM_COUNT, id, addedItems))
             .collect(Collectors.joining());
-    EncodedBatch batch = EncodedBatch.of(new BatchContent(FimiParser.parse(text.getBytes(UTF_8)), PackedNames.of(ids)));
+    EncodedBatch batch =
+        EncodedBatch.of(
+            new BatchContent(FimiParser.parse(text.getBytes(UTF_8)), PackedNames.of(ids)));
     cluster.simulation.waitFor(
-        site.primary().getIngestion().insertBatch(kind + "-" + number, null, batch, new InsertOptions(mode, false, 0)), SimulatedCluster.TIMEOUT);
+        site.primary()
+            .getIngestion()
+            .insertBatch(kind + "-" + number, null, batch, new InsertOptions(mode, false, 0)),
+        SimulatedCluster.TIMEOUT);
   }
 
   private Usage measureUsage() throws IOException {
