@@ -1,5 +1,6 @@
 package io.bordermine.core.plan;
 
+import java.util.Optional;
 import io.bordermine.core.Digests;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -30,8 +31,7 @@ public final class Plan {
   /** The plan that tracks only the root. Its version is 0. */
   public static final Plan EMPTY =
       new Plan(
-          0,
-          0,
+          new long[] {0},
           0,
           0,
           0,
@@ -45,8 +45,9 @@ public final class Plan {
 
   private static final int HASH_CHUNK_LENGTH = 1024;
 
-  private final long version;
-  private final int deltaCount;
+  /** The version after each number of deltas. The last is that of this plan. */
+  private final long[] versions;
+
   private final double quotaSupport;
   private final int minQuota;
   private final long tierId;
@@ -56,8 +57,7 @@ public final class Plan {
   private final BitSet expanded;
 
   private Plan(
-      long version,
-      int deltaCount,
+      long[] versions,
       double quotaSupport,
       int minQuota,
       long tierId,
@@ -65,13 +65,12 @@ public final class Plan {
       List<String> itemNames,
       PrefixTree tree,
       BitSet expanded) {
-    this.version = version;
+    this.versions = versions;
     this.quotaSupport = quotaSupport;
     this.minQuota = minQuota;
     this.tierId = tierId;
     this.scope = scope;
     this.itemNames = itemNames;
-    this.deltaCount = deltaCount;
     this.tree = tree;
     this.expanded = expanded;
   }
@@ -93,7 +92,8 @@ public final class Plan {
                 .sum()];
     List<String> newNames = new ArrayList<>(itemNames);
     BitSet newExpanded = BitSet.valueOf(expanded.toLongArray());
-    long newVersion = version;
+    long[] newVersions = Arrays.copyOf(versions, versions.length + deltas.size());
+    int deltaCount = getDeltaCount();
     int keyCount = 0;
     for (PlanDelta delta : deltas) {
       for (String name : delta.itemNames()) {
@@ -112,15 +112,15 @@ public final class Plan {
         }
         newExpanded.set(expandedIndex);
       }
-      newVersion = computeVersion(newVersion, delta);
+      newVersions[deltaCount + 1] = computeVersion(newVersions[deltaCount], delta);
+      deltaCount++;
     }
     return new Plan(
-        newVersion,
-        deltaCount + deltas.size(),
+        newVersions,
         deltas.getLast().quotaSupport(),
         deltas.getLast().minQuota(),
         deltas.getLast().tierId(),
-        version == EMPTY.version ? deltas.getFirst().scope() : scope,
+        getDeltaCount() == 0 ? deltas.getFirst().scope() : scope,
         newNames.size() == itemNames.size() ? itemNames : List.copyOf(newNames),
         tree.addNodes(keys),
         newExpanded);
@@ -144,6 +144,36 @@ public final class Plan {
         && tree.isPrefixOf(other.tree)
         && itemNames.equals(other.itemNames.subList(0, itemNames.size()))
         && findAddedExpansions(other).isEmpty();
+  }
+
+  public PlanOutline createOutline() {
+    return new PlanOutline(
+        getVersion(),
+        size(),
+        itemNames.size(),
+        quotaSupport,
+        minQuota,
+        tierId,
+        BitSet.valueOf(expanded.toLongArray()));
+  }
+
+  /** Returns the version with {@code outline}, if it is this plan or one that it was built from. */
+  public Optional<Plan> restorePredecessor(PlanOutline outline) {
+    for (int deltaCount = getDeltaCount(); deltaCount > 0; deltaCount--) {
+      if (versions[deltaCount] == outline.version()) {
+        return Optional.of(
+            new Plan(
+                Arrays.copyOf(versions, deltaCount + 1),
+                outline.quotaSupport(),
+                outline.minQuota(),
+                outline.tierId(),
+                scope,
+                itemNames.subList(0, outline.itemCount()),
+                tree.truncateTo(outline.size()),
+                BitSet.valueOf(outline.expanded().toLongArray())));
+      }
+    }
+    return Optional.empty();
   }
 
   private static long computeVersion(long baseVersion, PlanDelta delta) {
@@ -188,12 +218,12 @@ public final class Plan {
 
   /** Returns the number of deltas between the empty plan and this one. */
   public int getDeltaCount() {
-    return deltaCount;
+    return versions.length - 1;
   }
 
   /** Returns a hash of the itemsets, their order and marks, the quota, the tier and the scope. */
   public long getVersion() {
-    return version;
+    return versions[getDeltaCount()];
   }
 
   public double getQuotaSupport() {

@@ -109,6 +109,16 @@ final class PrefixTree {
     return new PrefixTree(newParents, newItems, newSize);
   }
 
+  /** Returns the tree of the first {@code nodeCount} nodes. */
+  PrefixTree truncateTo(int nodeCount) {
+    if (nodeCount == size) {
+      return this;
+    }
+    PrefixTree prefix = new PrefixTree(parents, items, nodeCount);
+    prefix.capacityClaimed.set(true);
+    return prefix;
+  }
+
   /** Returns whether {@code other} starts with the nodes of this tree. */
   @SuppressWarnings("ReferenceEquality") // Versions that share an array need no comparison.
   boolean isPrefixOf(PrefixTree other) {

@@ -1,5 +1,10 @@
 package io.bordermine.site.border;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.io.DataInput;
+import io.bordermine.core.plan.PlanOutline;
+import io.bordermine.core.plan.Plan;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.bordermine.runtime.Disk;
@@ -11,70 +16,100 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One file of counts for each active plan, so that a restart need not scan the window. The files
- * can be recomputed, so a failure to write or read one is only logged. All methods block.
+ * One file of counts for each tier, so that a restart need not scan the window. It serves the
+ * stored plan version and all its successors. The files can be recomputed, so a failure to write or
+ * read one is only logged. All methods block.
  */
-record CheckpointStore(Disk disk) {
+record CheckpointStore(CopyContext copy) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
   private static final String FILE_PREFIX = "border-";
 
   /** Covers every {@code writeTo} method, the page and block sizes and the sketch's hash. */
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private static final int COMPRESSION_LEVEL = 1;
 
-  /** Stores {@code counts}, and deletes the files of all plans but {@code retainedVersions}. */
-  void saveCounts(LocalCounts counts, List<Long> retainedVersions) {
-    long planVersion = counts.getPlan().getVersion();
+  /** Replaces the checkpoint of the tier of {@code counts}. */
+  void saveCounts(LocalCounts counts) {
+    StateFile file = openFile(counts.getPlan());
     try {
-      for (String name : disk.listFiles()) {
-        if (name.startsWith(FILE_PREFIX)
-            && retainedVersions.stream()
-                .noneMatch(version -> name.startsWith(formatName(version)))) {
-          disk.delete(name);
-        }
-      }
       var bytes = new ByteArrayOutputStream();
       try (var output =
           new DataOutputStream(
               new BufferedOutputStream(new ZstdOutputStream(bytes, COMPRESSION_LEVEL)))) {
         output.writeInt(FORMAT_VERSION);
-        output.writeLong(planVersion);
+        counts.getPlan().createOutline().writeTo(output);
         counts.writeTo(output);
       }
-      new StateFile(disk, formatName(planVersion)).writeContent(bytes.toByteArray());
+      file.writeContent(bytes.toByteArray());
+      copy.metrics().recordCheckpoint("written");
     } catch (IOException e) {
-      LOGGER.warn("Cannot write the checkpoint {}: {}", formatName(planVersion), e.toString());
+      LOGGER.warn("Cannot write the checkpoint {}: {}", file.name(), e.toString());
     }
   }
 
-  /** Loads the checkpoint of its plan into {@code counts}. Returns false if none is usable. */
-  boolean restoreCounts(LocalCounts counts) {
-    long planVersion = counts.getPlan().getVersion();
+  /** Deletes all checkpoints except those of {@code tierIds}. */
+  void retainTiers(Set<Long> tierIds) {
+    Disk disk = copy.runtime().disk();
     try {
-      byte[] content = new StateFile(disk, formatName(planVersion)).readContent();
+      for (String name : disk.listFiles()) {
+        if (name.startsWith(FILE_PREFIX)
+            && tierIds.stream().noneMatch(tierId -> name.startsWith(formatName(tierId)))) {
+          disk.delete(name);
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the checkpoints of discarded tiers: {}", e.toString());
+    }
+  }
+
+  /** Returns the stored counts of {@code prepared} or of a predecessor, or null if none is usable. */
+  @Nullable LocalCounts restoreCounts(PreparedPlan prepared) {
+    StateFile file = openFile(prepared.plan());
+    try {
+      byte[] content = file.readContent();
       if (content == null) {
-        return false;
+        return null;
       }
       try (var input =
           new DataInputStream(
               new BufferedInputStream(new ZstdInputStream(new ByteArrayInputStream(content))))) {
-        return input.readInt() == FORMAT_VERSION
-            && input.readLong() == planVersion
-            && counts.readFrom(input);
+        return input.readInt() == FORMAT_VERSION ? readCounts(prepared, input) : null;
       }
     } catch (IOException e) {
-      LOGGER.warn("Cannot read the checkpoint {}: {}", formatName(planVersion), e.toString());
-      return false;
+      LOGGER.warn("Cannot read the checkpoint {}: {}", file.name(), e.toString());
+      return null;
     }
   }
 
-  private static String formatName(long planVersion) {
-    return FILE_PREFIX + "%016x".formatted(planVersion);
+  private @Nullable LocalCounts readCounts(PreparedPlan prepared, DataInput input)
+      throws IOException {
+    Plan stored = prepared.plan().restorePredecessor(PlanOutline.readFrom(input)).orElse(null);
+    if (stored == null) {
+      return null;
+    }
+    LocalCounts counts =
+        new LocalCounts(
+            stored.getVersion() == prepared.plan().getVersion()
+                ? prepared
+                : PreparedPlan.create(stored, copy.shared().dictionary, prepared.filter()),
+            copy);
+    if (!counts.readFrom(input)) {
+      return null;
+    }
+    copy.metrics().recordCheckpoint("restored");
+    return counts;
+  }
+
+  private StateFile openFile(Plan plan) {
+    return new StateFile(copy.runtime().disk(), formatName(plan.getTierId()));
+  }
+
+  private static String formatName(long tierId) {
+    return FILE_PREFIX + "%016x".formatted(tierId);
   }
 }

@@ -2,11 +2,12 @@ package io.bordermine.site.border;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Set;
+import java.util.Optional;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.ScanContext;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -24,9 +25,6 @@ final class PlanMaintenance {
   /** Leaves the time for a request to arrive, and for a short-lived plan to be replaced. */
   private static final Duration HOLD_AFTER_ACTIVATION = Duration.ofSeconds(1);
 
-  /** A checkpoint is replaced once the baskets changed since are this fraction of the window. */
-  private static final double MAX_CHECKPOINT_LAG = 0.004;
-
   /** The steps of one query follow each other within this time. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
 
@@ -35,6 +33,8 @@ final class PlanMaintenance {
   private final PlanRegistry registry;
   private final PlanOperations operations;
   private final Map<PlanSlot, SlotMaintenance> slots = new LinkedHashMap<>();
+  private final CheckpointSchedule checkpoints;
+  private CompletableFuture<?> checkpointWrite = completedFuture(true);
   private CompletableFuture<?> windowUpdate = completedFuture(true);
   private long cachedSequence;
   private long lastQuietNanos;
@@ -44,6 +44,7 @@ final class PlanMaintenance {
     this.tuning = copy.getTuning();
     this.registry = registry;
     this.operations = operations;
+    this.checkpoints = new CheckpointSchedule(copy);
     this.lastQuietNanos = copy.getLoop().nanoTime();
   }
 
@@ -104,8 +105,6 @@ final class PlanMaintenance {
     private final PlanSlot slot;
     private @Nullable Job runningJob;
     private long nextAdvanceNanos = copy.getLoop().nanoTime() + HOLD_AFTER_ACTIVATION.toNanos();
-    private long checkpointNanos = copy.getLoop().nanoTime();
-    private SitePosition checkpointPosition = SitePosition.ORIGIN;
 
     SlotMaintenance(PlanSlot slot) {
       this.slot = slot;
@@ -130,9 +129,9 @@ final class PlanMaintenance {
             counts == null
                 ? operations.ensureCounted(slot, committed, job)
                 : advanceCounts(committed, job));
-      } else if (counts != null && isCheckpointDue(counts.getPosition(), now)) {
-        checkpointPosition = counts.getPosition();
-        checkpointNanos = now;
+      } else if (counts != null
+          && checkpointWrite.isDone()
+          && checkpoints.claimCheckpoint(counts, slot.usage.isActive())) {
         startJob(this::writeCheckpoint);
       }
     }
@@ -140,13 +139,6 @@ final class PlanMaintenance {
     /** The version in progress may be a predecessor, whose counts would save a recount. */
     private boolean isAnySlotCounting() {
       return registry.listSlots().stream().anyMatch(PlanSlot::isCounting);
-    }
-
-    private boolean isCheckpointDue(SitePosition position, long nowNanos) {
-      return position.getBasketCount() >= tuning.minCheckpointBaskets()
-          && nowNanos - checkpointNanos > tuning.minCheckpointInterval().toNanos()
-          && LocalCounts.countChangedBaskets(checkpointPosition, position)
-              > MAX_CHECKPOINT_LAG * position.getBasketCount();
     }
 
     private void startJob(Function<Job, CompletableFuture<?>> operation) {
@@ -167,14 +159,18 @@ final class PlanMaintenance {
     }
 
     private CompletableFuture<?> writeCheckpoint(Job job) {
-      List<Long> versions = registry.listSlots().stream().map(other -> other.version).toList();
-      return runOnFork(
-          job,
-          (fork, _) -> {
-            new CheckpointStore(copy.runtime().disk()).saveCounts(fork, versions);
-            fork.release();
-            copy.metrics().recordCheckpoint("written");
-          });
+      Optional<Set<Long>> tierIds = registry.listTierIds();
+      tierIds.ifPresent(checkpoints::retainTiers);
+      checkpointWrite =
+          runOnFork(
+              job,
+              (fork, _) -> {
+                CheckpointStore store = new CheckpointStore(copy);
+                tierIds.ifPresent(store::retainTiers);
+                store.saveCounts(fork);
+                fork.release();
+              });
+      return checkpointWrite;
     }
 
     private CompletableFuture<?> advanceCounts(SitePosition target, Job job) {

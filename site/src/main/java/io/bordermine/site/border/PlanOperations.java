@@ -161,7 +161,7 @@ final class PlanOperations {
         .thenApply(_ -> true);
   }
 
-  /** Starts from a checkpoint, else from the closest counted predecessor, else from nothing. */
+  /** Starts from the closest counted predecessor or a checkpoint, else from nothing. */
   private CompletableFuture<LocalCounts> buildCounts(
       PreparedPlan plan, SitePosition position, Job job) {
     List<PlanSlot> countedSlots = registry.listCountedSlots();
@@ -192,19 +192,31 @@ final class PlanOperations {
       @Nullable LocalCounts predecessor,
       SitePosition position,
       ScanContext context) {
+    LocalCounts source = selectSource(plan, predecessor);
+    if (source != null) {
+      if (source.extendPlan(plan, position, context)) {
+        return source;
+      }
+      source.release();
+    }
     LocalCounts counts = new LocalCounts(plan, copy);
-    if (new CheckpointStore(copy.runtime().disk()).restoreCounts(counts)) {
-      copy.metrics().recordCheckpoint("restored");
-      counts.moveTo(position, true, context);
-    } else if (predecessor != null && predecessor.extendPlan(plan, position, context)) {
+    counts.recount(position, context);
+    return counts;
+  }
+
+  /** A tier's own checkpoint is closer than the counts of the tier that it was forked from. */
+  private @Nullable LocalCounts selectSource(PreparedPlan plan, @Nullable LocalCounts predecessor) {
+    if (predecessor != null && predecessor.getPlan().getTierId() == plan.plan().getTierId()) {
       return predecessor;
-    } else {
-      counts.recount(position, context);
+    }
+    LocalCounts restored = new CheckpointStore(copy).restoreCounts(plan);
+    if (restored == null) {
+      return predecessor;
     }
     if (predecessor != null) {
       predecessor.release();
     }
-    return counts;
+    return restored;
   }
 
   private static boolean isEmpty(PlanSlot slot) {

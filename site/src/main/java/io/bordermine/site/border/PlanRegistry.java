@@ -1,5 +1,8 @@
 package io.bordermine.site.border;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -129,6 +132,19 @@ final class PlanRegistry {
     }
     long retainedBytes = tierBytes.values().stream().mapToLong(Long::longValue).sum();
     copy.budget().setUsedBytes(usedBytes, usedBytes - retainedBytes);
+  }
+
+  /** Returns the tiers of all versions, or nothing while the plan of an active one is missing. */
+  Optional<Set<Long>> listTierIds() {
+    Set<Long> tierIds = new HashSet<>();
+    for (PlanSlot slot : slots.values()) {
+      if (slot.findPlan() != null) {
+        tierIds.add(slot.getPlan().getTierId());
+      } else if (slot.usage.isActive()) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(tierIds);
   }
 
   List<Long> listKnownVersions() {

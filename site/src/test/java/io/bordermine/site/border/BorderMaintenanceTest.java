@@ -4,6 +4,7 @@ import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -266,11 +267,23 @@ class BorderMaintenanceTest {
   }
 
   @Test
-  void checkpointOfAReplacedPlanIsDeleted() throws IOException {
+  void restartExtendsTheCheckpointOfAPredecessor() {
+    log.insertBatch(nCopies(200, Set.of("i0", "i1")));
     Plan grown = coordinator.assertExpansion(writeCheckpoint(), createPoll());
-    runMaintenance(List.of(grown), 40);
+    SitePosition from = slideWindow();
+    coordinator.restartSite();
+    assertRefreshWithoutScan(grown, from, slideWindow());
+  }
+
+  @Test
+  void checkpointOfADiscardedTierIsDeleted() throws IOException {
+    Plan grown =
+        coordinator.assertExpansion(
+            writeCheckpoint(),
+            new PlanDelta(QUOTA_SUPPORT, List.of(), new long[0], new int[0], 7, 0, PlanScope.ALL));
+    runMaintenance(List.of(grown), 80);
     assertEquals(
-        List.of("border-%016x".formatted(grown.getVersion())),
+        List.of("border-%016x".formatted(grown.getTierId())),
         coordinator.siteNode.getDisk().mount().listFiles());
   }
 
