@@ -1,6 +1,5 @@
 package io.bordermine.core.plan;
 
-import java.util.Optional;
 import io.bordermine.core.Digests;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**

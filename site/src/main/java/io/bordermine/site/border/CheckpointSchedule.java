@@ -1,7 +1,7 @@
 package io.bordermine.site.border;
 
-import io.bordermine.core.plan.Plan;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -42,7 +42,8 @@ final class CheckpointSchedule {
     boolean isDue =
         position.getBasketCount() >= tuning.minCheckpointBaskets()
             && ((isActive && hasGrown)
-                || (isOutdated && now - last.startNanos > tuning.minCheckpointInterval().toNanos()));
+                || (isOutdated
+                    && now - last.startNanos > tuning.minCheckpointInterval().toNanos()));
     if (isDue) {
       checkpointsByTier.put(
           plan.getTierId(), new Checkpoint(plan.getVersion(), plan.size(), position, now));

@@ -1,21 +1,21 @@
 package io.bordermine.site.border;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.io.DataInput;
-import io.bordermine.core.plan.PlanOutline;
-import io.bordermine.core.plan.Plan;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanOutline;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.StateFile;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +67,9 @@ record CheckpointStore(CopyContext copy) {
     }
   }
 
-  /** Returns the stored counts of {@code prepared} or of a predecessor, or null if none is usable. */
+  /**
+   * Returns the stored counts of {@code prepared} or of a predecessor, or null if none is usable.
+   */
   @Nullable LocalCounts restoreCounts(PreparedPlan prepared) {
     StateFile file = openFile(prepared.plan());
     try {

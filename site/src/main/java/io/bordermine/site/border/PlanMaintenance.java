@@ -2,13 +2,13 @@ package io.bordermine.site.border;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Set;
-import java.util.Optional;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.ScanContext;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;

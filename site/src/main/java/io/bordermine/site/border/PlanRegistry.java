@@ -1,8 +1,5 @@
 package io.bordermine.site.border;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -12,10 +9,13 @@ import io.bordermine.protocol.wire.PlanChain;
 import io.bordermine.protocol.wire.RefusalReason;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;

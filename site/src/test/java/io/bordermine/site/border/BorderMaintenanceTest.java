@@ -4,10 +4,10 @@ import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
 import java.io.IOException;
 import java.time.Duration;
