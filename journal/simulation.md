@@ -102,3 +102,25 @@ After these fixes, the four scenarios of `ClusterSimulationTest` had no failure:
 
 Ratis itself and the threads that copy checkpoints and attachments are models here. Receipt replacement, top-k and counts at
 an earlier cut are not drawn. Each site has at most one spare.
+
+## Coordinators' disks, scopes and saved results together
+
+`CoordinatorScenario` draws long steps instead of many small faults: a site is switched off or on, a coordinator returns from an old or empty disk
+or on a former host, three disks are replaced in turn, `confirm-cut` runs when it is safe. Attachments are copied one a poll, so that readiness matters.
+
+| Fix reverted | Failing seeds of 120 |
+|---|---|
+| A publication confirms only its sites | 12 |
+| `confirm-cut` keeps reported positions | 10 |
+| Founding sites | 4 |
+| Sites echo the leadership | 19 |
+| Readiness waits for attachments | 24 |
+| Reads confirm leadership | 30 |
+| Random document ids | 76 |
+
+The first two failed 1 and 0 seeds until a restart without a site followed half of the disk faults: a full query had usually stored the positions
+in between. The other rows were measured before that change. With the fixes in place, the new step then failed a seed through the scenario's own `confirm-cut`,
+which did not know the position of a retired site.
+
+Shifted timing also made two other scenarios find streams whose unlisted bound rose at one cut. In a date range, two snapshots estimate different basket
+counts and thus thresholds. Comparing their widenings fixed one seed and not the other, so such an answer is now dropped by its bound.

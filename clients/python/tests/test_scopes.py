@@ -49,7 +49,7 @@ def test_compares_and_saves_a_group_by_level(client: Client) -> None:
 
 def test_saved_result_keeps_its_view(client: Client) -> None:
     client.insert_baskets([["a", "b"], ["a"], ["c"]], site="site-000", batch_id="view")
-    view = {"type": "rules", "min_confidence": 0.9, "include": ["b"]}
+    view = {"type": "rules", "min_confidence": "90%", "include": ["b"]}
     client.save_result("rules", client.run_query(min_count=1), view=view)
 
     saved = client.get_saved_result("rules")

@@ -23,13 +23,13 @@ final class AttachmentStore {
 
   private final NodeRuntime runtime;
   private final ValueFiles files;
-  private final ValueReplicator replicator;
+  private final PeerValues peers;
   private final SerialQueue writer;
 
-  AttachmentStore(NodeRuntime runtime, ValueFiles files, ValueReplicator replicator) {
+  AttachmentStore(NodeRuntime runtime, ValueFiles files, PeerValues peers) {
     this.runtime = runtime;
     this.files = files;
-    this.replicator = replicator;
+    this.peers = peers;
     writer = new SerialQueue(runtime.diskExecutor());
   }
 
@@ -45,10 +45,10 @@ final class AttachmentStore {
         .thenCompose(_ ->
             Tasks.waitUntil(
                 runtime.loop(),
-                () -> replicator.isOnMajority(key) || term.hasEnded(),
+                () -> peers.isOnMajority(key) || term.hasEnded(),
                 COPY_TIMEOUT_PER_CHUNK.multipliedBy(chunkCount.get()).plus(MIN_COPY_TIMEOUT)))
         .thenRun(() -> {
-          if (!replicator.isOnMajority(key)) {
+          if (!peers.isOnMajority(key)) {
             throw new BordermineException(
                 ErrorCode.UNAVAILABLE, "no other coordinator has copied attachment " + key);
           }
@@ -69,12 +69,12 @@ final class AttachmentStore {
 
   /** Returns whether this disk lacks an attachment that a peer may still have. Does not block. */
   boolean isAwaitingCopy(String key) {
-    return !files.containsKey(key) && !replicator.isAbsentOnAllPeers(key);
+    return !files.containsKey(key) && !peers.isAbsentOnAllPeers(key);
   }
 
   CompletableFuture<InputStream> openAttachment(String key, String documentName) {
     return CompletableFuture.completedFuture(key)
-        .thenComposeAsync(replicator::fetchIfAbsent, runtime.diskExecutor())
+        .thenComposeAsync(peers::fetchIfAbsent, runtime.diskExecutor())
         .thenCompose(_ ->
             Tasks.supplyAsync(runtime.diskExecutor(), () -> new ChunkStream(key, documentName)));
   }
@@ -109,7 +109,7 @@ final class AttachmentStore {
         // The reader has discarded a corrupt file, so that a peer's replaces it.
         LOGGER.warn("Cannot read the file of {}: {}", documentName, e.getMessage());
         reader.close();
-        replicator.fetchIfAbsent(key).join();
+        peers.fetchIfAbsent(key).join();
         reader = openReader();
         reader.seekChunk(nextChunkIndex);
         return reader.readChunk();

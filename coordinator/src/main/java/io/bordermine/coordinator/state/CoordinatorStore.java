@@ -43,6 +43,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private final ValueFiles checkpointFiles;
   private final CheckpointStore checkpoints;
   private final ValueReplicator attachmentReplicator;
+  private final ValueFiles attachmentFiles;
   private final DocumentService documents;
   private final List<SiteNodes> initialSites;
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -57,7 +58,8 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
       String id,
       List<NodeEndpoint> peers,
       StateLog log,
-      List<SiteNodes> initialSites)
+      List<SiteNodes> initialSites,
+      @Nullable PeerValues simulatedPeers)
       throws IOException {
     this.loop = runtime.loop();
     this.random = runtime.random();
@@ -69,14 +71,17 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
         new ValueFiles(runtime.disk(), "checkpoint", CheckpointStore.MAX_UNSYNCED_BYTES);
     checkpointReplicator = new ValueReplicator(runtime, id, checkpointFiles, peers, shouldCopyFrom);
     checkpoints = new CheckpointStore(runtime, checkpointFiles, checkpointReplicator);
-    var attachmentFiles = new ValueFiles(runtime.disk(), "attachment", 0);
+    attachmentFiles = new ValueFiles(runtime.disk(), "attachment", 0);
     attachmentReplicator = new ValueReplicator(runtime, id, attachmentFiles, peers, shouldCopyFrom);
     documents =
         new DocumentService(
             runtime,
             log,
             this::requireTerm,
-            new AttachmentStore(runtime, attachmentFiles, attachmentReplicator));
+            new AttachmentStore(
+                runtime,
+                attachmentFiles,
+                simulatedPeers == null ? attachmentReplicator : simulatedPeers));
     log.start(new RoleHandler());
   }
 
@@ -90,7 +95,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
       NodeRuntime runtime, String id, List<SiteNodes> initialSites, @Nullable Disk memory)
       throws IOException {
     return new CoordinatorStore(
-        runtime, id, List.of(), new LocalStateLog(runtime, id, memory), initialSites);
+        runtime, id, List.of(), new LocalStateLog(runtime, id, memory), initialSites, null);
   }
 
   /**
@@ -106,7 +111,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
       @Nullable Disk memory)
       throws IOException {
     var log = new RaftStateLog(runtime, settings, memory);
-    return new CoordinatorStore(runtime, settings.id(), settings.peers(), log, initialSites);
+    return new CoordinatorStore(runtime, settings.id(), settings.peers(), log, initialSites, null);
   }
 
   @Override
@@ -235,6 +240,10 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     return checkpointFiles;
   }
 
+  ValueFiles getAttachmentFiles() {
+    return attachmentFiles;
+  }
+
   ClusterState getState() {
     return log.getState();
   }
@@ -322,7 +331,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
               random.nextLong() | 1,
               proof,
               () -> announceLeadership(subscriptions));
-      leaderTerm.logLeadership();
+      leaderTerm.start();
       announceLeadership(subscriptions);
       initializeMembership();
       documents.deleteUnusedAttachments(leaderTerm);

@@ -77,6 +77,14 @@ final class LeaderTerm {
         .build();
   }
 
+  /** Logs a first entry, with which the followers catch up. */
+  void start() {
+    if (certainty.getProof() == LogProof.WITNESSED) {
+      submitCommand(_ -> StateChange.newBuilder(), new CompletableFuture<>());
+    }
+    logLeadership();
+  }
+
   /** Logs the id of this leadership, unless that would overwrite echoes that are still needed. */
   void logLeadership() {
     if (loggingLeadership

@@ -330,8 +330,11 @@ final class RaftNode implements Closeable {
             .build());
   }
 
+  /**
+   * Only a verified entry lets this coordinator vouch for the log after the loss of another disk.
+   */
   private boolean isCaughtUp() {
-    return gate.isAboveFence(toPosition(0, stateMachine.getLastAppliedTermIndex()));
+    return getProof() == LogProof.COMPLETE;
   }
 
   private LogProof getProof() {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * own. Each side pulls what is newer, so nothing queues up for a dead peer, and a new leader that
  * lags gains values instead of destroying them. Without peers it does nothing. Thread-safe.
  */
-final class ValueReplicator implements AutoCloseable {
+final class ValueReplicator implements PeerValues, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ValueReplicator.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -102,8 +102,8 @@ final class ValueReplicator implements AutoCloseable {
         .toList();
   }
 
-  /** Downloads the value of {@code key} if only a responsive peer has it. Never fails. */
-  CompletableFuture<Void> fetchIfAbsent(String key) {
+  @Override
+  public CompletableFuture<Void> fetchIfAbsent(String key) {
     List<Source> suppliers = sources.stream().filter(source -> source.canSupply(key)).toList();
     if (suppliers.isEmpty() || files.containsKey(key)) {
       return CompletableFuture.completedFuture(null);
@@ -123,16 +123,14 @@ final class ValueReplicator implements AutoCloseable {
         task -> threads.newThread(task).start());
   }
 
-  /**
-   * Returns whether the local value of {@code key} is on a majority of the disks. Does not block.
-   */
-  boolean isOnMajority(String key) {
+  @Override
+  public boolean isOnMajority(String key) {
     return sources.isEmpty()
         || sources.stream().anyMatch(source -> source.findValue(key).isPresent());
   }
 
-  /** Returns whether every peer is known to lack {@code key}. Does not block. */
-  boolean isAbsentOnAllPeers(String key) {
+  @Override
+  public boolean isAbsentOnAllPeers(String key) {
     return sources.stream()
         .allMatch(
             source -> source.listed && source.isResponsive() && source.findValue(key).isEmpty());

@@ -1,41 +1,45 @@
 package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.state.wire.ValueHeader;
-import io.bordermine.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Function;
 
-/** Merges the checkpoints of two {@link RaftModelNode}s, as the threads of a real store do. */
+/** Merges the value files of two {@link RaftModelNode}s, as the threads of a real store do. */
 final class CheckpointCopyModel {
-  /** A transfer is this small, so that a leader change often interrupts a series of them. */
-  private static final int MAX_VALUES_PER_TRANSFER = 8;
 
   private CheckpointCopyModel() {}
 
   private record Value(ValueHeader header, Queue<byte[]> chunks) {}
 
-  static void pullValues(RaftModelChannel channel, CoordinatorStore store, EventLoop loop) {
-    ValueFiles target = store.getCheckpointFiles();
+  /** A small {@code maxValueCount} lets a leader change interrupt a series of transfers. */
+  static void pullValues(
+      RaftModelChannel channel,
+      CoordinatorStore store,
+      Function<CoordinatorStore, ValueFiles> getFiles,
+      int maxValueCount) {
+    ValueFiles target = getFiles.apply(store);
     Tasks.addCallbacks(
-        channel.sendRequest(peer -> readNewerValues(peer.store.getCheckpointFiles(), target)),
-        loop,
+        channel.sendRequest(
+            peer -> readNewerValues(getFiles.apply(peer.store), target, maxValueCount)),
+        store.getLoop(),
         values -> writeValues(values, target),
         _ -> {});
   }
 
-  private static List<Value> readNewerValues(ValueFiles source, ValueFiles target)
-      throws IOException {
+  private static List<Value> readNewerValues(
+      ValueFiles source, ValueFiles target, int maxValueCount) throws IOException {
     List<ValueHeader> headers =
         source.listChanges(0).getHeadersList().stream()
             .filter(header ->
                 target.isNewer(header)
                     && (!header.getDeleted() || target.containsKey(header.getKey())))
             .sorted(Comparator.comparingLong(ValueHeader::getVersion))
-            .limit(MAX_VALUES_PER_TRANSFER)
+            .limit(maxValueCount)
             .toList();
     List<Value> values = new ArrayList<>();
     for (ValueHeader header : headers) {

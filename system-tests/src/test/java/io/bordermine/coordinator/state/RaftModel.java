@@ -86,6 +86,13 @@ public final class RaftModel {
     requireNonNull(nodes.get(id)).scheduleElection();
   }
 
+  List<RaftModelNode> listPeers(String id) {
+    return nodes.entrySet().stream()
+        .filter(entry -> !entry.getKey().equals(id))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
   byte[] encodeState(DurableState state) {
     durableStates.add(state);
     return ByteBuffer.allocate(Integer.BYTES).putInt(durableStates.size() - 1).array();

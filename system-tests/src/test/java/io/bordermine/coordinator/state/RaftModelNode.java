@@ -90,7 +90,9 @@ final class RaftModelNode implements StateLog {
             readPosition());
     channels =
         peerIds.stream().map(peerId -> new RaftModelChannel(group, this, runtime, peerId)).toList();
-    store = new CoordinatorStore(runtime, id, List.of(), this, initialSites);
+    store =
+        new CoordinatorStore(
+            runtime, id, List.of(), this, initialSites, new AttachmentPeerModel(group, id));
   }
 
   @Override
@@ -106,6 +108,10 @@ final class RaftModelNode implements StateLog {
    */
   long getLeadingTerm() {
     return machine.isRunning() ? leadingTerm : 0;
+  }
+
+  boolean isRunning() {
+    return machine.isRunning();
   }
 
   void scheduleElection() {
@@ -146,7 +152,8 @@ final class RaftModelNode implements StateLog {
       }
     }
     if (isLeader() || leaderId.equals(channel.peerId)) {
-      CheckpointCopyModel.pullValues(channel, store, runtime.loop());
+      CheckpointCopyModel.pullValues(channel, store, CoordinatorStore::getCheckpointFiles, 8);
+      CheckpointCopyModel.pullValues(channel, store, CoordinatorStore::getAttachmentFiles, 1);
     }
     if (isLeader()) {
       sendEntries(channel);
@@ -160,7 +167,7 @@ final class RaftModelNode implements StateLog {
     PeerStatus.Builder status =
         gate.answerStatusRequest(request, this::readPosition)
             .setLeader(leaderId)
-            .setCaughtUp(gate.isAboveFence(committed.position()));
+            .setCaughtUp(getProof() == LogProof.COMPLETE);
     return policy.describeStatus(status, runtime.loop().nanoTime()).build();
   }
 
@@ -391,9 +398,7 @@ final class RaftModelNode implements StateLog {
 
   @Override
   public Optional<String> findProblem() {
-    return !leaderId.isEmpty()
-            && gate.isAboveFence(committed.position())
-            && !gate.isAwaitingPromise()
+    return !leaderId.isEmpty() && getProof() == LogProof.COMPLETE && !gate.isAwaitingPromise()
         ? Optional.empty()
         : Optional.of(
             "recovering=%s, leader=%s, term=%d"

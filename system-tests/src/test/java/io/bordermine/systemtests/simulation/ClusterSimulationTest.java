@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.workload.history.CheckReport;
 import io.micrometer.core.instrument.Meter;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -65,6 +66,14 @@ class ClusterSimulationTest {
           return recordCoverage(scenario.runOutages(), scenario.cluster);
         },
         "border.checkpoints restored");
+  }
+
+  @Test
+  void cutsAndSavedResultsSurviveOldDisksAndFormerHosts() {
+    List<Integer> resultCounts =
+        SeededRuns.runSeeds(120, seed -> new CoordinatorScenario(seed).runSteps());
+    assertTrue(
+        resultCounts.size() < MIN_SEED_COUNT_FOR_COVERAGE || Collections.max(resultCounts) > 10);
   }
 
   @Test

@@ -75,6 +75,11 @@ final class SimulatedHistory {
     absenceStartNanos.putIfAbsent(site.id(), cluster.simulation.getNanoTime());
   }
 
+  /** Allows the absence of a site that was created after the first answers. */
+  void startAbsenceAtOrigin(Site site) {
+    absenceStartNanos.put(site.id(), 0L);
+  }
+
   void endAbsence(Site site) {
     Long startNanos = absenceStartNanos.remove(site.id());
     long endNanos = cluster.simulation.getNanoTime();
