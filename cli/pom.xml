@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.bordermine</groupId>
     <artifactId>bordermine</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>bordermine-cli</artifactId>
   <dependencies>
@@ -35,6 +35,7 @@
           <archive>
             <manifest>
               <mainClass>io.bordermine.cli.Main</mainClass>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
               <addClasspath>true</addClasspath>
               <classpathPrefix>lib/</classpathPrefix>
             </manifest>

@@ -905,6 +905,7 @@ components:
         coordinatorUrls: {type: object, additionalProperties: {type: string}}
         publishedBasketCount: {type: integer, format: int64}
         activeQueryCount: {type: integer}
+        warnings: {type: array, items: {type: string}, description: Such as the refusal of nodes of another release.}
         tiers:
           type: array
           items:

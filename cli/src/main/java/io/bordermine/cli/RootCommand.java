@@ -1,5 +1,8 @@
 package io.bordermine.cli;
 
+import picocli.CommandLine.IVersionProvider;
+import java.util.Objects;
+
 import io.bordermine.cli.backup.BackupCommand;
 import io.bordermine.cli.backup.RestoreCommand;
 import io.bordermine.cli.client.CatalogCommand;
@@ -34,7 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Keeps the frequent itemsets of many sites current.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "bordermine 0.1.0")
+    versionProvider = RootCommand.VersionProvider.class)
 final class RootCommand {
   private static final List<Class<?>> COMMANDS =
       List.of(
@@ -94,5 +97,15 @@ final class RootCommand {
       command.usage(errors);
     }
     return CommandLine.ExitCode.USAGE;
+  }
+
+
+  /** Reads the version of the build from the manifest of the jar. */
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = RootCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"bordermine " + Objects.requireNonNullElse(version, "unpackaged")};
+    }
   }
 }

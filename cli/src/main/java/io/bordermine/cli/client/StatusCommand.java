@@ -44,7 +44,8 @@ public final class StatusCommand implements Runnable {
                 sites.size(),
                 sites.valueStream().filter(StatusCommand::hasProblem).count(),
                 status.path("membership").path("version")));
-    JsonNode age = status.path("cutAgeMs");
+    status.path("warnings").forEach(warning -> lines.add("warning      " + warning.asString()));
+JsonNode age = status.path("cutAgeMs");
     lines.add("baskets      " + status.path("basketCount"));
     lines.add(
         "cut age      %s"

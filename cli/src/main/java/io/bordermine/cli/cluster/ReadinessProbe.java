@@ -36,7 +36,7 @@ final class ReadinessProbe implements AutoCloseable {
               HttpResponse.BodyHandlers.ofString());
       // Another cluster on the same ports also answers 200.
       boolean ready = response.statusCode() == 200 && response.body().contains(cluster.clusterId());
-      return ready ? "" : "status %d: %.300s".formatted(response.statusCode(), response.body());
+      return ready ? "" : "status %d: %.800s".formatted(response.statusCode(), response.body());
     } catch (IOException e) {
       return e.toString();
     }

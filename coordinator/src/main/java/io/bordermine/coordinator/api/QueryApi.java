@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.api;
 
+import java.util.List;
+import java.util.function.Supplier;
+
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultStore;
@@ -27,6 +30,7 @@ public final class QueryApi implements AutoCloseable {
   private final AuditLog audit;
   private final ResultStore results;
   private final ResultWorkspace workspace;
+ private Supplier<List<String>> warningSource = List::of;
   private final ScheduledExecutorService reclaimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("result-reclaimer").daemon().factory());
@@ -92,7 +96,10 @@ public final class QueryApi implements AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
-  public void registerRoutes(Routes routes) {
+  /** Sets what the status reports beside the engine's state. Must precede the registration. */
+  public void setWarningSource(Supplier<List<String>> source) { warningSource = source; }
+
+public void registerRoutes(Routes routes) {
     var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount());
     var scopes =
         new ScopeResolver(
@@ -103,7 +110,7 @@ public final class QueryApi implements AutoCloseable {
     var counts = new CountEndpoint(services);
     var comparisons = new ComparisonEndpoint(services, router.localId());
     var substitutes = new SubstitutesEndpoint(services, router.localId());
-    var status = new StatusEndpoint(engine, router);
+    var status = new StatusEndpoint(engine, router, warningSource);
     var console = new ConsoleEndpoints(router);
 
     routes.post(

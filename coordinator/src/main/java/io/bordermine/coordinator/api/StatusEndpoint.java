@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api;
 
+import java.util.function.Supplier;
+
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Cut;
@@ -15,7 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 
 /** Serves {@code GET /v1/status}. */
-record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
+record StatusEndpoint(QueryEngine engine, LeaderRouter router, Supplier<List<String>> warningSource) {
   private record SiteJson(
       String site,
       String health,
@@ -38,7 +40,8 @@ record StatusEndpoint(QueryEngine engine, LeaderRouter router) {
     reply.put("basketCount", countLatestBaskets(status));
     reply.put("publishedBasketCount", status.published().getBasketCount());
     reply.put("activeQueryCount", status.activeQueryCount());
-    reply.put("tiers", status.tiers());
+    reply.put("warnings", warningSource.get());
+reply.put("tiers", status.tiers());
     reply.put(
         "frequentSets", status.frequentSets().stream().map(StatusEndpoint::describeSet).toList());
     reply.put(

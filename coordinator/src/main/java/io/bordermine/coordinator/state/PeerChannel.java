@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.runtime.transport.TcpNetwork;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.bordermine.coordinator.state.wire.PeerReply;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to one other coordinator, over a connection that reopens on demand. */
 final class PeerChannel implements AutoCloseable {
-  static final String RAFT_SERVICE = "coordinator-state";
+  static final String RAFT_SERVICE = TcpNetwork.PRIORITY_SERVICE;
   private static final String ROLE = "coordinator";
 
   /** Larger messages are flow-controlled, so that they build no queue in front of the polls. */

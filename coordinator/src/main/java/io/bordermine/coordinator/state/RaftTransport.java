@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.state;
 
+import java.net.SocketTimeoutException;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -228,7 +230,13 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     if (closed) {
       throw new InterruptedIOException("the Raft server has stopped");
     }
-    PeerReply reply = requireNonNull(channels.get(peerId)).call(request);
+    PeerReply reply;
+    try {
+      reply = requireNonNull(channels.get(peerId)).call(request);
+    } catch (SocketTimeoutException e) {
+      // Ratis takes any InterruptedIOException for an interrupt, and ends the appender with an error.
+      throw new IOException(e.getMessage());
+    }
     requireAllowedPeer(peerId);
     return reply;
   }

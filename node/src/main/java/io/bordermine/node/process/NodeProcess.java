@@ -1,5 +1,6 @@
 package io.bordermine.node.process;
 
+import io.bordermine.runtime.transport.ProtocolMismatches;
 import io.bordermine.node.NodeContext;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.node.configuration.ClusterConfiguration;
@@ -54,7 +55,7 @@ public final class NodeProcess {
     var context = new NodeContext(cluster, processId, platform, tuning, metrics);
     RoleEndpoints endpoints =
         switch (process.role()) {
-          case COORDINATOR -> RoleEndpoints.startCoordinator(context, file, dataDirectory);
+          case COORDINATOR -> RoleEndpoints.startCoordinator(context, file, dataDirectory, network.getProtocolMismatches());
           case AGGREGATOR -> RoleEndpoints.startAggregator(context);
           case SITE -> RoleEndpoints.startSites(context);
         };
@@ -66,7 +67,7 @@ public final class NodeProcess {
             credentials,
             cluster.queryUrls(),
             metrics,
-            endpoints.notReadyReason());
+            () -> addMismatch(endpoints.notReadyReason().get(), network.getProtocolMismatches()));
     try (var _ = new HttpServer(options, endpoints.routes())) {
       if (process.role() == Role.SITE) {
         ProcessExecutors.prioritizeRequestThreads();
@@ -85,7 +86,11 @@ public final class NodeProcess {
     return network;
   }
 
-  private static ProcessExecutors startExecutors(Role role, int siteCount) {
+  private static String addMismatch(String notReadyReason, ProtocolMismatches mismatches) {
+    return notReadyReason.isEmpty() ? "" : mismatches.findDescription().map(text -> text + "; ").orElse("") + notReadyReason;
+  }
+
+private static ProcessExecutors startExecutors(Role role, int siteCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     // A coordinator has one loop for mining and one for consensus, which mining must not delay.
     int loopCount = role == Role.COORDINATOR ? 2 : Math.clamp(siteCount, 1, coreCount);

@@ -1,5 +1,6 @@
 package io.bordermine.node.process;
 
+import io.bordermine.runtime.transport.ProtocolMismatches;
 import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.MembershipApi;
 import io.bordermine.coordinator.api.QueryApi;
@@ -29,7 +30,7 @@ import java.util.stream.Collectors;
  * @param notReadyReason returns an empty string once the process has caught up
  */
 record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
-  static RoleEndpoints startCoordinator(NodeContext context, Path clusterFile, Path dataDirectory)
+  static RoleEndpoints startCoordinator(NodeContext context, Path clusterFile, Path dataDirectory, ProtocolMismatches mismatches)
       throws IOException {
     var services = CoordinatorServices.start(context);
     Map<String, URI> urlsById =
@@ -48,7 +49,8 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
                         context.cluster().settings().minDisclosedCount(),
                         QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT)),
             context.metrics());
-    // Not at once, because a restarted coordinator first has to catch up.
+    queries.setWarningSource(() -> mismatches.findDescription().stream().toList());
+// Not at once, because a restarted coordinator first has to catch up.
     DeliveryWarmUp.startAfter(Duration.ofSeconds(20));
     var membership =
         new MembershipApi(

@@ -13,7 +13,12 @@ import java.net.ProtocolException;
  * @param revocationCount the size of the sender's revocation list, which only grows
  */
 record Hello(String clusterId, String service, int revocationCount) {
-  static final int PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 3;
+
+  /** The peer runs another release. */
+  static final class VersionException extends ProtocolException {
+    VersionException(String message) { super(message); }
+  }
 
   ByteBuf encode() throws IOException {
     var output = new ByteBufOutputStream(Unpooled.buffer());
@@ -28,9 +33,8 @@ record Hello(String clusterId, String service, int revocationCount) {
     var input = new ByteBufInputStream(payload);
     int version = input.readUnsignedShort();
     if (version != PROTOCOL_VERSION) {
-      throw new ProtocolException(
-          "protocol version is %d%s, expected %d; upgrade all nodes to the same release"
-              .formatted(version, version == 1 ? " (release 0.1.0)" : "", PROTOCOL_VERSION));
+      throw new VersionException("protocol version is %d%s, expected %d; upgrade all nodes to the same release"
+              .formatted(version, version < PROTOCOL_VERSION ? " (release 0." + version + ".0)" : "", PROTOCOL_VERSION));
     }
     var hello = new Hello(input.readUTF(), input.readUTF(), input.readInt());
     if (!hello.clusterId.equals(expectedClusterId)) {

@@ -1,5 +1,13 @@
 package io.bordermine.runtime.transport;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.buffer.Unpooled;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
+
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
@@ -18,14 +26,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Authenticates a peer by its certificate, and exchanges revocation lists with it. */
 final class MutualTls implements PeerSecurity {
-  private final Credentials credentials;
+  /** Offered by ALPN, which is readable before any cryptography. It affects only the order. */
+  private static final String PRIORITY_PROTOCOL = "bordermine-priority";
+
+private final Credentials credentials;
+  private final HandshakeThreads threads;
+  private boolean priority;
   private final SSLEngine engine;
   private volatile NodeIdentity peer = new NodeIdentity("", Set.of());
   private BigInteger peerSerial = BigInteger.ZERO;
   private int peerRevocationCount;
 
   /** {@code remote} is the address to connect to, or null on the accepting side. */
-  MutualTls(Credentials credentials, @Nullable Address remote) {
+  MutualTls(Credentials credentials, HandshakeThreads threads, @Nullable Address remote) {
+ this.threads = threads;
     this.credentials = credentials;
     engine =
         remote == null
@@ -38,13 +52,16 @@ final class MutualTls implements PeerSecurity {
       parameters.setNeedClientAuth(true);
     } else {
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
+ priority = remote.service().equals(TcpNetwork.PRIORITY_SERVICE);
+ if (priority) { parameters.setApplicationProtocols(new String[] {PRIORITY_PROTOCOL}); }
     }
     engine.setSSLParameters(parameters);
   }
 
   @Override
   public void installHandler(ChannelPipeline pipeline) {
-    var handler = new SslHandler(engine);
+    if (!engine.getUseClientMode()) { pipeline.addLast(new PriorityDetector()); }
+ var handler = new SslHandler(engine, task -> threads.getExecutor(priority).execute(task));
     // The silence timeout of the connection also covers the handshake.
     handler.setHandshakeTimeoutMillis(0);
     pipeline.addLast(handler);
@@ -91,5 +108,16 @@ final class MutualTls implements PeerSecurity {
   @Override
   public boolean hostsSite(String site) {
     return peer.sites().contains(site);
+  }
+
+
+  /** Inspects the first segment, which holds the whole ClientHello of a node. */
+  private final class PriorityDetector extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      priority = ByteBufUtil.indexOf(Unpooled.wrappedBuffer(PRIORITY_PROTOCOL.getBytes(UTF_8)), (ByteBuf) message) >= 0;
+      context.pipeline().remove(this);
+      context.fireChannelRead(message);
+    }
   }
 }

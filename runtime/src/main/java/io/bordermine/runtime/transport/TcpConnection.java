@@ -1,5 +1,7 @@
 package io.bordermine.runtime.transport;
 
+import java.net.InetSocketAddress;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.runtime.Connection;
@@ -205,11 +207,24 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    if (!closed && !(failure instanceof SocketException)) {
-      LOGGER.warn(
-          "closing the connection with {}: {}", channel.remoteAddress(), failure.toString());
+    String reason = describeFailure(failure);
+    boolean repeated = failure instanceof Hello.VersionException && channel.remoteAddress() instanceof InetSocketAddress remote
+        && !network.getProtocolMismatches().recordRefusal(remote.getHostString(), String.valueOf(failure.getMessage()));
+    if (!closed && !repeated && !(failure instanceof SocketException)) {
+      LOGGER.warn("closing the connection with {}: {}", channel.remoteAddress(), reason);
     }
-    closeWithReason(failure.toString());
+    closeWithReason(reason);
+  }
+
+  /** The JDK's TLS errors often have their reason only in a cause. */
+  static String describeFailure(Throwable failure) {
+    StringBuilder description = new StringBuilder(failure.toString());
+    for (Throwable cause = failure.getCause(); cause != null; cause = cause.getCause()) {
+      if (description.indexOf(String.valueOf(cause.getMessage())) < 0) {
+        description.append(", caused by ").append(cause);
+      }
+    }
+    return description.toString();
   }
 
   /** Notifies the handler and, with best effort, the peer. Runs on the channel's thread. */

@@ -1,5 +1,7 @@
 package io.bordermine.runtime.transport;
 
+import java.util.concurrent.CompletableFuture;
+
 import static io.bordermine.runtime.transport.TransportFixture.assertContains;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -105,5 +107,26 @@ final class MutualTlsTest {
     issuer.issueCertificate(
         directory.resolve(id), id, "127.0.0.1", new NodeIdentity(role, Set.of(sites)));
     return new Credentials(directory.resolve(id), id);
+  }
+
+
+  @Test
+  @Timeout(60)
+  void priorityHandshakeDoesNotWaitForOthers() throws Exception {
+    TcpNetwork server = fixture.createNetwork(coordinator);
+    int port = fixture.startListening(server).port();
+    var release = new CompletableFuture<Boolean>();
+    try {
+      for (TcpNetwork network : List.of(server, siteNetwork)) {
+        for (int count = 0; count < 8; count++) {
+          network.getHandshakeThreads().getExecutor(false).execute(release::join);
+        }
+      }
+      var consensus = new Address(address.host(), port, TcpNetwork.PRIORITY_SERVICE);
+      // The reason arrives only after a complete handshake.
+      assertContains("no listener", fixture.openConnection(siteNetwork, consensus).takeCloseReason());
+    } finally {
+      release.complete(true);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.bordermine.runtime.transport;
 
+import java.util.Optional;
+
 import static io.bordermine.runtime.transport.TransportFixture.CLUSTER_ID;
 import static io.bordermine.runtime.transport.TransportFixture.FAST_TICK;
 import static io.bordermine.runtime.transport.TransportFixture.assertContains;
@@ -97,9 +99,25 @@ final class TcpNetworkTest {
     try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
       socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 1}));
       assertContains(
-          "protocol version is 1 (release 0.1.0), expected 2; upgrade all nodes",
-          new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+          "protocol version is 1 (release 0.1.0), expected 3; upgrade all nodes", new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)); }
+  }
+
+  @Test
+  void remembersTheHostsOfAnotherRelease() throws Exception {
+    TcpNetwork server = fixture.createNetwork(null);
+    Address target = fixture.startListening(server);
+    assertEquals(Optional.empty(), server.getProtocolMismatches().findDescription());
+    try (var socket = new Socket(InetAddress.ofLiteral(target.host()), target.port())) {
+      socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 2}));
+      socket.getInputStream().readAllBytes();
     }
+    assertContains("on 1 hosts, such as 127.0.0.1: protocol version is 2 (release 0.2.0)", server.getProtocolMismatches().findDescription().orElseThrow());
+  }
+
+  @Test
+  void describesAFailureWithItsCause() {
+    var failure = new IOException("Unexpected exception", new IllegalStateException("plaintext alert"));
+    assertContains("plaintext alert", TcpConnection.describeFailure(failure));
   }
 
   @Test

@@ -1,0 +1,37 @@
+package io.bordermine.runtime.transport;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * Runs the cryptography of TLS handshakes, which would stall every connection of a network thread.
+ * When all sites reconnect at once, the handshakes for consensus do not queue behind theirs.
+ */
+final class HandshakeThreads implements AutoCloseable {
+  private final ExecutorService priorityThreads = createPool("priority-handshake-", 2);
+  private final ExecutorService otherThreads;
+
+  HandshakeThreads(int threadCount) {
+    otherThreads = createPool("handshake-", threadCount);
+  }
+
+  private static ExecutorService createPool(String name, int threadCount) {
+    var pool = new ThreadPoolExecutor(threadCount, threadCount, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name(name, 0).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  Executor getExecutor(boolean priority) {
+    return priority ? priorityThreads : otherThreads;
+  }
+
+  @Override
+  public void close() {
+    priorityThreads.shutdown();
+    otherThreads.shutdown();
+  }
+}
