@@ -1,8 +1,5 @@
 package io.bordermine.cli;
 
-import picocli.CommandLine.IVersionProvider;
-import java.util.Objects;
-
 import io.bordermine.cli.backup.BackupCommand;
 import io.bordermine.cli.backup.RestoreCommand;
 import io.bordermine.cli.client.CatalogCommand;
@@ -25,8 +22,10 @@ import io.bordermine.cli.workload.GenerateCommand;
 import io.bordermine.cli.workload.ReplayCommand;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -98,7 +97,6 @@ final class RootCommand {
     }
     return CommandLine.ExitCode.USAGE;
   }
-
 
   /** Reads the version of the build from the manifest of the jar. */
   static final class VersionProvider implements IVersionProvider {

@@ -27,6 +27,11 @@ public interface Disk {
     return false;
   }
 
+  /** Returns the size of the whole file system. */
+  default long getCapacityBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** An open file. Reads may run concurrently with one writer. */
   interface File extends Closeable {
     long size() throws IOException;

@@ -23,6 +23,7 @@ public final class SimulatedDisk {
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
   private boolean full;
   private boolean almostFull;
+  private long capacityBytes = Long.MAX_VALUE;
   private long syncCount;
   private long writtenBytes;
   private @Nullable Runnable fault;
@@ -65,6 +66,11 @@ public final class SimulatedDisk {
   /** While the disk is full, a write that extends a file stores a random prefix and fails. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Sets what {@link Disk#getCapacityBytes} reports. It limits no write. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
   }
 
   /** Sets what {@link Disk#isAlmostFull} reports. Writes still succeed. */
@@ -173,6 +179,11 @@ public final class SimulatedDisk {
       unsyncedChanges.forEach(change -> change.accept(durableFiles));
       unsyncedChanges.clear();
       syncCount++;
+    }
+
+    @Override
+    public long getCapacityBytes() {
+      return capacityBytes;
     }
 
     @Override

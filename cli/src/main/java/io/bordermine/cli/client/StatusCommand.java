@@ -45,7 +45,7 @@ public final class StatusCommand implements Runnable {
                 sites.valueStream().filter(StatusCommand::hasProblem).count(),
                 status.path("membership").path("version")));
     status.path("warnings").forEach(warning -> lines.add("warning      " + warning.asString()));
-JsonNode age = status.path("cutAgeMs");
+    JsonNode age = status.path("cutAgeMs");
     lines.add("baskets      " + status.path("basketCount"));
     lines.add(
         "cut age      %s"

@@ -1,6 +1,5 @@
 package io.bordermine.cli.cluster;
 
-import io.bordermine.runtime.transport.ProtocolMismatches;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
@@ -8,6 +7,7 @@ import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.process.JvmOptions;
 import io.bordermine.node.process.PidFile;
+import io.bordermine.runtime.transport.ProtocolMismatches;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -26,11 +26,11 @@ public final class LocalCluster {
   private static final String MAIN_CLASS = "io.bordermine.cli.Main";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-  
-/** A process that can become ready without the nodes of another release needs less. */
- private static final Duration MISMATCH_TIMEOUT = Duration.ofSeconds(20);
 
-private static final int LOG_TAIL_LINE_COUNT = 10;
+  /** A process that can become ready without the nodes of another release needs less. */
+  private static final Duration MISMATCH_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final int LOG_TAIL_LINE_COUNT = 10;
 
   private final Path directory;
   private final ClusterConfiguration configuration;
@@ -119,12 +119,15 @@ private static final int LOG_TAIL_LINE_COUNT = 10;
       for (String id : processIds) {
         String reason = probe.fetchNotReadyReason(id);
         long mismatchStartNanos = System.nanoTime();
-while (!reason.isEmpty()) {
- if (!reason.contains(ProtocolMismatches.SUMMARY)) {
-   mismatchStartNanos = System.nanoTime();
- } else if (System.nanoTime() - mismatchStartNanos > MISMATCH_TIMEOUT.toNanos()) {
-   throw new BordermineException(ErrorCode.UNAVAILABLE, "%s keeps running, but is not ready until more nodes are upgraded; follow the order in CHANGELOG.md (%s)".formatted(id, reason));
- }
+        while (!reason.isEmpty()) {
+          if (!reason.contains(ProtocolMismatches.SUMMARY)) {
+            mismatchStartNanos = System.nanoTime();
+          } else if (System.nanoTime() - mismatchStartNanos > MISMATCH_TIMEOUT.toNanos()) {
+            throw new BordermineException(
+                ErrorCode.UNAVAILABLE,
+                "%s keeps running, but is not ready until more nodes are upgraded; follow the order in CHANGELOG.md (%s)"
+                    .formatted(id, reason));
+          }
           if (System.nanoTime() - deadline > 0) {
             throw new BordermineException(
                 ErrorCode.UNAVAILABLE,

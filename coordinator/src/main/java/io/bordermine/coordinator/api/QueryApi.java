@@ -1,8 +1,5 @@
 package io.bordermine.coordinator.api;
 
-import java.util.List;
-import java.util.function.Supplier;
-
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultStore;
@@ -13,9 +10,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The analysts' endpoints on one coordinator. */
 public final class QueryApi implements AutoCloseable {
@@ -30,7 +29,7 @@ public final class QueryApi implements AutoCloseable {
   private final AuditLog audit;
   private final ResultStore results;
   private final ResultWorkspace workspace;
- private Supplier<List<String>> warningSource = List::of;
+  private Supplier<List<String>> warningSource = List::of;
   private final ScheduledExecutorService reclaimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("result-reclaimer").daemon().factory());
@@ -97,9 +96,11 @@ public final class QueryApi implements AutoCloseable {
   }
 
   /** Sets what the status reports beside the engine's state. Must precede the registration. */
-  public void setWarningSource(Supplier<List<String>> source) { warningSource = source; }
+  public void setWarningSource(Supplier<List<String>> source) {
+    warningSource = source;
+  }
 
-public void registerRoutes(Routes routes) {
+  public void registerRoutes(Routes routes) {
     var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount());
     var scopes =
         new ScopeResolver(

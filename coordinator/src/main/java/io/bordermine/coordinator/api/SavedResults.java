@@ -1,15 +1,16 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultArchive;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -106,15 +107,21 @@ record SavedResults(DocumentStore store, ResultStore results) {
       return loaded;
     }
     results.checkCapacity(ResultView.ALL);
-    try (var input =
-        new DataInputStream(
-            new BufferedInputStream(
-                connection.awaitResult(store.openAttachment(document.get()))))) {
-      return results.addResult(
-          cacheId,
-          describeDocument(document.get(), decodeDocument(document.get())).toString(),
-          Runnable::run,
-          writer -> ResultArchive.decodeResult(input, writer));
+    Result result = ResultArchive.openResult(() -> openArchive(document.get()));
+    return results.addResult(
+        cacheId,
+        describeDocument(document.get(), decodeDocument(document.get())).toString(),
+        Runnable::run,
+        _ -> result);
+  }
+
+  private InputStream openArchive(DocumentStore.Document document) {
+    try {
+      return store.openAttachment(document).join();
+    } catch (CompletionException e) {
+      throw findDocument(getResultId(document)).isEmpty()
+          ? createExpiredError(getResultId(document))
+          : e;
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.api;
 
-import java.util.function.Supplier;
-
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Cut;
@@ -15,9 +13,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 
 /** Serves {@code GET /v1/status}. */
-record StatusEndpoint(QueryEngine engine, LeaderRouter router, Supplier<List<String>> warningSource) {
+record StatusEndpoint(
+    QueryEngine engine, LeaderRouter router, Supplier<List<String>> warningSource) {
   private record SiteJson(
       String site,
       String health,
@@ -41,7 +41,7 @@ record StatusEndpoint(QueryEngine engine, LeaderRouter router, Supplier<List<Str
     reply.put("publishedBasketCount", status.published().getBasketCount());
     reply.put("activeQueryCount", status.activeQueryCount());
     reply.put("warnings", warningSource.get());
-reply.put("tiers", status.tiers());
+    reply.put("tiers", status.tiers());
     reply.put(
         "frequentSets", status.frequentSets().stream().map(StatusEndpoint::describeSet).toList());
     reply.put(

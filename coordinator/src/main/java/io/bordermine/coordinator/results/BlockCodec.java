@@ -51,6 +51,10 @@ final class BlockCodec {
     return Arrays.copyOf(codec.bytes, codec.position + Long.BYTES);
   }
 
+  static int readRowCount(byte[] bytes) {
+    return (int) new BlockCodec(bytes).readLongs(2)[0];
+  }
+
   /** The table has bounds only if the encoded one had them and {@code withBounds} is set. */
   static ItemsetTable decodeBlock(byte[] bytes, String[] itemNames, boolean withBounds) {
     var codec = new BlockCodec(bytes);

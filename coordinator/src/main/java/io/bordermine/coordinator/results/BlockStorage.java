@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Byte strings outside the heap or, once spilled, in a file. They are freed together. Thread-safe.
  */
 @SuppressWarnings("MustBeClosedChecker") // freeMemory closes the arena.
-final class BlockStorage {
+final class BlockStorage implements BlockSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockStorage.class);
 
   private record Extent(long offset, int length, long checksum) {}
@@ -53,7 +53,8 @@ final class BlockStorage {
     return deletedCount + spilled.size() + resident.size() - 1;
   }
 
-  byte[] readBlock(int blockIndex) {
+  @Override
+  public byte[] readBlock(int blockIndex) {
     Extent extent;
     synchronized (this) {
       int index = blockIndex - deletedCount;

@@ -4,19 +4,18 @@ import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.result.Widening;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -111,22 +110,29 @@ public final class ResultArchive {
         result.base() != null);
   }
 
-  public static Result decodeResult(DataInputStream input, ResultStore.RowWriter writer) {
-    JsonNode json = JsonMapper.shared().readTree(readFrame(input));
+  /** Indexes an archive in one pass. The result then reads only the blocks that a request needs. */
+  public static Result openResult(Supplier<InputStream> openArchive) throws IOException {
+    try (var input = new DataInputStream(openArchive.get())) {
+      return scanResult(input, new ArchiveBlocks(openArchive));
+    }
+  }
+
+  private static Result scanResult(DataInputStream input, ArchiveBlocks blocks) throws IOException {
+    JsonNode json = JsonMapper.shared().readTree(blocks.scanFrame(input));
     if (json.path("version").asInt() != FORMAT_VERSION) {
       throw new IllegalStateException(
           "unsupported saved result format version " + json.path("version"));
     }
     Header header = JsonMapper.shared().treeToValue(json, Header.class);
     String[] itemNames = header.itemNames().toArray(String[]::new);
-    Iterable<ItemsetTable> nextBlocks =
-        () ->
-            Stream.generate(() -> readFrame(input))
-                .takeWhile(frame -> frame.length > 0)
-                .map(frame -> BlockCodec.decodeBlock(frame, itemNames, true))
-                .iterator();
-    ResultRows rows = writer.storeTables(itemNames, nextBlocks, header.exact());
-    ResultRows subsets = writer.storeTables(itemNames, nextBlocks, false);
+    var rows =
+        new ResultRows(
+            itemNames, null, blocks.scanBlocks(input), header.exact(),
+            Widening.NONE,
+            Disclosure.UNRESTRICTED);
+    var subsets =
+        new ResultRows(
+            itemNames, null, blocks.scanBlocks(input), false, Widening.NONE, Disclosure.UNRESTRICTED);
     return new Result(
         rows,
         header.basketCount(),
@@ -137,16 +143,6 @@ public final class ResultArchive {
         header.hasSubsets() ? new Result.StoredSubsets(subsets) : null,
         new ResultView(
             header.filter(), new ItemCatalog(header.catalog(), header.mapped()), header.topK()),
-        header.hasBase() ? decodeResult(input, writer) : null);
-  }
-
-  private static byte[] readFrame(DataInputStream input) {
-    try {
-      byte[] frame = new byte[input.readInt()];
-      input.readFully(frame);
-      return frame;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+        header.hasBase() ? scanResult(input, blocks) : null);
   }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.IntUnaryOperator;
 
 /** The rows from {@code fromRow} to before {@code toRow} of one stored block. */
-record RowBlock(BlockStorage storage, int blockIndex, int fromRow, int toRow) {
+record RowBlock(BlockSource storage, int blockIndex, int fromRow, int toRow) {
   /** Compresses almost as well as a whole result, and its text fits in the L2 cache. */
   static final int MAX_ROW_COUNT = 4096;
 

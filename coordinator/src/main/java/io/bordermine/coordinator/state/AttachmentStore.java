@@ -21,6 +21,9 @@ final class AttachmentStore {
   /** About 1 Mbit/s. */
   private static final Duration COPY_TIMEOUT_PER_CHUNK = Duration.ofSeconds(8);
 
+  /** Leaves the rest of the disk to the reply log, spilled results and the state. */
+  private static final int DISK_SHARE_DIVISOR = 4;
+
   private final NodeRuntime runtime;
   private final ValueFiles files;
   private final PeerValues peers;
@@ -36,12 +39,25 @@ final class AttachmentStore {
   /** Completes when a majority of the coordinators has synced {@code content}. */
   CompletableFuture<Void> saveAttachment(LeaderTerm term, String key, InputStream content) {
     var chunkCount = new AtomicLong();
+
     Tasks.IoTask<byte[]> readChunk =
         () -> {
-          chunkCount.incrementAndGet();
-          return content.readNBytes(ValueFiles.CHUNK_BYTES);
+          byte[] chunk = content.readNBytes(ValueFiles.CHUNK_BYTES);
+          checkSpace(
+              files.countOtherBytes(key)
+                  + chunkCount.getAndIncrement() * ValueFiles.CHUNK_BYTES
+                  + chunk.length);
+          return chunk;
         };
-    return submitWrite(() -> files.writeValue(files.createHeader(key, term.getTerm()), readChunk))
+    return submitWrite(
+            () -> {
+              try {
+                files.writeValue(files.createHeader(key, term.getTerm()), readChunk);
+              } catch (ValueFiles.DiskFullException e) {
+                throw new BordermineException(
+                    ErrorCode.LIMIT_EXCEEDED, e.getMessage() + "; delete saved results");
+              }
+            })
         .thenCompose(_ ->
             Tasks.waitUntil(
                 runtime.loop(),
@@ -53,6 +69,16 @@ final class AttachmentStore {
                 ErrorCode.UNAVAILABLE, "no other coordinator has copied attachment " + key);
           }
         });
+  }
+
+  private void checkSpace(long byteCount) {
+    long maxBytes = runtime.disk().getCapacityBytes() / DISK_SHARE_DIVISOR;
+    if (byteCount > maxBytes) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "saved results would exceed %d bytes, a quarter of the coordinator's disk; delete some"
+              .formatted(maxBytes));
+    }
   }
 
   CompletableFuture<List<String>> listKeys() {
@@ -132,6 +158,19 @@ final class AttachmentStore {
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
       return length == 0 ? 0 : getUnreadChunk().read(target, offset, length);
+    }
+
+    /** Reads none of the whole chunks that it skips, and may pass the end. */
+    @Override
+    public long skip(long byteCount) throws IOException {
+      long chunkCount =
+          chunk.available() == 0 ? Math.max(0, byteCount) / ValueFiles.CHUNK_BYTES : 0;
+      if (chunkCount == 0) {
+        return getUnreadChunk().skip(byteCount);
+      }
+      nextChunkIndex += chunkCount;
+      reader.seekChunk(nextChunkIndex);
+      return chunkCount * ValueFiles.CHUNK_BYTES;
     }
 
     @Override

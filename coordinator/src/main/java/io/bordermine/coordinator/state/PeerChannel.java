@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.state;
 
-import io.bordermine.runtime.transport.TcpNetwork;
-
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.bordermine.coordinator.state.wire.PeerReply;
@@ -11,6 +9,7 @@ import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.transport.TcpNetwork;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;

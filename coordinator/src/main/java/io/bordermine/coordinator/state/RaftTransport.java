@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.state;
 
-import java.net.SocketTimeoutException;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +12,7 @@ import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -234,7 +233,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     try {
       reply = requireNonNull(channels.get(peerId)).call(request);
     } catch (SocketTimeoutException e) {
-      // Ratis takes any InterruptedIOException for an interrupt, and ends the appender with an error.
+      // Ratis takes any InterruptedIOException for an interrupt, and ends the appender with an
+      // error.
       throw new IOException(e.getMessage());
     }
     requireAllowedPeer(peerId);

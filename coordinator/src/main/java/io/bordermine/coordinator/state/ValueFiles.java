@@ -46,7 +46,7 @@ final class ValueFiles {
   private long highestVersion;
   private long discardCount;
 
-  private record Entry(ValueHeader header, long changeNumber) {}
+  private record Entry(ValueHeader header, long changeNumber, long byteCount) {}
 
   /**
    * Indexes the files of {@code disk} whose names start with {@code prefix} and a hyphen.
@@ -72,7 +72,7 @@ final class ValueFiles {
       if (frame.isPresent()) {
         ValueHeader header = ValueHeader.parseFrom(frame.get());
         if (name.equals(getFileName(header.getKey()))) {
-          recordChange(header);
+          recordChange(header, file.size());
           return;
         }
       }
@@ -104,6 +104,14 @@ final class ValueFiles {
 
   synchronized List<String> listKeys() {
     return entries.keySet().stream().filter(this::containsKey).toList();
+  }
+
+  /** Returns the size of all files except that of {@code key}. */
+  synchronized long countOtherBytes(String key) {
+    return entries.values().stream()
+        .filter(entry -> !entry.header.getKey().equals(key))
+        .mapToLong(Entry::byteCount)
+        .sum();
   }
 
   synchronized long getChangeCount() {
@@ -151,8 +159,7 @@ final class ValueFiles {
       byte[] chunk;
       do {
         if (disk.isAlmostFull()) {
-          throw new IOException(
-              "the disk is almost full; its remaining space is reserved for the cluster state");
+          throw new DiskFullException();
         }
         chunk = readChunk.run();
         offset = Frames.writeFrame(file, offset, chunk);
@@ -165,13 +172,14 @@ final class ValueFiles {
       if (durable) {
         file.sync();
       }
-      installFile(temporaryName, header, durable);
+      installFile(temporaryName, header, offset, durable);
     } finally {
       disk.delete(temporaryName);
     }
   }
 
-  private synchronized void installFile(String temporaryName, ValueHeader header, boolean durable)
+  private synchronized void installFile(
+      String temporaryName, ValueHeader header, long byteCount, boolean durable)
       throws IOException {
     if (isNewer(header)) {
       disk.rename(temporaryName, getFileName(header.getKey()));
@@ -179,7 +187,7 @@ final class ValueFiles {
         // Peers take a listed attachment for a durable one.
         disk.syncDirectory();
       }
-      recordChange(header);
+      recordChange(header, byteCount);
     }
   }
 
@@ -187,7 +195,7 @@ final class ValueFiles {
   synchronized void deleteValue(ValueHeader header) throws IOException {
     if (isNewer(header)) {
       disk.delete(getFileName(header.getKey()));
-      deletions.add(recordChange(header.toBuilder().setDeleted(true).build()));
+      deletions.add(recordChange(header.toBuilder().setDeleted(true).build(), 0));
       if (deletions.size() > MAX_DELETION_COUNT) {
         Entry oldest = deletions.remove();
         entries.remove(oldest.header.getKey(), oldest);
@@ -210,8 +218,8 @@ final class ValueFiles {
     }
   }
 
-  private synchronized Entry recordChange(ValueHeader header) {
-    Entry entry = new Entry(header, ++changeCount);
+  private synchronized Entry recordChange(ValueHeader header, long byteCount) {
+    Entry entry = new Entry(header, ++changeCount, byteCount);
     entries.putLast(header.getKey(), entry);
     highestVersion = Math.max(highestVersion, header.getVersion());
     notifyAll();
@@ -220,6 +228,14 @@ final class ValueFiles {
 
   private String getFileName(String key) {
     return prefix + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+  }
+
+  /** The refusal of a write that would take the space which the cluster state needs. */
+  static final class DiskFullException extends IOException {
+    DiskFullException() {
+      super(
+          "the coordinator's disk is almost full; its remaining space is reserved for the cluster state");
+    }
   }
 
   /** Reads one value in verified chunks. Not thread-safe. */

@@ -132,4 +132,18 @@ final class SavedResultsTest {
         api.sendRequest("POST", "/v1/queries", "{'minCount': 1, 'scope': {'siteGroup': 'north'}}")
             .statusCode());
   }
+
+  @Test
+  void pagesAndTheWholeOfALargeResultEqualTheOriginal() throws Exception {
+    String original = api.createResult(ApiFixture.createAnswer(400_000, true));
+    String saved =
+        "/v1/results/"
+            + parseReply(sendPut(original.substring("/v1/results/".length()), ""))
+                .path("resultId")
+                .asString();
+    for (String query :
+        List.of("?offset=399990", "?limit=10", "?offset=4090&limit=10", "?search=i39999", "")) {
+      assertEquals(api.sendGet(original + query).body(), api.sendGet(saved + query).body(), query);
+    }
+  }
 }

@@ -19,13 +19,16 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -224,5 +227,45 @@ class DocumentStoreTest {
       assertThrows(
           CompletionException.class, leader.getStore().getDocuments().confirmLeadership()::join);
     }
+  }
+
+  @Test
+  void skipLandsAtTheSameByteAsARead() throws IOException {
+    var fixture = new SingleStoreFixture(1, 1);
+    byte[] attachment = createBytes(3 * ValueFiles.CHUNK_BYTES + 5);
+    DocumentStore documents = fixture.store.getDocuments();
+    Document saved =
+        fixture.waitFor(
+            documents.saveDocument("a", new byte[0], new ByteArrayInputStream(attachment)));
+    for (int offset :
+        new int[] {
+          0, 7, ValueFiles.CHUNK_BYTES, 2 * ValueFiles.CHUNK_BYTES + 1, attachment.length
+        }) {
+      try (InputStream input = fixture.waitFor(documents.openAttachment(saved))) {
+        input.skipNBytes(offset);
+        assertArrayEquals(
+            Arrays.copyOfRange(attachment, offset, attachment.length), input.readAllBytes());
+      }
+    }
+  }
+
+  @Test
+  void attachmentsTakeAtMostAQuarterOfTheDisk() throws IOException {
+    var fixture = new SingleStoreFixture(1, 1);
+    fixture.node.getDisk().setCapacityBytes(4 * 2500);
+    DocumentStore documents = fixture.store.getDocuments();
+    Function<String, Document> saveResult =
+        name ->
+            fixture.waitFor(
+                documents.saveDocument(
+                    name, new byte[0], new ByteArrayInputStream(createBytes(1000))));
+    assertEquals(
+        List.of("a", "b"), Stream.of("a", "b").map(saveResult).map(Document::name).toList());
+    String failure =
+        assertThrows(CompletionException.class, () -> saveResult.apply("c")).toString();
+    assertTrue(failure.contains("would exceed 2500 bytes"), failure);
+    fixture.waitFor(documents.deleteDocument("a"));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    assertEquals("c", saveResult.apply("c").name());
   }
 }

@@ -1,5 +1,7 @@
 package io.bordermine.node.process;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
@@ -11,16 +13,26 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * Writes {@code jvm/ID.options}, which divides a machine among its processes. A process derives its
  * memory budgets from its heap size and its thread pools from its processor count.
  */
 public final class JvmOptions {
-  /** Permits the largest batch. Small clusters never fill these heaps, so they may overcommit. */
-  private static final double MIN_LOCAL_HEAP_BYTES = 2.3e9;
+  /** Permits the largest batch. A local process gets this much if all heaps then fit. */
+  private static final double PREFERRED_LOCAL_HEAP_BYTES = 2.3e9;
+
+  /** No process starts with less. More processes than then fit need {@code --site-processes}. */
+  private static final double MIN_HEAP_BYTES = 300e6;
+
+  /** Baskets, retained results and the JVMs themselves are outside the heaps. */
+  private static final double MAX_LOCAL_PERCENT = 80;
+
+  private static final double SHARED_COORDINATORS_PERCENT = 48;
 
   /** Sites differ in size, so a busy process may use more than an equal share of the cores. */
   private static final int CORE_OVERCOMMIT = 4;
@@ -104,15 +116,41 @@ public final class JvmOptions {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     int coreCount = Runtime.getRuntime().availableProcessors();
     int coreShare = Math.max(2, CORE_OVERCOMMIT * coreCount / cluster.processes().size());
-    double minPercent = Math.min(25, 100 * MIN_LOCAL_HEAP_BYTES / memoryBytes);
+
+    Map<String, Double> percents = computeLocalHeapPercents(cluster.processes(), memoryBytes);
     for (ProcessConfiguration process : cluster.processes()) {
-      double percent = computeHeapPercent(process.role(), cluster.processes());
-      List<String> options = createOptions(cluster, process, Math.max(minPercent, percent), false);
+      List<String> options =
+          createOptions(cluster, process, requireNonNull(percents.get(process.id())), false);
       if (process.role() != Role.COORDINATOR && coreShare < coreCount) {
         options.add("-XX:ActiveProcessorCount=" + coreShare);
       }
       writeFile(directory, process, options);
     }
+  }
+
+  /** Returns each process's heap size, by id, as a percentage of {@code memoryBytes}. */
+  public static Map<String, Double> computeLocalHeapPercents(
+      List<ProcessConfiguration> processes, long memoryBytes) {
+    double preferredPercent = Math.min(25, 100 * PREFERRED_LOCAL_HEAP_BYTES / memoryBytes);
+    Map<String, Double> percents = new HashMap<>();
+    Map<String, Double> otherPercents = new HashMap<>();
+    for (ProcessConfiguration process : processes) {
+      double percent = computeHeapPercent(process.role(), processes);
+      if (process.role() == Role.COORDINATOR) {
+        percents.put(process.id(), percent);
+      } else {
+        otherPercents.put(process.id(), Math.max(preferredPercent, percent));
+      }
+    }
+    double scale =
+        Math.min(1, (MAX_LOCAL_PERCENT - sumValues(percents)) / sumValues(otherPercents));
+    otherPercents.forEach((id, percent) ->
+        percents.put(id, Math.max(scale * percent, 100 * MIN_HEAP_BYTES / memoryBytes)));
+    return percents;
+  }
+
+  private static double sumValues(Map<String, Double> percents) {
+    return percents.values().stream().mapToDouble(Double::doubleValue).sum();
   }
 
   /** Writes the options for the processes of one host, whose size is unknown. */
@@ -144,8 +182,10 @@ public final class JvmOptions {
     long sameRoleCount = hostProcesses.stream().filter(other -> other.role() == role).count();
     boolean dedicated = sameRoleCount == hostProcesses.size();
     return switch (role) {
-      // Only the leader fills its heap.
-      case COORDINATOR -> hostProcesses.size() == 1 ? DEDICATED_COORDINATOR_PERCENT : 25;
+      case COORDINATOR ->
+          hostProcesses.size() == 1
+              ? DEDICATED_COORDINATOR_PERCENT
+              : Math.min(25, SHARED_COORDINATORS_PERCENT / sameRoleCount);
       case AGGREGATOR -> (dedicated ? 70.0 : 10.0) / sameRoleCount;
       case SITE -> (dedicated ? 50.0 : 40.0) / sameRoleCount;
     };

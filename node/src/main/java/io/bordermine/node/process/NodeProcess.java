@@ -1,6 +1,5 @@
 package io.bordermine.node.process;
 
-import io.bordermine.runtime.transport.ProtocolMismatches;
 import io.bordermine.node.NodeContext;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.node.configuration.ClusterConfiguration;
@@ -8,6 +7,7 @@ import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.system.ProcessExecutors;
+import io.bordermine.runtime.transport.ProtocolMismatches;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -55,7 +55,9 @@ public final class NodeProcess {
     var context = new NodeContext(cluster, processId, platform, tuning, metrics);
     RoleEndpoints endpoints =
         switch (process.role()) {
-          case COORDINATOR -> RoleEndpoints.startCoordinator(context, file, dataDirectory, network.getProtocolMismatches());
+          case COORDINATOR ->
+              RoleEndpoints.startCoordinator(
+                  context, file, dataDirectory, network.getProtocolMismatches());
           case AGGREGATOR -> RoleEndpoints.startAggregator(context);
           case SITE -> RoleEndpoints.startSites(context);
         };
@@ -87,10 +89,12 @@ public final class NodeProcess {
   }
 
   private static String addMismatch(String notReadyReason, ProtocolMismatches mismatches) {
-    return notReadyReason.isEmpty() ? "" : mismatches.findDescription().map(text -> text + "; ").orElse("") + notReadyReason;
+    return notReadyReason.isEmpty()
+        ? ""
+        : mismatches.findDescription().map(text -> text + "; ").orElse("") + notReadyReason;
   }
 
-private static ProcessExecutors startExecutors(Role role, int siteCount) {
+  private static ProcessExecutors startExecutors(Role role, int siteCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     // A coordinator has one loop for mining and one for consensus, which mining must not delay.
     int loopCount = role == Role.COORDINATOR ? 2 : Math.clamp(siteCount, 1, coreCount);

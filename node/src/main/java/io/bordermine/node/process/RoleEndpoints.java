@@ -1,6 +1,5 @@
 package io.bordermine.node.process;
 
-import io.bordermine.runtime.transport.ProtocolMismatches;
 import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.MembershipApi;
 import io.bordermine.coordinator.api.QueryApi;
@@ -12,6 +11,7 @@ import io.bordermine.node.SiteServices;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
+import io.bordermine.runtime.transport.ProtocolMismatches;
 import io.bordermine.server.Routes;
 import io.bordermine.site.ingestion.SiteRoutes;
 import java.io.IOException;
@@ -30,7 +30,8 @@ import java.util.stream.Collectors;
  * @param notReadyReason returns an empty string once the process has caught up
  */
 record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
-  static RoleEndpoints startCoordinator(NodeContext context, Path clusterFile, Path dataDirectory, ProtocolMismatches mismatches)
+  static RoleEndpoints startCoordinator(
+      NodeContext context, Path clusterFile, Path dataDirectory, ProtocolMismatches mismatches)
       throws IOException {
     var services = CoordinatorServices.start(context);
     Map<String, URI> urlsById =
@@ -50,7 +51,7 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
                         QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT)),
             context.metrics());
     queries.setWarningSource(() -> mismatches.findDescription().stream().toList());
-// Not at once, because a restarted coordinator first has to catch up.
+    // Not at once, because a restarted coordinator first has to catch up.
     DeliveryWarmUp.startAfter(Duration.ofSeconds(20));
     var membership =
         new MembershipApi(

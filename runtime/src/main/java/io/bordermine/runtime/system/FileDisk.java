@@ -81,6 +81,11 @@ public final class FileDisk implements Disk {
     return file.getUsableSpace() < Math.min(1L << 30, file.getTotalSpace() / 10);
   }
 
+  @Override
+  public long getCapacityBytes() {
+    return directory.toFile().getTotalSpace();
+  }
+
   /** Durably creates the absolute {@code path} and its missing ancestors. */
   public static void createDirectories(Path path) throws IOException {
     Path parent = path.getParent();

@@ -17,7 +17,9 @@ record Hello(String clusterId, String service, int revocationCount) {
 
   /** The peer runs another release. */
   static final class VersionException extends ProtocolException {
-    VersionException(String message) { super(message); }
+    VersionException(String message) {
+      super(message);
+    }
   }
 
   ByteBuf encode() throws IOException {
@@ -33,8 +35,12 @@ record Hello(String clusterId, String service, int revocationCount) {
     var input = new ByteBufInputStream(payload);
     int version = input.readUnsignedShort();
     if (version != PROTOCOL_VERSION) {
-      throw new VersionException("protocol version is %d%s, expected %d; upgrade all nodes to the same release"
-              .formatted(version, version < PROTOCOL_VERSION ? " (release 0." + version + ".0)" : "", PROTOCOL_VERSION));
+      throw new VersionException(
+          "protocol version is %d%s, expected %d; upgrade all nodes to the same release"
+              .formatted(
+                  version,
+                  version < PROTOCOL_VERSION ? " (release 0." + version + ".0)" : "",
+                  PROTOCOL_VERSION));
     }
     var hello = new Hello(input.readUTF(), input.readUTF(), input.readInt());
     if (!hello.clusterId.equals(expectedClusterId)) {

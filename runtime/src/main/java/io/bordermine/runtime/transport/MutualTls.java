@@ -1,17 +1,16 @@
 package io.bordermine.runtime.transport;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.buffer.Unpooled;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.ByteBuf;
 
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import io.bordermine.runtime.security.RevocationList;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -29,7 +28,7 @@ final class MutualTls implements PeerSecurity {
   /** Offered by ALPN, which is readable before any cryptography. It affects only the order. */
   private static final String PRIORITY_PROTOCOL = "bordermine-priority";
 
-private final Credentials credentials;
+  private final Credentials credentials;
   private final HandshakeThreads threads;
   private boolean priority;
   private final SSLEngine engine;
@@ -39,7 +38,7 @@ private final Credentials credentials;
 
   /** {@code remote} is the address to connect to, or null on the accepting side. */
   MutualTls(Credentials credentials, HandshakeThreads threads, @Nullable Address remote) {
- this.threads = threads;
+    this.threads = threads;
     this.credentials = credentials;
     engine =
         remote == null
@@ -52,16 +51,20 @@ private final Credentials credentials;
       parameters.setNeedClientAuth(true);
     } else {
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
- priority = remote.service().equals(TcpNetwork.PRIORITY_SERVICE);
- if (priority) { parameters.setApplicationProtocols(new String[] {PRIORITY_PROTOCOL}); }
+      priority = remote.service().equals(TcpNetwork.PRIORITY_SERVICE);
+      if (priority) {
+        parameters.setApplicationProtocols(new String[] {PRIORITY_PROTOCOL});
+      }
     }
     engine.setSSLParameters(parameters);
   }
 
   @Override
   public void installHandler(ChannelPipeline pipeline) {
-    if (!engine.getUseClientMode()) { pipeline.addLast(new PriorityDetector()); }
- var handler = new SslHandler(engine, task -> threads.getExecutor(priority).execute(task));
+    if (!engine.getUseClientMode()) {
+      pipeline.addLast(new PriorityDetector());
+    }
+    var handler = new SslHandler(engine, task -> threads.getExecutor(priority).execute(task));
     // The silence timeout of the connection also covers the handshake.
     handler.setHandshakeTimeoutMillis(0);
     pipeline.addLast(handler);
@@ -110,12 +113,14 @@ private final Credentials credentials;
     return peer.sites().contains(site);
   }
 
-
   /** Inspects the first segment, which holds the whole ClientHello of a node. */
   private final class PriorityDetector extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      priority = ByteBufUtil.indexOf(Unpooled.wrappedBuffer(PRIORITY_PROTOCOL.getBytes(UTF_8)), (ByteBuf) message) >= 0;
+      priority =
+          ByteBufUtil.indexOf(
+                  Unpooled.wrappedBuffer(PRIORITY_PROTOCOL.getBytes(UTF_8)), (ByteBuf) message)
+              >= 0;
       context.pipeline().remove(this);
       context.fireChannelRead(message);
     }

@@ -1,9 +1,9 @@
 package io.bordermine.runtime.transport;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.time.Duration;
 
 /** The hosts whose nodes were recently refused for their protocol version. Thread-safe. */
 public final class ProtocolMismatches {
@@ -28,11 +28,14 @@ public final class ProtocolMismatches {
   public synchronized Optional<String> findDescription() {
     removeExpiredHosts();
     return Optional.ofNullable(refusalNanosByHost.lastEntry())
-        .map(last -> "%s on %d hosts, such as %s: %s".formatted(SUMMARY, refusalNanosByHost.size(), last.getKey(), lastReason));
+        .map(last ->
+            "%s on %d hosts, such as %s: %s"
+                .formatted(SUMMARY, refusalNanosByHost.size(), last.getKey(), lastReason));
   }
 
   private void removeExpiredHosts() {
-    while (!refusalNanosByHost.isEmpty() && System.nanoTime() - refusalNanosByHost.firstEntry().getValue() > RETENTION.toNanos()) {
+    while (!refusalNanosByHost.isEmpty()
+        && System.nanoTime() - refusalNanosByHost.firstEntry().getValue() > RETENTION.toNanos()) {
       refusalNanosByHost.pollFirstEntry();
     }
   }

@@ -1,7 +1,5 @@
 package io.bordermine.runtime.transport;
 
-import java.net.InetSocketAddress;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.runtime.Connection;
@@ -14,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketException;
 import java.security.GeneralSecurityException;
@@ -208,8 +207,12 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     String reason = describeFailure(failure);
-    boolean repeated = failure instanceof Hello.VersionException && channel.remoteAddress() instanceof InetSocketAddress remote
-        && !network.getProtocolMismatches().recordRefusal(remote.getHostString(), String.valueOf(failure.getMessage()));
+    boolean repeated =
+        failure instanceof Hello.VersionException
+            && channel.remoteAddress() instanceof InetSocketAddress remote
+            && !network
+                .getProtocolMismatches()
+                .recordRefusal(remote.getHostString(), String.valueOf(failure.getMessage()));
     if (!closed && !repeated && !(failure instanceof SocketException)) {
       LOGGER.warn("closing the connection with {}: {}", channel.remoteAddress(), reason);
     }

@@ -31,17 +31,18 @@ import org.jspecify.annotations.Nullable;
 /** The network of one process: its node port and its outgoing connections. */
 public final class TcpNetwork implements Network, AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 256 << 20;
+
   /** The service of consensus, whose TLS handshakes do not wait for those of other services. */
   public static final String PRIORITY_SERVICE = "coordinator-state";
 
-private static final int CONNECT_TIMEOUT_MILLIS = 4000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 4000;
 
   private final String clusterId;
   private final @Nullable Credentials credentials;
   private final Duration tickInterval;
   private final EventLoopGroup threads;
- private final HandshakeThreads handshakeThreads;
- private final ProtocolMismatches mismatches = new ProtocolMismatches();
+  private final HandshakeThreads handshakeThreads;
+  private final ProtocolMismatches mismatches = new ProtocolMismatches();
   private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
 
   record Listener(EventLoop loop, Function<Connection, Connection.Handler> acceptor) {}
@@ -56,7 +57,7 @@ private static final int CONNECT_TIMEOUT_MILLIS = 4000;
     this.clusterId = clusterId;
     this.credentials = credentials;
     this.tickInterval = tickInterval;
- handshakeThreads = new HandshakeThreads(threadCount);
+    handshakeThreads = new HandshakeThreads(threadCount);
     threads =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -124,13 +125,18 @@ private static final int CONNECT_TIMEOUT_MILLIS = 4000;
   @Override
   public void close() {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5000);
- handshakeThreads.close(); }
+    handshakeThreads.close();
+  }
 
- public ProtocolMismatches getProtocolMismatches() { return mismatches; }
+  public ProtocolMismatches getProtocolMismatches() {
+    return mismatches;
+  }
 
-  HandshakeThreads getHandshakeThreads() { return handshakeThreads; }
+  HandshakeThreads getHandshakeThreads() {
+    return handshakeThreads;
+  }
 
-String getClusterId() {
+  String getClusterId() {
     return clusterId;
   }
 
@@ -174,6 +180,8 @@ String getClusterId() {
     return new TcpConnection(
         this,
         channel,
-        credentials == null ? PeerSecurity.PLAINTEXT : new MutualTls(credentials, handshakeThreads, remote));
+        credentials == null
+            ? PeerSecurity.PLAINTEXT
+            : new MutualTls(credentials, handshakeThreads, remote));
   }
 }

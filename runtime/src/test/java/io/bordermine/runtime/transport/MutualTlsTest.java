@@ -1,7 +1,5 @@
 package io.bordermine.runtime.transport;
 
-import java.util.concurrent.CompletableFuture;
-
 import static io.bordermine.runtime.transport.TransportFixture.assertContains;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -17,6 +15,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -109,7 +108,6 @@ final class MutualTlsTest {
     return new Credentials(directory.resolve(id), id);
   }
 
-
   @Test
   @Timeout(60)
   void priorityHandshakeDoesNotWaitForOthers() throws Exception {
@@ -124,7 +122,8 @@ final class MutualTlsTest {
       }
       var consensus = new Address(address.host(), port, TcpNetwork.PRIORITY_SERVICE);
       // The reason arrives only after a complete handshake.
-      assertContains("no listener", fixture.openConnection(siteNetwork, consensus).takeCloseReason());
+      assertContains(
+          "no listener", fixture.openConnection(siteNetwork, consensus).takeCloseReason());
     } finally {
       release.complete(true);
     }

@@ -1,7 +1,5 @@
 package io.bordermine.runtime.transport;
 
-import java.util.Optional;
-
 import static io.bordermine.runtime.transport.TransportFixture.CLUSTER_ID;
 import static io.bordermine.runtime.transport.TransportFixture.FAST_TICK;
 import static io.bordermine.runtime.transport.TransportFixture.assertContains;
@@ -23,6 +21,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -99,7 +98,9 @@ final class TcpNetworkTest {
     try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
       socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 1}));
       assertContains(
-          "protocol version is 1 (release 0.1.0), expected 3; upgrade all nodes", new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)); }
+          "protocol version is 1 (release 0.1.0), expected 3; upgrade all nodes",
+          new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+    }
   }
 
   @Test
@@ -111,12 +112,15 @@ final class TcpNetworkTest {
       socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 2}));
       socket.getInputStream().readAllBytes();
     }
-    assertContains("on 1 hosts, such as 127.0.0.1: protocol version is 2 (release 0.2.0)", server.getProtocolMismatches().findDescription().orElseThrow());
+    assertContains(
+        "on 1 hosts, such as 127.0.0.1: protocol version is 2 (release 0.2.0)",
+        server.getProtocolMismatches().findDescription().orElseThrow());
   }
 
   @Test
   void describesAFailureWithItsCause() {
-    var failure = new IOException("Unexpected exception", new IllegalStateException("plaintext alert"));
+    var failure =
+        new IOException("Unexpected exception", new IllegalStateException("plaintext alert"));
     assertContains("plaintext alert", TcpConnection.describeFailure(failure));
   }
 

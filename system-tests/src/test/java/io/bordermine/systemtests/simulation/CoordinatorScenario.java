@@ -139,10 +139,14 @@ final class CoordinatorScenario {
   }
 
   private void recordRetirements(MembershipService.Snapshot membership) {
- membership.events().forEach(event -> highestSequences.merge(event.getSite(), event.getRetiredPosition().getSequence(), Math::max));
-}
+    membership
+        .events()
+        .forEach(event ->
+            highestSequences.merge(
+                event.getSite(), event.getRetiredPosition().getSequence(), Math::max));
+  }
 
-private static long getStoredSequence(Coordinator coordinator, Site site) {
+  private static long getStoredSequence(Coordinator coordinator, Site site) {
     return coordinator
         .getStore()
         .findAssignment(site.id())
@@ -173,7 +177,8 @@ private static long getStoredSequence(Coordinator coordinator, Site site) {
     for (Coordinator coordinator : cluster.coordinators) {
       cluster.simulation.waitUntil(
           () -> cluster.coordinators.stream().allMatch(Coordinator::isCaughtUp),
-          SimulatedCluster.TIMEOUT); recordSequences();
+          SimulatedCluster.TIMEOUT);
+      recordSequences();
       coordinator.machine.crash();
       if (wipesAll) {
         coordinator.machine.getDisk().wipe();
@@ -210,7 +215,8 @@ private static long getStoredSequence(Coordinator coordinator, Site site) {
   }
 
   private void recordSequences() {
-    cluster.sites.forEach(site -> highestSequences.merge(site.id(), getStoredSequence(cluster.getLeader(), site), Math::max));
+    cluster.sites.forEach(site ->
+        highestSequences.merge(site.id(), getStoredSequence(cluster.getLeader(), site), Math::max));
   }
 
   /** Returns whether the stopped coordinator has gone back to an earlier disk. */
@@ -218,7 +224,9 @@ private static long getStoredSequence(Coordinator coordinator, Site site) {
     SimulatedDisk disk = coordinator.machine.getDisk();
     SimulatedDisk memory = coordinator.machine.getSharedMemory();
     var current = new Host(disk.takeSnapshot(), memory.takeSnapshot());
-    return switch (random.nextInt(4)) { case 0 -> { SimulatedDisk.Snapshot backup = backups.put(coordinator, current.disk());
+    return switch (random.nextInt(4)) {
+      case 0 -> {
+        SimulatedDisk.Snapshot backup = backups.put(coordinator, current.disk());
         Optional.ofNullable(backup).ifPresent(disk::restoreSnapshot);
         yield backup != null;
       }
@@ -231,7 +239,8 @@ private static long getStoredSequence(Coordinator coordinator, Site site) {
         }
         yield former != null;
       }
-      default -> false; };
+      default -> false;
+    };
   }
 
   /** The former leader gets its reads before it hears of its successor. */
