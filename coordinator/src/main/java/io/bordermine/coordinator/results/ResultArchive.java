@@ -127,12 +127,20 @@ public final class ResultArchive {
     String[] itemNames = header.itemNames().toArray(String[]::new);
     var rows =
         new ResultRows(
-            itemNames, null, blocks.scanBlocks(input), header.exact(),
+            itemNames,
+            null,
+            blocks.scanBlocks(input),
+            header.exact(),
             Widening.NONE,
             Disclosure.UNRESTRICTED);
     var subsets =
         new ResultRows(
-            itemNames, null, blocks.scanBlocks(input), false, Widening.NONE, Disclosure.UNRESTRICTED);
+            itemNames,
+            null,
+            blocks.scanBlocks(input),
+            false,
+            Widening.NONE,
+            Disclosure.UNRESTRICTED);
     return new Result(
         rows,
         header.basketCount(),
