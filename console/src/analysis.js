@@ -1,19 +1,21 @@
 /** Keeps the answer, its table and the counts across sites consistent with the controls. */
-import { describeQuery, renderAnswerSummary, resetAnswerSummary } from "./answer-summary.js";
+import { renderAnswerSummary, resetAnswerSummary } from "./answer-summary.js";
 import { isSettled } from "./answers.js";
 import { directory } from "./directory.js";
 import { getElement } from "./dom.js";
-import { describeError } from "./errors.js";
-import { renderItemsetSites } from "./itemset-sites.js";
+import { describeError, MissingInputError } from "./errors.js";
+import { renderItemsetSites, selectionCount } from "./itemset-sites.js";
 import { createTaskRunner, showNotice } from "./notice.js";
 import { createPercentHint } from "./numbers.js";
 import { getPageNumber, replacePageNumber } from "./pagination.js";
+import { ProgressLine } from "./progress.js";
 import { QuerySession } from "./query-session.js";
 import { readQuestion } from "./question.js";
 import { readSelection } from "./result-rows.js";
 import { clearResult, renderResult, selectView } from "./result-view.js";
+import { convertToFields, describeSavedResult } from "./saved-view.js";
 import { getScopeDefinitions } from "./scope.js";
-import { getList, getValue } from "./state.js";
+import { applySavedDefaults, getList, getValue } from "./state.js";
 
 /** @import { Answer } from "./answers.js" */
 
@@ -26,6 +28,9 @@ const runCountTask = createTaskRunner("itemset-sites", "itemset-error");
 const inputKeys = new Map();
 /** Is absent while a control is invalid. @type {QuerySession | undefined} */
 let session;
+/** Changes with the data of the settled answers, which the counts across sites then follow. */
+let settledContentKey = "";
+const progressLine = new ProgressLine("answer-progress");
 
 export function getSession() {
   return session;
@@ -55,6 +60,11 @@ function getContentKey({ status, cut, base, itemsetCount, hasIntervals }) {
 
 /** @param {Answer} answer @param {Answer} [previous] */
 function handleAnswer(answer, previous) {
+  if (answer.savedAt) applySavedDefaults(convertToFields(answer.view));
+  if (isSettled(answer)) {
+    settledContentKey = getContentKey(answer);
+    progressLine.hideProgress();
+  }
   renderAnswerSummary(answer, !answer.savedAt && session?.question.allowLag !== "unreachable");
   const replacesRows =
     previous && isSettled(previous) && getContentKey(previous) !== getContentKey(answer);
@@ -66,10 +76,17 @@ function handleAnswer(answer, previous) {
   refreshViews();
 }
 
+/** @param {import("./progress.js").Progress} progress */
+function handleProgress(progress) {
+  if (!session?.answer || !isSettled(session.answer)) progressLine.showProgress(progress);
+}
+
 /** @param {unknown} error */
 function handleFailure(error) {
-  resetAnswerSummary("failed");
-  showNotice("answer-error", describeError(error));
+  const isPrompt = error instanceof MissingInputError;
+  progressLine.hideProgress();
+  resetAnswerSummary(isPrompt ? "" : "failed");
+  showNotice(isPrompt ? "threshold-hint" : "answer-error", describeError(error));
   refreshViews();
 }
 
@@ -77,12 +94,17 @@ function startSession() {
   session?.close();
   session = undefined;
   resetAnswerSummary("running");
-  for (const id of ["threshold-hint", "export-error"]) showNotice(id);
+  progressLine.hideProgress();
+  for (const id of ["threshold-hint", "export-error", "share-error"]) showNotice(id);
   try {
     const question = readQuestion();
     if (question.minSupport)
       showNotice("threshold-hint", createPercentHint("threshold", question.minSupport));
-    session = new QuerySession(question, { onAnswer: handleAnswer, onError: handleFailure });
+    session = new QuerySession(question, {
+      onAnswer: handleAnswer,
+      onProgress: handleProgress,
+      onError: handleFailure,
+    });
   } catch (error) {
     handleFailure(error);
   }
@@ -108,16 +130,22 @@ function refreshViews() {
     session?.failed,
     directory.catalog,
   ]);
-  const selectionChanged = updateInputs("selection", () => readSelection(selectView(answer)));
+  const selectionChanged = updateInputs("selection", () =>
+    readSelection(selectView(answer), answer),
+  );
   const rowsChanged = updateInputs("page", getPageNumber) || selectionChanged;
   if (rowsChanged) getElement("result-table").scrollTop = 0;
   if (answerChanged || rowsChanged) runResultTask(refreshResult);
   const scope = getScope();
-  if (updateInputs("counts", () => [getValue("itemset"), scope, getScopeDefinitions(scope)])) {
+  const subject = [getValue("itemset"), scope, getScopeDefinitions(scope)];
+  // Counts of the same subject stay visible, with their time, until the fresh ones arrive.
+  if (updateInputs("subject", () => subject)) getElement("itemset-counts").hidden = true;
+  if (updateInputs("counts", () => [subject, settledContentKey, selectionCount])) {
     runCountTask((signal) => renderItemsetSites(getList("itemset"), scope, signal));
   }
   getElement("saved-description").textContent =
-    `Saved result “${getValue("saved")}”` + (answer?.savedAt ? `: ${describeQuery(answer)}` : "");
+    `Saved result “${getValue("saved")}”` +
+    (answer?.savedAt ? `: ${describeSavedResult(answer)}` : "");
   analysisEvents.dispatchEvent(new Event("change"));
 }
 

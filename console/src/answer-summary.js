@@ -9,24 +9,18 @@ import {
   formatQuantity,
   formatTime,
 } from "./format.js";
-import { formatInterval, readBasketInterval } from "./interval.js";
-import { FILTER_LABELS } from "./question.js";
+import { formatInterval, readBasketInterval, readCountInterval } from "./interval.js";
 import { describeScope } from "./scope.js";
 
 /** @import { Answer, Coverage, ScopeFields } from "./answers.js" */
 
-const QUERY_LABELS = {
-  minSupport: "minimum support",
-  minCount: "minimum count",
-  topK: "top",
-  ...FILTER_LABELS,
-};
 let ageTimer = 0;
 
-/** @param {"running" | "failed" | "approximate" | "exact"} status */
+/** @param {"" | "running" | "failed" | "approximate" | "exact"} status */
 export function resetAnswerSummary(status) {
   clearInterval(ageTimer);
   getElement("answer-status").textContent = status;
+  getElement("answer-status").hidden = !status;
   getElement("answer-status").className = `badge ${status}`;
   for (const id of ["answer-facts", "answer-warning", "answer-error"])
     getElement(id).replaceChildren();
@@ -50,14 +44,6 @@ export function describeAbsentSites(answer) {
   return sentences.length > 0
     ? `${sentences.join(" ")} The newest baskets from there are not counted.`
     : "";
-}
-
-/** Describes the threshold and filters of a saved result. @param {Answer} answer */
-export function describeQuery({ query = {} }) {
-  return Object.entries(QUERY_LABELS)
-    .filter(([name]) => name in query)
-    .map(([name, label]) => `${label} ${formatNames([query[name]].flat().map(String), 3)}`)
-    .join("; ");
 }
 
 /** A comparison can have the status `exact` even if absent sites widen its counts. @param {Answer} answer */
@@ -87,7 +73,7 @@ function describeUncertainty(answer, waitsForSites) {
       );
     }
   }
-  if (waitsForSites && listAbsentSites(answer, "unreachableSites").length > 0) {
+  if (waitsForSites) {
     sentences.push("This page updates by itself when every site is back.");
   }
   return sentences.join(" ");
@@ -95,15 +81,18 @@ function describeUncertainty(answer, waitsForSites) {
 
 /** @param {Answer} answer @param {number} elapsedMs since `answer` arrived @returns {Record<string, string>} */
 function listFacts(answer, elapsedMs) {
-  const { base, cutAgeMs, savedAt } = answer;
+  const { base, cutAgeMs, savedAt, item, itemBasketCount } = answer;
   /** @param {(side: ScopeFields) => string} formatSide */
   const formatSides = (formatSide) =>
     (base ? [answer, base] : [answer]).map(formatSide).join(" vs ");
   return {
     Scope: describeScope(answer.scope),
     ...(base && { Baseline: describeScope({ ...base.scope, level: undefined }) }),
-    Itemsets: formatCount(answer.itemsetCount),
+    [item ? "Other items" : "Itemsets"]: formatCount(answer.itemsetCount),
     Baskets: formatSides((side) => formatInterval(readBasketInterval(side), COUNT)),
+    ...(itemBasketCount !== undefined && {
+      [`With ${item}`]: formatInterval(readCountInterval(itemBasketCount), COUNT),
+    }),
     "Minimum count": formatSides((side) => formatCount(side.minCount)),
     Sites: formatSides((side) => formatCount(Object.keys(side.cut).length)),
     ...(savedAt

@@ -20,14 +20,20 @@ import { hasErrorCode } from "./errors.js";
  * @property {number} itemsetCount
  * @property {boolean} [converged]
  * @property {ScopeFields & Coverage} [base] only in a comparison
- * @property {boolean} [hasIntervals] only in a comparison
- * @property {string} [name] only in a saved result, as are `savedAt` and `query`
+ * @property {boolean} [hasIntervals] only in a comparison, and with `item`
+ * @property {string} [item] whose substitutes the result has
+ * @property {Parameters<typeof import("./interval.js").readCountInterval>[0]} [itemBasketCount]
+ * @property {string} [name] only in a saved result, as are `savedAt`, `query`, `view` and `editable`
  * @property {string} [savedAt]
  * @property {Record<string, unknown>} [query]
+ * @property {import("./saved-view.js").SavedView} [view]
+ * @property {boolean} [editable]
  * @property {string} [ownerUrl] the coordinator that has the result, unless it is saved
  */
 /** @typedef {ScopeFields & Coverage & ResultFields} Answer */
+/** @typedef {{onAnswer: (answer: Answer) => void, onProgress: (progress: import("./progress.js").Progress) => void}} AnswerListener */
 
+const QUERY_PATH = "/v1/queries";
 const RESUBMIT_DELAY_MS = 500;
 
 /** Returns whether the reachable sites have nothing to add. @param {Answer} answer */
@@ -38,6 +44,15 @@ export function isSettled(answer) {
 /** Lists the sites of both scopes. @param {Coverage & {base?: Coverage}} answer @param {keyof Coverage} field */
 export function listAbsentSites(answer, field) {
   return [...new Set([...(answer[field] ?? []), ...(answer.base?.[field] ?? [])])];
+}
+
+/** @param {Coverage & {base?: Coverage}} answer */
+export function lacksSites(answer) {
+  return (
+    listAbsentSites(answer, "unreachableSites").length +
+      listAbsentSites(answer, "laggingSites").length >
+    0
+  );
 }
 
 /** Repeats `request` whenever the server stops waiting. @template T @param {() => Promise<T>} request */
@@ -53,20 +68,22 @@ export async function repeatAfterTimeout(request) {
 }
 
 /**
- * Passes each answer of a stream to `onAnswer`, and returns the last.
+ * Passes each answer of a stream to `listener`, and returns the last.
  * @param {string} path @param {object} question @param {AbortSignal} signal
- * @param {(answer: Answer) => void} onAnswer
+ * @param {AnswerListener} listener
  * @returns {Promise<Answer>}
  */
-function streamAnswers(path, question, signal, onAnswer) {
+function streamAnswers(path, question, signal, listener) {
   const body = { ...question, limit: 0, heartbeats: true };
   return repeatAfterTimeout(() =>
     sendRequest(path, { signal, body }, async (response) => {
       for await (const line of readStream(response)) {
         signal.throwIfAborted();
-        onAnswer({ ...line, ownerUrl: new URL(response.url).origin });
-        // A comparison has only one answer.
-        if (line.status === "exact" || line.base) return line;
+        if (line.progress) listener.onProgress(line.progress);
+        if (line.status === "heartbeat") continue;
+        listener.onAnswer({ ...line, ownerUrl: new URL(response.url).origin });
+        // Only a query has more than one answer.
+        if (line.status === "exact" || path !== QUERY_PATH) return line;
       }
       throw new Error(`the stream of ${path} ended before the exact answer`);
     }),
@@ -75,23 +92,20 @@ function streamAnswers(path, question, signal, onAnswer) {
 
 /**
  * @param {import("./question.js").Question} question @param {AbortSignal} signal
- * @param {(answer: Answer) => void} onAnswer
+ * @param {AnswerListener} listener
  */
-export async function fetchAnswers(question, signal, onAnswer) {
-  if (question.saved) {
-    onAnswer(
-      await fetchJson(`/v1/saved-results/${encodeURIComponent(question.saved)}`, { signal }),
+export async function fetchAnswers(question, signal, listener) {
+  const { saved, baseScope, item, allowLag } = question;
+  if (saved) {
+    listener.onAnswer(
+      await fetchJson(`/v1/saved-results/${encodeURIComponent(saved)}`, { signal }),
     );
-  } else if (!question.baseScope) {
-    await streamAnswers("/v1/queries", question, signal, onAnswer);
-  } else {
-    // The bounds and the exact counts of a comparison need a request each.
-    const immediate = { ...question, allowLag: "unreachable" };
-    const answer = await streamAnswers("/v1/comparisons", immediate, signal, onAnswer);
-    const lacksSites =
-      (question.allowLag !== "unreachable" &&
-        listAbsentSites(answer, "unreachableSites").length > 0) ||
-      (question.allowLag === "none" && listAbsentSites(answer, "laggingSites").length > 0);
-    if (lacksSites) await streamAnswers("/v1/comparisons", question, signal, onAnswer);
+    return;
   }
+  const path = baseScope ? "/v1/comparisons" : item ? "/v1/substitutes" : QUERY_PATH;
+  // The first request waits as little as it may, and a second catches up with the sites it lacks.
+  const first = { ...question, allowLag: path === QUERY_PATH ? allowLag : "unreachable" };
+  const answer = await streamAnswers(path, first, signal, listener);
+  if (allowLag !== "unreachable" && lacksSites(answer))
+    await streamAnswers(path, { ...question, allowLag: "none" }, signal, listener);
 }

@@ -90,7 +90,7 @@ export function fetchRows(path, options) {
 }
 
 /**
- * Yields the lines of a stream with heartbeats, and ends early if the heartbeats stop.
+ * Yields the lines of a stream, heartbeats included, and ends early if those stop.
  * @param {Response} response
  */
 export async function* readStream(response) {
@@ -105,7 +105,7 @@ export async function* readStream(response) {
     remainder = lines.pop() ?? "";
     for (const line of lines.map((text) => JSON.parse(text))) {
       if (line.status === "error") throw new ApiError(line.error);
-      if (line.status !== "heartbeat") yield line;
+      yield line;
     }
   }
 }

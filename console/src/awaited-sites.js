@@ -34,5 +34,7 @@ export function describeAwaitedSites(
   const fields = Object.fromEntries(
     remaining.map((sites, index) => [["sites", "base.sites"][index], sites]),
   );
+  // A derived baseline has the scope's sites, or all.
+  if (baseScope && remaining[0] !== remaining[1]) fields.baseline = "";
   return { message, correction: { label: "Use only the other sites", fields } };
 }

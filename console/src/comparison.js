@@ -1,6 +1,11 @@
 /** The view of itemsets in a scope and in a baseline. */
 import { COUNT, PERCENT, RATIO, PERCENTAGE_POINTS } from "./format.js";
-import { createIntervalBar, createMeasureColumn, readInterval } from "./interval.js";
+import {
+  createIntervalBar,
+  createMeasureColumn,
+  createPValueColumn,
+  readInterval,
+} from "./interval.js";
 import { ITEM_COLUMNS } from "./itemsets.js";
 
 /** @typedef {import("./itemsets.js").Itemset & Record<string, unknown>} ComparedItemset */
@@ -48,6 +53,7 @@ export const COMPARISON_VIEW = {
         PERCENTAGE_POINTS,
         "Support minus baseline support, in percentage points",
       ),
+      createPValueColumn("so large a change"),
       {
         title: "Absolute change",
         sort: "absoluteChange",

@@ -9,20 +9,29 @@ import {
 import { directory } from "./directory.js";
 import { getElement, getInput } from "./dom.js";
 import { InputError } from "./errors.js";
+import { formatItems } from "./format.js";
 import { showNotice } from "./notice.js";
 import { parseFraction } from "./numbers.js";
 import { getPageNumber, replacePageNumber } from "./pagination.js";
 import { CATEGORY_SOURCE, createItemSource, SITE_SOURCE } from "./picker-sources.js";
 import { Picker } from "./picker.js";
 import { selectView } from "./result-view.js";
-import { selectDefaultBaseline, selectPreviousPeriod } from "./scope.js";
+import {
+  BASELINE_FIELDS,
+  deriveBaseline,
+  selectDefaultBaseline,
+  selectPreviousPeriod,
+} from "./scope.js";
 import {
   form,
   getDefaults,
   getField,
+  getList,
   getValue,
   ITEM_FIELDS,
+  listChangedFields,
   loadFromUrl,
+  readUrlParameters,
   saveToUrl,
   setFields,
   writeFields,
@@ -50,40 +59,64 @@ const pickers = [
 const DEPENDENT_CHANGES = {
   thresholdType: () => writeFields({ threshold: DEFAULT_THRESHOLDS[getValue("thresholdType")] }),
   level: () => writeFields(getDefaults(ITEM_FIELDS)),
-  view: () => writeFields(getDefaults(["sort", "order"])),
+  item: () => writeFields({ item: formatItems(getList("item").slice(-1)) }),
+  view() {
+    writeFields({ sort: "", order: "" });
+    const [item] = ["item", "include", "itemset"].flatMap(getList);
+    if (getValue("view") === "substitutes" && item) writeFields({ item: formatItems([item]) });
+  },
   compare() {
-    writeFields(getDefaults(["sort", "order"]));
+    writeFields({ sort: "", order: "" });
     if (getValue("compare")) selectDefaultBaseline();
   },
+  ...Object.fromEntries(BASELINE_FIELDS.map((name) => [name, () => writeFields({ baseline: "" })])),
 };
 let debounceTimer = 0;
-let appliedRowsKey = "";
+/** Whether the newest history entry is from typing a search, which further typing replaces. */
+let isTypingSearch = false;
 
-function getRowsKey() {
-  return JSON.stringify(
-    [...new FormData(form)].filter(([name]) => !PAGE_INDEPENDENT_FIELDS.includes(name)),
-  );
+/** @param {string[][]} parameters of a URL */
+function getRowsKey(parameters) {
+  return JSON.stringify(parameters.filter(([name]) => !PAGE_INDEPENDENT_FIELDS.includes(name)));
 }
 
 /** @param {"pushState" | "replaceState"} historyMethod */
 function applyControls(historyMethod = "pushState") {
   clearTimeout(debounceTimer);
-  if (getRowsKey() !== appliedRowsKey) writeFields({ page: 1 });
-  appliedRowsKey = getRowsKey();
+  isTypingSearch = false;
+  deriveBaseline();
+  if (getRowsKey(listChangedFields()) !== getRowsKey([...readUrlParameters()]))
+    writeFields({ page: 1 });
   saveToUrl(historyMethod);
   showNotice("result-warning");
   refreshAnalysis();
 }
 
-/** @param {number} delayMs */
-function scheduleApply(delayMs) {
+/** @param {() => void} apply @param {number} delayMs */
+function scheduleApply(apply, delayMs) {
   clearTimeout(debounceTimer);
-  debounceTimer = window.setTimeout(() => applyControls(), delayMs);
+  debounceTimer = window.setTimeout(apply, delayMs);
+}
+
+function applySearch() {
+  const previousUrl = location.href;
+  const continuesSearch = isTypingSearch;
+  applyControls(continuesSearch ? "replaceState" : "pushState");
+  isTypingSearch = continuesSearch || location.href !== previousUrl;
+}
+
+/** @param {HTMLInputElement} field */
+function handleChange(field) {
+  DEPENDENT_CHANGES[field.name]?.();
+  if (field.type !== "date") return applyControls();
+  field.setCustomValidity("");
+  scheduleApply(() => applyControls(), DATE_DEBOUNCE_MS);
 }
 
 function applyUrl() {
   loadFromUrl();
-  appliedRowsKey = getRowsKey();
+  deriveBaseline();
+  saveToUrl("replaceState");
   applyControls("replaceState");
 }
 
@@ -107,14 +140,16 @@ function renderControls() {
     scope: !saved,
     "saved-banner": saved,
     "itemset-live-note": saved,
-    baseline: viewName === "comparison",
-    "comparison-heading": viewName === "comparison",
-    "view-tabs": viewName !== "comparison",
-    "rule-controls": viewName === "rules",
+    "baseline-follows": getValue("baseline"),
+    "view-tabs": viewName !== "comparison" && !(saved && viewName === "substitutes"),
+    "substitutes-tab": !saved,
+    "item-field": viewName === "substitutes" && !saved,
     "include-category": hasCategories || getValue("includeCategory"),
     "exclude-category": hasCategories || getValue("excludeCategory"),
   };
   for (const [id, visible] of Object.entries(visibility)) getElement(id).hidden = !visible;
+  for (const element of form.querySelectorAll("[data-views]"))
+    element.toggleAttribute("hidden", !element.getAttribute("data-views")?.includes(viewName));
   const minSupport = getSession()?.question.minSupport;
   slider.disabled = getValue("thresholdType") !== "minSupport";
   if (minSupport && !slider.matches(":active"))
@@ -125,11 +160,14 @@ function renderControls() {
 
 /** Loads the URL's state, and starts its query. */
 export function initializeControls() {
-  form.addEventListener("change", (event) => {
-    const field = /** @type {HTMLInputElement} */ (event.target);
-    DEPENDENT_CHANGES[field.name]?.();
-    if (field.type === "date") scheduleApply(DATE_DEBOUNCE_MS);
-    else applyControls();
+  form.addEventListener("change", (event) =>
+    handleChange(/** @type {HTMLInputElement} */ (event.target)),
+  );
+  // An invalid date has the same value as none, so a change between the two has no event.
+  form.addEventListener("keyup", ({ target, key }) => {
+    const field = /** @type {HTMLInputElement} */ (target);
+    if (field.type === "date" && !field.value && /^(\d|Backspace|Delete|Arrow(Up|Down))$/.test(key))
+      handleChange(field);
   });
   // Applying a field on blur may move the button before the click ends, so the click moves the focus.
   for (const type of ["mousedown", "click"]) {
@@ -143,7 +181,9 @@ export function initializeControls() {
       { capture: true },
     );
   }
-  getField("search").addEventListener("input", () => scheduleApply(SEARCH_DEBOUNCE_MS));
+  getField("search").addEventListener("input", () =>
+    scheduleApply(applySearch, SEARCH_DEBOUNCE_MS),
+  );
   slider.addEventListener("input", () =>
     writeFields({ threshold: `${Number((10 ** slider.valueAsNumber).toPrecision(2))}%` }),
   );

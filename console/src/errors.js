@@ -1,5 +1,6 @@
 /** Errors, and their explanation in the words of the page. */
 import { formatCount } from "./format.js";
+import { replaceParameterNames } from "./labels.js";
 
 /** @typedef {{label: string, fields: Record<string, string>}} Correction new values for fields */
 /** @typedef {{message: string, correction?: Correction}} Notice */
@@ -27,6 +28,9 @@ export class InputError extends Error {
     this.correction = correction;
   }
 }
+
+/** A field that the user has yet to fill in, which is no failure. */
+export class MissingInputError extends InputError {}
 
 /** @param {unknown} error @param {string[]} codes */
 export function hasErrorCode(error, ...codes) {
@@ -68,6 +72,6 @@ export function describeError(error) {
     return { message: `The coordinator failed; its log has the cause (${message}).` };
   }
   return {
-    message: `${message.replace(/^[a-z]+\b/, (word) => word[0].toUpperCase() + word.slice(1))}.`,
+    message: `${replaceParameterNames(message).replace(/^[a-z]+\b/, (word) => word[0].toUpperCase() + word.slice(1))}.`,
   };
 }

@@ -13,7 +13,7 @@ import { getValue } from "./state.js";
 /** @param {string} viewName @param {import("./answers.js").Answer} answer @param {string} format */
 function createFileName(viewName, answer, format) {
   const { siteGroup, level, fromDate, toDate } = answer.scope ?? {};
-  const subject = answer.name ? [answer.name] : [siteGroup, level, fromDate, toDate];
+  const subject = answer.name ? [answer.name] : [answer.item, siteGroup, level, fromDate, toDate];
   const stem = [viewName, ...subject, getDisplayedStatus(answer)].filter(Boolean).join("-");
   return `${stem}.${format === "excel" ? "csv" : format}`;
 }
@@ -23,7 +23,7 @@ function createFileName(viewName, answer, format) {
  * @param {QuerySession} session @param {string} format @param {AbortSignal} signal
  */
 async function exportResult(session, format, signal) {
-  const { view, parameters } = readSelection(selectView(session.answer));
+  const { view, parameters } = readSelection(selectView(session.answer), session.answer);
   // Parquet has a section for metadata; other formats get an extra line.
   const metadata = format === "parquet" || Boolean(getValue("metadata"));
   const body = { ...parameters, format, metadata, names: directory.catalog.itemCount > 0 };

@@ -21,11 +21,21 @@ export const RATIO = createNumberStyle({
   minimumSignificantDigits: 3,
   maximumSignificantDigits: 3,
 });
+export const DECIMAL = createNumberStyle({ minimumFractionDigits: 1, maximumFractionDigits: 1 });
 export const PERCENT = createNumberStyle({ style: "percent", maximumSignificantDigits: 3 });
 export const PERCENTAGE_POINTS = createNumberStyle(
   { style: "percent", maximumSignificantDigits: 3, signDisplay: "exceptZero" },
   " pts",
 );
+/** @param {keyof NumberStyle} rounding @returns {(value: number) => string} */
+const createPValueFormatter = (rounding) => (value) =>
+  value < 0.001 ? "< 0.001" : RATIO[rounding](value);
+/** @type {NumberStyle} */
+export const P_VALUE = {
+  nearest: createPValueFormatter("nearest"),
+  floor: createPValueFormatter("floor"),
+  ceil: createPValueFormatter("ceil"),
+};
 export const formatCount = COUNT.nearest;
 export const formatRatio = RATIO.nearest;
 export const formatPercent = PERCENT.nearest;
@@ -51,9 +61,14 @@ export function formatNames(names, maxCount = 8) {
 /** Puts store-9 before store-10. */
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
-/** Removes differences of case, accents and spacing. @param {string} text */
+/** Removes differences of case, accents, commas and spacing. @param {string} text */
 export function normalizeText(text) {
-  return text.normalize("NFD").replace(/\p{M}/gu, "").replace(/\s+/g, " ").trim().toLowerCase();
+  return text
+    .normalize("NFD")
+    .replace(/\p{M}/gu, "")
+    .replace(/[\s,]+/g, " ")
+    .trim()
+    .toLowerCase();
 }
 
 /** Returns whether `text` contains every word of `search`. @param {string} text @param {string} search */

@@ -1,5 +1,6 @@
 /** Values that may be known only within bounds. An exact value is an interval of zero width. */
 import { createElement } from "./dom.js";
+import { P_VALUE } from "./format.js";
 
 /** @typedef {{lower: number, upper: number}} Interval */
 /** @typedef {{basketCount: number, basketCountBounds?: {lowerBound: number, upperBound: number}}} BasketFields */
@@ -37,7 +38,8 @@ export function readBasketInterval({ basketCount, basketCountBounds }) {
  */
 export function formatInterval({ lower, upper }, style) {
   if (Number.isNaN(lower) || Number.isNaN(upper)) return "undefined";
-  return lower === upper ? style.nearest(lower) : `${style.floor(lower)} – ${style.ceil(upper)}`;
+  if (lower === upper) return style.nearest(lower);
+  return [...new Set([style.floor(lower), style.ceil(upper)])].join(" – ");
 }
 
 /** @param {Interval} interval of non-negative values @param {number} maxValue */
@@ -62,4 +64,10 @@ export function createMeasureColumn(title, name, style, description) {
     numeric: true,
     render: (row) => formatInterval(readInterval(row, name), style),
   };
+}
+
+/** @param {string} outcome what chance would have to give */
+export function createPValueColumn(outcome) {
+  const description = `How often chance alone gives ${outcome}`;
+  return { ...createMeasureColumn("p-value", "pValue", P_VALUE, description), ascending: true };
 }

@@ -1,10 +1,10 @@
 /** The count of one itemset at every site in scope. */
 import { describeAbsentSites } from "./answer-summary.js";
-import { repeatAfterTimeout } from "./answers.js";
+import { lacksSites, repeatAfterTimeout } from "./answers.js";
 import { fetchJson } from "./api.js";
 import { renderFigure } from "./chart.js";
 import { createDefinitions, getElement } from "./dom.js";
-import { compareNames, COUNT, formatItems, PERCENT } from "./format.js";
+import { compareNames, COUNT, formatCount, formatItems, PERCENT } from "./format.js";
 import { computeSupport, formatInterval, readCountInterval } from "./interval.js";
 import { drawSiteChart } from "./site-chart.js";
 import { setFields } from "./state.js";
@@ -15,6 +15,7 @@ import { renderTable } from "./table.js";
 /**
  * @typedef {object} CountFields
  * @property {number} basketCount
+ * @property {number | null} [cutAgeMs]
  * @property {Record<string, number>} siteBasketCounts
  * @property {{count?: number, siteCounts: Record<string, Parameters<typeof readCountInterval>[0]>}[]} itemsets
  */
@@ -32,7 +33,12 @@ const COLUMNS = [
     title: "Out\u00a0of",
     sort: "basketCount",
     numeric: true,
-    render: (row) => formatInterval(row.baskets, COUNT),
+    render: ({ baskets: { lower, upper } }) =>
+      lower === upper
+        ? formatCount(lower)
+        : lower > 0
+          ? `${formatCount(lower)} or more`
+          : "unknown",
   },
   {
     title: "Support",
@@ -50,25 +56,33 @@ const COMPARATORS = {
 };
 
 let sorting = { sort: "count", order: "desc" };
+let revealsCounts = false;
+/** Makes the selection of the same row a change too. */
+export let selectionCount = 0;
 
 /** @param {string[]} items */
 export function selectItemset(items) {
+  selectionCount++;
+  revealsCounts = true;
   setFields({ itemset: formatItems(items) });
   getElement("itemset-heading").scrollIntoView({ block: "nearest" });
 }
 
-/** @param {SiteRow[]} rows */
-function renderSiteTable(rows) {
+/** @param {SiteRow[]} rows @param {number} overallSupport */
+function renderSites(rows, overallSupport) {
   const sign = sorting.order === "asc" ? 1 : -1;
   rows.sort(
     (first, second) =>
       sign * COMPARATORS[sorting.sort](first, second) || COMPARATORS.site(first, second),
   );
+  renderFigure(getElement("itemset-chart"), (width) =>
+    rows.length > 0 ? [drawSiteChart(rows, overallSupport, width)] : [],
+  );
   renderTable(getElement("itemset-table"), COLUMNS, rows, {
     sorting,
     onSort(selected) {
       sorting = selected;
-      renderSiteTable(rows);
+      renderSites(rows, overallSupport);
       getElement("itemset-table").scrollTop = 0;
     },
   });
@@ -96,17 +110,15 @@ function renderCounts(counts, scope) {
     ...createDefinitions({
       Baskets: formatInterval(total, COUNT),
       Support: formatInterval(support, PERCENT),
-      "Counted at": new Date().toLocaleTimeString("en-GB"),
+      "Counted at": new Date(Date.now() - (counts.cutAgeMs ?? 0)).toLocaleTimeString("en-GB"),
     }),
   );
   getElement("itemset-warning").textContent =
     describeAbsentSites(counts) ||
     (hasIntervals ? "Ranges hide small counts, and the counts that would reveal them." : "");
-  const charted = rows.filter((row) => row.baskets.upper > 0);
-  renderFigure(getElement("itemset-chart"), (width) =>
-    charted.length > 0 ? [drawSiteChart(charted, support.lower, width)] : [],
-  );
-  renderSiteTable(rows);
+  renderSites(rows, support.lower);
+  if (revealsCounts) getElement("itemset-chart").scrollIntoView({ block: "nearest" });
+  revealsCounts = false;
 }
 
 /**
@@ -115,12 +127,16 @@ function renderCounts(counts, scope) {
  * @param {AbortSignal} signal
  */
 export async function renderItemsetSites(items, scope, signal) {
-  getElement("itemset-counts").hidden = true;
   if (items.length === 0 || !scope) return;
-  for (const allowLag of ["unreachable", "none"]) {
-    const body = { itemsets: [items], scope, allowLag };
-    const counts = await repeatAfterTimeout(() => fetchJson("/v1/counts", { signal, body }));
-    renderCounts(counts, scope);
-    if (!describeAbsentSites(counts)) return;
-  }
+  /** @param {string} allowLag */
+  const fetchCounts = (allowLag) =>
+    repeatAfterTimeout(() =>
+      fetchJson("/v1/counts", { signal, body: { itemsets: [items], scope, allowLag } }),
+    );
+  const counts = await fetchCounts("unreachable");
+  renderCounts(counts, scope);
+  if (!lacksSites(counts)) return;
+  // This reply has the other sites' counts from before the wait.
+  await fetchCounts("none");
+  renderCounts(await fetchCounts("none"), scope);
 }

@@ -1,14 +1,11 @@
 /** Tracks the leading coordinator, to which the page sends every request. */
-
-/** @typedef {{id: string, leaderId: string, coordinatorUrls: Record<string, string>}} Coordinator */
-
-const PROBE_TIMEOUT_MS = 2000;
+import { probeCoordinator } from "./coordinator-probe.js";
 
 /** Dispatches `change` when the leader is lost, found or replaced. */
 export const leaderEvents = new EventTarget();
 
 let leader = { url: location.origin, connected: true, controller: new AbortController() };
-/** @type {Promise<Coordinator> | undefined} */
+/** @type {Promise<import("./coordinator-probe.js").Coordinator> | undefined} */
 let pageCoordinator;
 /** @type {Promise<void> | undefined} */
 let pendingSearch;
@@ -18,14 +15,14 @@ export function getLeader() {
   return { url: leader.url, connected: leader.connected, signal: leader.controller.signal };
 }
 
-/** @param {string} url @returns {Promise<Coordinator>} */
-async function probeCoordinator(url) {
-  const response = await fetch(`${url}/console/coordinator.json`, {
-    cache: "no-store",
-    signal: AbortSignal.timeout(PROBE_TIMEOUT_MS),
-  });
-  if (!response.ok) throw new Error(`${url} replied with status ${response.status}`);
-  return response.json();
+/** Returns the URLs of all coordinators. */
+export async function listCoordinatorUrls() {
+  return Object.values((await pageCoordinator)?.coordinatorUrls ?? {});
+}
+
+/** Returns the URL of the current view at the leader. */
+export function getLeaderLink() {
+  return `${leader.url}/${location.search}${location.hash}`;
 }
 
 async function findLeaderUrl() {

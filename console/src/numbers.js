@@ -1,10 +1,11 @@
 /** Reads numeric fields as people type them. An empty field is `undefined`. */
 import { InputError } from "./errors.js";
 import { formatPercent } from "./format.js";
+import { LABELS } from "./labels.js";
 import { getValue } from "./state.js";
 
 /** Accepts 1000, 1,000, 1.000 and 1 000. @param {string} name @param {string} label */
-export function readInteger(name, label) {
+export function readInteger(name, label = LABELS[name]) {
   const text = getValue(name);
   if (!text) return undefined;
   const value = Number(text.replace(/\D/g, ""));
@@ -22,7 +23,7 @@ export function readInteger(name, label) {
  * Accepts a decimal comma. Returns text, because the server compares in exact arithmetic.
  * @param {string} name @param {string} label
  */
-export function readDecimal(name, label) {
+export function readDecimal(name, label = LABELS[name]) {
   const text = getValue(name);
   if (!text) return undefined;
   const decimal = text.replace(",", ".").replace(/\s+%$/, "%");
@@ -48,7 +49,7 @@ function createPercentCorrection(name, decimal) {
 }
 
 /** Reads a percentage, or a fraction of at most 1. @param {string} name @param {string} label */
-export function readFraction(name, label) {
+export function readFraction(name, label = LABELS[name]) {
   const decimal = readDecimal(name, label);
   if (!decimal || parseFraction(decimal) <= 1) return decimal;
   if (parseFloat(decimal) > 100) throw new InputError(`${label} must be at most 100%.`);

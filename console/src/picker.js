@@ -49,6 +49,13 @@ export class Picker {
     input.addEventListener("keydown", (event) => this.#handleKey(event));
     input.addEventListener("paste", (event) => this.#handlePaste(event));
     input.addEventListener("blur", () => this.#commitText());
+    this.#chips.addEventListener("keydown", (event) => this.#moveChipFocus(event));
+  }
+
+  /** Discards typed text, and its error. */
+  clearText() {
+    this.#input.value = "";
+    this.#showMessage("");
   }
 
   /** Resolves once typed text has become codes, and fails if it names nothing. */
@@ -92,16 +99,22 @@ export class Picker {
         ? ""
         : (this.#field.dataset.placeholder ?? `Any ${this.#source.getNoun()}, by name`);
     this.#chips.replaceChildren(
-      ...codes.map((code) => {
+      ...codes.map((code, index) => {
         const name = this.#namesByCode.get(code) ?? code;
         const chip = createItem(code, name);
         const removeCode = () => this.#setCodes(this.#getCodes().filter((other) => other !== code));
-        chip.append(
-          createButton({ "aria-label": `Remove ${name}`, tabindex: -1 }, "×", removeCode),
-        );
+        const tabindex = index === codes.length - 1 ? 0 : -1;
+        chip.append(createButton({ "aria-label": `Remove ${name}`, tabindex }, "×", removeCode));
         return chip;
       }),
     );
+  }
+
+  /** The chips are one Tab stop, within which the arrow keys move. @param {KeyboardEvent} event */
+  #moveChipFocus({ key, target }) {
+    const buttons = [...this.#chips.querySelectorAll("button")];
+    const step = { ArrowLeft: -1, ArrowRight: 1 }[key];
+    if (step) buttons[buttons.findIndex((button) => button === target) + step]?.focus();
   }
 
   /** @param {string} message */
@@ -151,7 +164,7 @@ export class Picker {
       suggestions.unshift(createSuggestion(items, `All ${formatCount(items.length)} matches`));
     }
     // An item may be too rare to show a count, or sold only at an absent site.
-    if (this.#source.isUnlistedCode && this.#message.textContent && items.length === 0) {
+    if (this.#source.findUnlistedCodes && this.#message.textContent && items.length === 0) {
       suggestions.push(
         createSuggestion(
           parseItems(text).map((code) => ({ code })),
@@ -171,6 +184,7 @@ export class Picker {
     const open = !this.#list.element.hidden;
     const active = this.#list.getActiveSuggestion();
     if (event.isComposing) return;
+    else if (event.key === "Tab") return active?.onSelect();
     else if (event.key === "ArrowDown" && !open) this.#suggestEntries();
     else if (event.key === "ArrowDown") this.#list.moveActiveOption(1);
     else if (event.key === "ArrowUp") this.#list.moveActiveOption(-1);

@@ -22,7 +22,7 @@ export class QuerySession {
 
   /**
    * @param {import("./question.js").Question} question
-   * @param {{onAnswer: (answer: Answer, previous?: Answer) => void, onError: (error: unknown) => void}} listener
+   * @param {{onAnswer: (answer: Answer, previous?: Answer) => void, onProgress: import("./answers.js").AnswerListener["onProgress"], onError: (error: unknown) => void}} listener
    */
   constructor(question, listener) {
     this.question = question;
@@ -76,7 +76,10 @@ export class QuerySession {
     // `onError` reports a failure that no task awaits.
     this.#settlement.promise.catch(() => {});
     const { signal } = this.#controller;
-    fetchAnswers(this.question, signal, (answer) => this.#acceptAnswer(answer)).catch((error) => {
+    fetchAnswers(this.question, signal, {
+      onAnswer: (answer) => this.#acceptAnswer(answer),
+      onProgress: this.#listener.onProgress,
+    }).catch((error) => {
       if (signal.aborted) return;
       this.failed = true;
       this.#settlement.reject(error);

@@ -1,25 +1,26 @@
 /** Translates the controls into the parameters of the API. */
-import { InputError } from "./errors.js";
+import { InputError, MissingInputError } from "./errors.js";
 import { parseFraction, readFraction, readInteger } from "./numbers.js";
 import { readScope } from "./scope.js";
 import { getList, getValue } from "./state.js";
 
 /** @import { Scope } from "./scope.js" */
 /**
- * The name of a saved result, or the body of a query or (with `baseScope`) of a comparison.
- * @typedef {{saved?: string, scope?: Scope, baseScope?: Scope, minSupport?: string, allowLag?: string}} Question
+ * The name of a saved result, or the body of a query, of a comparison (with `baseScope`) or of a
+ * search for substitutes (with `item`).
+ * @typedef {{saved?: string, scope?: Scope, baseScope?: Scope, item?: string, minSupport?: string, allowLag?: string}} Question
  */
 
-export const FILTER_LABELS = {
-  search: "search",
-  kind: "kind",
-  minLength: "min items",
-  maxLength: "max items",
-  include: "include",
-  exclude: "exclude",
-  includeCategory: "include categories",
-  excludeCategory: "exclude categories",
-};
+export const FILTER_FIELDS = [
+  "search",
+  "kind",
+  "minLength",
+  "maxLength",
+  "include",
+  "exclude",
+  "includeCategory",
+  "excludeCategory",
+];
 
 /** @param {string} name */
 export function readList(name) {
@@ -36,17 +37,20 @@ function readThreshold() {
   return { minSupport };
 }
 
-function readFilters() {
-  return {
+/** @param {boolean} singleItems whether each row is one item, to which some filters do not apply */
+function readFilters(singleItems) {
+  const itemFilters = {
     search: getValue("search") || undefined,
-    kind: getValue("kind") === "all" ? undefined : getValue("kind"),
-    minLength: readInteger("minLength", "Min items"),
-    maxLength: readInteger("maxLength", "Max items"),
-    include: readList("include"),
     exclude: readList("exclude"),
     includeCategory: readList("includeCategory"),
     excludeCategory: readList("excludeCategory"),
   };
+  if (singleItems) return itemFilters;
+  const [minLength, maxLength] = [readInteger("minLength"), readInteger("maxLength")];
+  if (minLength && maxLength && minLength > maxLength)
+    throw new InputError(`Min items, ${minLength}, is above Max items, ${maxLength}.`);
+  const kind = getValue("kind") === "all" ? undefined : getValue("kind");
+  return { ...itemFilters, kind, minLength, maxLength, include: readList("include") };
 }
 
 /**
@@ -57,19 +61,28 @@ function readFilters() {
 export function readQuestion() {
   if (getValue("saved")) return { saved: getValue("saved") };
   const threshold = readThreshold();
+  const findsSubstitutes = getValue("view") === "substitutes" && !getValue("compare");
   const query = {
     ...threshold,
-    ...readFilters(),
+    ...readFilters(findsSubstitutes),
     scope: readScope(),
     allowLag: getValue("allowLag"),
   };
   if (!threshold.topK) query.search = undefined;
-  if (!getValue("compare")) return query;
+  if (!getValue("compare") && !findsSubstitutes) return query;
   if (threshold.topK) {
-    throw new InputError("A comparison needs a minimum support or count instead of top k.", {
-      label: "Use 0.5%",
-      fields: { thresholdType: "minSupport", threshold: "0.5%" },
-    });
+    throw new InputError(
+      `${findsSubstitutes ? "Substitutes need" : "A comparison needs"} a minimum support or count instead of top k.`,
+      {
+        label: "Use 0.5%",
+        fields: { thresholdType: "minSupport", threshold: "0.5%" },
+      },
+    );
+  }
+  if (findsSubstitutes) {
+    const [item] = getList("item");
+    if (!item) throw new MissingInputError("Pick an item under “Instead of”.");
+    return { ...query, item };
   }
   const baseScope = readScope("base.");
   if (JSON.stringify(baseScope) === JSON.stringify(query.scope)) {
@@ -78,16 +91,16 @@ export function readQuestion() {
   return { ...query, baseScope };
 }
 
-/** Returns the filters that the question may lack. */
-export function readResultFilters() {
-  return getValue("saved") ? readFilters() : { search: getValue("search") || undefined };
+/** Returns the filters that the question may lack. @param {string} viewName */
+export function readResultFilters(viewName) {
+  return getValue("saved")
+    ? readFilters(viewName === "substitutes")
+    : { search: getValue("search") || undefined };
 }
 
-/**
- * @param {{sort?: string}[]} columns
- * @param {string} defaultSort applies unless one of `columns` has the selected key
- */
-export function readSorting(columns, defaultSort) {
-  const sort = columns.find((column) => column.sort === getValue("sort"))?.sort ?? defaultSort;
-  return { sort, order: getValue("order") === "asc" ? "asc" : "desc" };
+/** The view's default applies unless a column has the selected key. @param {import("./result-rows.js").View<any>} view */
+export function readSorting(view) {
+  const columns = view.createColumns({ basketCount: 0 }, []);
+  const sort = columns.find((column) => column.sort === getValue("sort"))?.sort ?? view.defaultSort;
+  return { sort, order: (getValue("order") || view.defaultOrder) === "asc" ? "asc" : "desc" };
 }

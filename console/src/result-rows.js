@@ -3,6 +3,7 @@ import { fetchRows } from "./api.js";
 import { directory } from "./directory.js";
 import { PAGE_SIZE } from "./pagination.js";
 import { readResultFilters, readSorting } from "./question.js";
+import { getFixedParameters } from "./saved-view.js";
 
 /** @import { Answer } from "./answers.js" */
 /**
@@ -11,9 +12,10 @@ import { readResultFilters, readSorting } from "./question.js";
  * @property {string} name starts the name of an exported file
  * @property {string} noun what a row is
  * @property {string} defaultSort
+ * @property {"asc"} [defaultOrder]
  * @property {string} [pathSuffix]
  * @property {() => object} [readParameters]
- * @property {(row: Row) => string[]} getItems
+ * @property {(row: Row, answer: Answer) => string[]} getItems
  * @property {(answer: import("./interval.js").BasketFields, rows: Row[]) => import("./table.js").Column<Row>[]} createColumns
  */
 /** @typedef {ReturnType<typeof readSelection>} Selection */
@@ -31,13 +33,19 @@ const MAX_RULE_OFFSET = 5_000_000 - 2 * PAGE_SIZE;
 
 let topRuleCache = { key: "", topRules: /** @type {unknown[]} */ ([]), hasMore: false };
 
-/** Reads which rows the controls select, in which order. @param {View<any>} view */
-export function readSelection(view) {
-  const sorting = readSorting(view.createColumns({ basketCount: 0 }, []), view.defaultSort);
+/** Reads which rows the controls select, in which order. @param {View<any>} view @param {Answer} [answer] */
+export function readSelection(view, answer) {
+  const sorting = readSorting(view);
+  const fixed = answer?.view?.type === view.name ? getFixedParameters(answer.view) : {};
   return {
     view,
     sorting,
-    parameters: { ...readResultFilters(), ...view.readParameters?.(), ...sorting },
+    parameters: {
+      ...fixed,
+      ...readResultFilters(view.name),
+      ...view.readParameters?.(),
+      ...sorting,
+    },
   };
 }
 

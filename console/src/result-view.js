@@ -13,11 +13,12 @@ import {
   renderPageControls,
   replacePageNumber,
 } from "./pagination.js";
-import { FILTER_LABELS } from "./question.js";
+import { FILTER_FIELDS } from "./question.js";
 import { fetchPage, fetchRulePage, readSelection } from "./result-rows.js";
 import { renderRulePlot } from "./rule-plot.js";
 import { RULES_VIEW } from "./rules.js";
 import { getDefaults, getValue, setFields } from "./state.js";
+import { SUBSTITUTES_VIEW } from "./substitutes.js";
 import { renderTable } from "./table.js";
 
 /** @import { Answer } from "./answers.js" */
@@ -25,11 +26,14 @@ import { renderTable } from "./table.js";
 /** @param {Answer} [answer] @returns {import("./result-rows.js").View<any>} */
 export function selectView(answer) {
   if (getValue("saved") ? answer?.base : getValue("compare")) return COMPARISON_VIEW;
+  if (getValue("saved") ? answer?.item : getValue("view") === "substitutes")
+    return SUBSTITUTES_VIEW;
   return getValue("view") === "rules" ? RULES_VIEW : ITEMSETS_VIEW;
 }
 
 export function clearResult(message = "") {
   getElement("result-table").textContent = message;
+  getElement("filter-note").hidden = true;
   renderPageControls();
   renderRulePlot([], () => {});
 }
@@ -39,11 +43,12 @@ function describeEmptyResult(answer) {
   if (!isSettled(answer)) return "Counting…";
   if (readBasketInterval(answer).upper === 0)
     return "There are no baskets at these sites and dates.";
+  if (answer.itemBasketCount === 0) return `No basket at these sites and dates has ${answer.item}.`;
   if (answer.itemsetCount > 0) return `No ${selectView(answer).noun} matches the filters.`;
-  const filtered = Object.entries(getDefaults(Object.keys(FILTER_LABELS))).some(
+  const filtered = Object.entries(getDefaults(FILTER_FIELDS)).some(
     ([name, value]) => getValue(name) !== value,
   );
-  const subject = filtered ? "No itemset that matches the filters" : "No itemset";
+  const subject = `No ${answer.item ? "other item" : "itemset"}${filtered ? " that matches the filters" : ""}`;
   const verb = answer.status === "exact" ? "is" : "is known to be";
   return `${subject} ${verb} in at least ${formatCount(answer.minCount)} of ${formatQuantity(answer.basketCount, "basket")}.`;
 }
@@ -51,8 +56,13 @@ function describeEmptyResult(answer) {
 /** @param {Answer} answer @param {AbortSignal} signal @returns {Promise<number>} the displayed page number */
 export async function renderResult(answer, signal) {
   const view = selectView(answer);
-  const selection = readSelection(view);
+  const selection = readSelection(view, answer);
   const pageNumber = getPageNumber();
+  // The server refuses such a comparison, but an older release may have saved one.
+  if (answer.base && readBasketInterval(answer.base).upper === 0) {
+    clearResult("The baseline has no baskets.");
+    return pageNumber;
+  }
   const page = await (view === RULES_VIEW ? fetchRulePage : fetchPage)(
     answer,
     selection,
@@ -68,12 +78,15 @@ export async function renderResult(answer, signal) {
     clearResult(describeEmptyResult(answer));
     return pageNumber;
   }
-  const onSelect = (/** @type {unknown} */ row) => selectItemset(view.getItems(row));
+  const onSelect = (/** @type {unknown} */ row) => selectItemset(view.getItems(row, answer));
   renderTable(getElement("result-table"), view.createColumns(answer, page.rows), page.rows, {
     sorting: selection.sorting,
     onSort: setFields,
     onSelect,
   });
+  getElement("filter-note").hidden = !(
+    "liftLowerBound" in page.rows[0] && Object.values(view.readParameters?.() ?? {}).some(Boolean)
+  );
   renderPageControls(view.noun, page.totalCount, page.hasMore);
   renderRulePlot(page.topRules ?? [], onSelect);
   return pageNumber;

@@ -1,7 +1,7 @@
 /** The view of association rules. */
 import { createItemList } from "./dom.js";
 import { PERCENT, RATIO } from "./format.js";
-import { createMeasureColumn } from "./interval.js";
+import { createMeasureColumn, createPValueColumn } from "./interval.js";
 import { readDecimal, readFraction, readInteger } from "./numbers.js";
 import { readList } from "./question.js";
 
@@ -18,12 +18,13 @@ export const RULES_VIEW = {
   pathSuffix: "/rules",
   getItems: (rule) => [...rule.antecedent, ...rule.consequent],
   readParameters: () => ({
-    minConfidence: readFraction("minConfidence", "Min confidence"),
-    minLift: readDecimal("minLift", "Min lift"),
-    maxLift: readDecimal("maxLift", "Max lift"),
+    minConfidence: readFraction("minConfidence"),
+    minLift: readDecimal("minLift"),
+    maxLift: readDecimal("maxLift"),
+    maxPValue: readFraction("maxPValue"),
     antecedent: readList("antecedent"),
     consequent: readList("consequent"),
-    maxConsequentLength: readInteger("maxConsequentLength", "Max “then” items"),
+    maxConsequentLength: readInteger("maxConsequentLength"),
   }),
   createColumns: () => [
     {
@@ -54,5 +55,9 @@ export const RULES_VIEW = {
       RATIO,
       "How many times more often the rule would fail by chance",
     ),
+    {
+      ...createPValueColumn("so many baskets with both sides"),
+      sort: undefined,
+    },
   ],
 };

@@ -1,31 +1,38 @@
 /** The dialog that saves, lists, opens and deletes results. */
-import { describeQuery } from "./answer-summary.js";
+import { restartAnalysis } from "./analysis.js";
 import { fetchJson } from "./api.js";
 import { createButton, getDialog, getElement, getInput } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatQuantity, formatTime } from "./format.js";
 import { createTaskRunner } from "./notice.js";
-import { FILTER_LABELS } from "./question.js";
+import { ProgressLine } from "./progress.js";
+import { readSelection } from "./result-rows.js";
+import { selectView } from "./result-view.js";
+import { createSavedView, describeSavedResult } from "./saved-view.js";
 import { describeScope } from "./scope.js";
-import { getDefaults, getValue, ITEM_FIELDS, setFields } from "./state.js";
+import { getDefaults, getValue, setFields, VIEW_FIELDS, writeFields } from "./state.js";
 import { renderTable } from "./table.js";
 
 /** @typedef {import("./answers.js").Answer & {name: string, savedAt: string}} SavedResult */
 
 const dialog = getDialog("saved-results");
 const runTask = createTaskRunner("saved-list", "saved-error");
+const progressLine = new ProgressLine("saved-progress");
 
 /** @param {string} name */
 function getPath(name) {
   return `/v1/saved-results/${encodeURIComponent(name)}`;
 }
 
-/** The filters are reset, because they belong to another answer. @param {string} name is "" for live data */
+/** The tab remembers the view of live data meanwhile. @param {string} name is "" for live data */
 function openResult(name) {
   dialog.close();
-  setFields({
-    ...getDefaults([...Object.keys(FILTER_LABELS), ...ITEM_FIELDS, "sort", "order"]),
-    saved: name,
-  });
+  if (!getValue("saved")) {
+    const fields = Object.fromEntries(VIEW_FIELDS.map((field) => [field, getValue(field)]));
+    sessionStorage.setItem("liveView", JSON.stringify(fields));
+  }
+  writeFields({ saved: name });
+  const liveFields = name ? {} : JSON.parse(sessionStorage.getItem("liveView") ?? "{}");
+  setFields({ ...getDefaults(VIEW_FIELDS), ...liveFields });
 }
 
 /** @param {string} name */
@@ -43,7 +50,7 @@ function describeResult(result) {
   const scopes = [result, ...(result.base ? [result.base] : [])].map(({ scope }) =>
     describeScope(scope),
   );
-  return `${scopes.join(" vs ")}; ${describeQuery(result)}${result.status === "exact" ? "" : "; approximate"}`;
+  return `${scopes.join(" vs ")}; ${describeSavedResult(result)}${result.status === "exact" ? "" : "; approximate"}`;
 }
 
 /** @param {AbortSignal} signal @returns {Promise<SavedResult[]>} */
@@ -69,8 +76,10 @@ async function renderList(signal) {
       {
         title: "",
         numeric: true,
-        render: ({ name }) =>
-          createButton({ "aria-label": `Delete ${name}` }, "Delete", () => deleteResult(name)),
+        render: ({ name, editable }) =>
+          editable === false
+            ? ""
+            : createButton({ "aria-label": `Delete ${name}` }, "Delete", () => deleteResult(name)),
       },
     ],
     results,
@@ -82,9 +91,25 @@ async function saveResult(session, signal) {
   const name = getInput("saved-name").value.trim();
   const replace = (await fetchList(signal)).some((result) => result.name === name);
   if (replace && !confirm(`Replace the saved result “${name}”?`)) return;
-  await session.useSettledAnswer(({ resultId, ownerUrl }) =>
-    fetchJson(getPath(name), { signal, method: "PUT", body: { resultId, replace }, ownerUrl }),
-  );
+  try {
+    progressLine.showProgress({ stage: "Waiting for the complete answer" });
+    await session.useSettledAnswer((answer) => {
+      progressLine.showProgress({
+        stage: `Storing ${formatQuantity(answer.itemsetCount, "itemset")} on the coordinators`,
+      });
+      const { resultId, ownerUrl } = answer;
+      const view = createSavedView(readSelection(selectView(answer), answer));
+      return fetchJson(getPath(name), {
+        signal,
+        method: "PUT",
+        body: { resultId, replace, view },
+        ownerUrl,
+      });
+    });
+  } finally {
+    progressLine.hideProgress();
+  }
+  if (getValue("saved") === name) restartAnalysis();
   getInput("saved-name").value = "";
   await renderList(signal);
 }

@@ -3,25 +3,29 @@ import { directory } from "./directory.js";
 import { createElement } from "./dom.js";
 import { InputError } from "./errors.js";
 import { formatCount, formatNames, formatQuantity } from "./format.js";
+import { LABELS } from "./labels.js";
 import { getField, getList, getValue, writeFields } from "./state.js";
 
 /** @typedef {{sites?: string[], siteGroup?: string, fromDate?: string, toDate?: string, level?: string}} Scope */
 
+export const BASELINE_FIELDS = ["base.sites", "base.siteGroup", "base.fromDate", "base.toDate"];
 const DAY_MS = 86_400_000;
 const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeZone: "UTC" });
 
-/** @param {string} name */
-function readDate(name) {
-  if (!getField(name).validity.valid)
-    throw new InputError("A date is incomplete or does not exist.");
-  return getValue(name) || undefined;
+/** @param {string} prefix @param {"fromDate" | "toDate"} name */
+function readDate(prefix, name) {
+  if (!getField(prefix + name).validity.valid) {
+    const label = prefix ? `Baseline ${LABELS[name].toLowerCase()}` : LABELS[name];
+    throw new InputError(`${label} is incomplete, or does not exist.`);
+  }
+  return getValue(prefix + name) || undefined;
 }
 
 /** @param {"" | "base."} prefix of the fields' names @returns {Scope} */
 export function readScope(prefix = "") {
   const sites = getList(`${prefix}sites`);
-  const fromDate = readDate(`${prefix}fromDate`);
-  const toDate = readDate(`${prefix}toDate`);
+  const fromDate = readDate(prefix, "fromDate");
+  const toDate = readDate(prefix, "toDate");
   if (fromDate && toDate && fromDate > toDate) {
     throw new InputError(`The first day, ${fromDate}, is after the last day, ${toDate}.`);
   }
@@ -61,26 +65,44 @@ function formatIsoDate(milliseconds) {
   return new Date(milliseconds).toISOString().slice(0, 10);
 }
 
-/** Makes the baseline the same sites in the preceding period. An open period ends today, and lasts a week. */
-export function selectPreviousPeriod() {
+/** An open period ends today. */
+function getLastDay() {
   const today = formatIsoDate(Date.now() - new Date().getTimezoneOffset() * 60_000);
-  const last = Date.parse(getValue("toDate") || today);
-  const first = getValue("fromDate") ? Date.parse(getValue("fromDate")) : last - 6 * DAY_MS;
+  return Date.parse(getValue("toDate") || today);
+}
+
+/** Closes the scope's period, by default to a week, and makes the baseline follow it. */
+export function selectPreviousPeriod() {
+  const last = getLastDay();
   writeFields({
-    fromDate: formatIsoDate(first),
+    fromDate: getValue("fromDate") || formatIsoDate(last - 6 * DAY_MS),
     toDate: formatIsoDate(last),
-    "base.fromDate": formatIsoDate(first - DAY_MS - (last - first)),
-    "base.toDate": formatIsoDate(first - DAY_MS),
-    "base.sites": getValue("sites"),
-    "base.siteGroup": getValue("siteGroup"),
+    baseline: "auto",
   });
 }
 
-/** Without dates, some sites are compared with all. Anything else is compared with the previous period. */
+/** Keeps a baseline that the user has edited. */
 export function selectDefaultBaseline() {
   const isSet = (/** @type {string[]} */ ...names) => names.some(getValue);
-  if (isSet("base.sites", "base.siteGroup", "base.fromDate", "base.toDate")) return;
+  if (!getValue("baseline") && isSet(...BASELINE_FIELDS)) return;
+  writeFields({ baseline: "auto" });
   if (isSet("fromDate", "toDate") || !isSet("sites", "siteGroup")) selectPreviousPeriod();
+}
+
+/**
+ * Unless it was edited, the baseline is a function of the scope: the same sites in the preceding
+ * period or, without a first day, the whole chain.
+ */
+export function deriveBaseline() {
+  if (!getValue("baseline")) return;
+  const [first, last] = [Date.parse(getValue("fromDate")), getLastDay()];
+  const hasPeriod = first <= last && getField("fromDate").validity.valid;
+  writeFields({
+    "base.sites": hasPeriod ? getValue("sites") : "",
+    "base.siteGroup": hasPeriod ? getValue("siteGroup") : "",
+    "base.fromDate": hasPeriod ? formatIsoDate(first - DAY_MS - (last - first)) : "",
+    "base.toDate": hasPeriod ? formatIsoDate(first - DAY_MS) : getValue("toDate"),
+  });
 }
 
 /** Replaces all options but the first. @param {string} name @param {string[][]} options values and labels */

@@ -1,5 +1,6 @@
 /** The token, which is kept for this tab only and never enters a URL. */
 import { getDialog, getElement, getInput } from "./dom.js";
+import { getLeader } from "./leader.js";
 
 const dialog = getDialog("sign-in");
 /** @type {PromiseWithResolvers<void> | undefined} */
@@ -20,21 +21,31 @@ export function getToken() {
 export function promptForToken() {
   if (!pendingPrompt) {
     pendingPrompt = Promise.withResolvers();
-    getElement("sign-in-reason").textContent = getToken()
-      ? "The token was refused. Enter an analyst or administrator token."
-      : "This cluster requires a token.";
-    sessionStorage.removeItem("token");
     dialog.showModal();
+    getElement("sign-in-error").textContent = getToken()
+      ? "The token was refused. Enter an analyst or administrator token."
+      : "";
+    sessionStorage.removeItem("token");
   }
   return pendingPrompt.promise;
 }
 
+/** The page's coordinator may have stopped, and this tab may have a token at the leader's origin too. */
+function signOut() {
+  sessionStorage.removeItem("token");
+  const parameters = new URLSearchParams(location.search);
+  parameters.set("signOut", "true");
+  if (getLeader().url === location.origin) location.reload();
+  else location.replace(`${getLeader().url}/?${parameters}${location.hash}`);
+}
+
 export function initializeSignIn() {
+  if (new URLSearchParams(location.search).has("signOut")) sessionStorage.removeItem("token");
   dialog.addEventListener("submit", (event) => {
     const token = getInput("token").value.trim();
     getInput("token").value = "";
     if (!isWellFormedToken(token)) {
-      getElement("sign-in-reason").textContent =
+      getElement("sign-in-error").textContent =
         "That is not a token. Paste the one line of your token file.";
       return event.preventDefault();
     }
@@ -45,8 +56,5 @@ export function initializeSignIn() {
   });
   dialog.addEventListener("close", () => pendingPrompt && dialog.showModal());
   getElement("sign-out").hidden = !getToken();
-  getElement("sign-out").addEventListener("click", () => {
-    sessionStorage.removeItem("token");
-    location.reload();
-  });
+  getElement("sign-out").addEventListener("click", signOut);
 }

@@ -1,56 +1,58 @@
-/** The bar chart of one itemset's support at each site. */
-import { createChart, createLabel } from "./chart.js";
+/** The bar chart of one itemset's support at the first sites of the table. */
+import { createLabel } from "./chart.js";
 import { createSvg } from "./dom.js";
-import { formatQuantity, PERCENT } from "./format.js";
+import { formatPercent, formatQuantity, PERCENT } from "./format.js";
 import { formatInterval } from "./interval.js";
 
+const MAX_BAR_COUNT = 10;
+const MAX_NAME_LENGTH = 22;
+const CHARACTER_WIDTH = 6.5;
+const ROW_HEIGHT = 16;
+const TOP_MARGIN = 20;
+
 /**
- * @param {{site: string, support: import("./interval.js").Interval}[]} rows
+ * @param {{site: string, support: import("./interval.js").Interval}[]} rows in the table's order
  * @param {number} overallSupport @param {number} width
  */
 export function drawSiteChart(rows, overallSupport, width) {
-  const sites = rows.toSorted(
-    (first, second) =>
-      second.support.lower - first.support.lower || second.support.upper - first.support.upper,
+  const sites = rows.slice(0, MAX_BAR_COUNT);
+  const names = sites.map(({ site }) =>
+    site.length > MAX_NAME_LENGTH ? `…${site.slice(1 - MAX_NAME_LENGTH)}` : site,
   );
   // An absent site's upper bound may be 100%, which would flatten the other bars.
-  const highest = sites[0].support.lower || sites[0].support.upper || 1;
-  const step = 0.4 * 10 ** Math.floor(Math.log10(highest));
-  const maxSupport = Math.min(1, Math.ceil(highest / step) * step);
-  const { svg, toX, toY, labelY } = createChart(
-    width,
-    140,
-    "Support at each site (dashed: all of them)",
-    maxSupport,
+  const maxSupport =
+    Math.max(overallSupport, ...sites.map(({ support }) => support.lower)) ||
+    Math.max(...sites.map(({ support }) => support.upper)) ||
+    1;
+  const left = 8 + CHARACTER_WIDTH * Math.max(...names.map((name) => name.length));
+  /** @param {number} support */
+  const toX = (support) => left + Math.min(1, support / maxSupport) * (width - left);
+  const bottom = TOP_MARGIN + ROW_HEIGHT * sites.length;
+  const subject = rows.length > sites.length ? `first ${sites.length} of ` : "";
+  const title = `Support, ${subject}${formatQuantity(rows.length, "site")} (dashed: overall)`;
+  const svg = createSvg(
+    "svg",
+    { viewBox: `0 0 ${width} ${bottom + ROW_HEIGHT}`, role: "img", "aria-label": title },
+    createLabel(0, 11, title, "start"),
   );
-  const slotWidth = toX(1 / sites.length) - toX(0);
   sites.forEach(({ site, support }, index) => {
+    const y = TOP_MARGIN + ROW_HEIGHT * index;
     /** @param {number} value @param {string} className */
     const createBar = (value, className) =>
       createSvg(
         "rect",
-        {
-          class: className,
-          x: toX(index / sites.length),
-          y: toY(value),
-          width: slotWidth > 4 ? slotWidth - 1 : slotWidth + 1,
-          height: toY(0) - toY(value),
-        },
+        { class: className, x: left, y, width: toX(value) - left, height: ROW_HEIGHT - 3 },
         createSvg("title", {}, `${site}: ${formatInterval(support, PERCENT)}`),
       );
-    if (support.upper > support.lower)
-      svg.append(createBar(Math.min(support.upper, maxSupport), "approximate"));
+    svg.append(createLabel(left - 6, y + 10, names[index], "end"));
+    if (support.upper > support.lower) svg.append(createBar(support.upper, "approximate"));
     svg.append(createBar(support.lower, ""));
   });
-  const y = toY(overallSupport);
+  const x = toX(overallSupport);
   svg.append(
-    createSvg("line", { class: "mean", x1: toX(0), x2: toX(1), y1: y, y2: y }),
-    createLabel(
-      toX(0.5),
-      labelY,
-      `${formatQuantity(sites.length, "site")} with baskets, by support`,
-      "middle",
-    ),
+    createSvg("line", { class: "mean", x1: x, x2: x, y1: TOP_MARGIN - 3, y2: bottom }),
+    createLabel(left, bottom + 12, "0%", "start"),
+    createLabel(width, bottom + 12, formatPercent(maxSupport), "end"),
   );
   return svg;
 }

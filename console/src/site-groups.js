@@ -8,7 +8,7 @@ import { createTaskRunner } from "./notice.js";
 import { SITE_SOURCE } from "./picker-sources.js";
 import { Picker } from "./picker.js";
 import { isWellFormedToken } from "./sign-in.js";
-import { getList } from "./state.js";
+import { getList, getValue, setFields } from "./state.js";
 import { renderTable } from "./table.js";
 
 const dialog = getDialog("site-groups");
@@ -22,7 +22,17 @@ function editGroup({ name, sites }) {
   getInput("group-sites").value = formatItems(
     sites.filter((site) => directory.sites.includes(site)),
   );
+  picker.clearText();
   picker.renderValue();
+  getElement("group-editing").hidden = !name;
+  getElement("group-editing-text").textContent = `Editing “${name}”. Another name renames it.`;
+}
+
+/** Moves this page's scopes to the new name first. @param {string} name @param {AbortSignal} signal */
+async function completeRename(name, signal) {
+  const fields = ["siteGroup", "base.siteGroup"].filter((field) => getValue(field) === editedName);
+  setFields(Object.fromEntries(fields.map((field) => [field, name])));
+  await changeGroup(editedName, { signal, method: "DELETE" });
 }
 
 /** @param {string} name @param {import("./api.js").RequestOptions} options */
@@ -53,6 +63,7 @@ async function saveGroup(signal) {
     name !== editedName && directory.siteGroups.some((group) => group.name === name);
   if (replacesOther && !confirm(`Replace the site group “${name}”?`)) return;
   await changeGroup(name, { signal, method: "PUT", body: { sites } });
+  if (editedName && editedName !== name) await completeRename(name, signal);
   editGroup({ name: "", sites: [] });
 }
 
@@ -93,6 +104,7 @@ export function initializeSiteGroups() {
     dialog.showModal();
     runTask(refreshDirectory);
   });
+  getElement("new-group").addEventListener("click", () => editGroup({ name: "", sites: [] }));
   dialog.addEventListener("change", () => picker.renderValue());
   dialog.addEventListener("close", () => (getInput("group-token").value = ""));
   getElement("save-group").addEventListener("submit", (event) => {

@@ -2,10 +2,17 @@
 import { createElement, getElement } from "./dom.js";
 import { formatItems, parseItems } from "./format.js";
 
-export const ITEM_FIELDS = ["include", "exclude", "antecedent", "consequent", "itemset"];
+export const ITEM_FIELDS = ["include", "exclude", "antecedent", "consequent", "itemset", "item"];
 const LIST_FIELDS = [...ITEM_FIELDS, "sites", "base.sites"];
 /** In a URL, each value is a parameter of its own, as in the API. */
 const CATEGORY_FIELDS = ["includeCategory", "excludeCategory"];
+/** The fields that select and order the rows of a result. A saved result has its own. */
+export const VIEW_FIELDS = [
+  ...["view", "sort", "order", "search", "kind", "minLength", "maxLength"],
+  ...["minConfidence", "minLift", "maxLift", "maxPValue", "maxConsequentLength"],
+  ...ITEM_FIELDS.filter((name) => name !== "item"),
+  ...CATEGORY_FIELDS,
+];
 /** The server refuses long URLs, so longer state goes in the fragment, which is not sent. */
 const MAX_QUERY_STRING_LENGTH = 2000;
 
@@ -15,6 +22,30 @@ const defaults = new Map(
     .map((element) => element.getAttribute("name") ?? "")
     .map((name) => [name, getValue(name)]),
 );
+
+/** While this saved result is open, `fields` are the defaults. */
+let savedDefaults = { name: "", fields: /** @type {Record<string, string>} */ ({}) };
+
+/** @param {string} name */
+function getDefault(name) {
+  const fields = getValue("saved") === savedDefaults.name ? savedDefaults.fields : {};
+  return fields[name] ?? defaults.get(name) ?? "";
+}
+
+/**
+ * Makes `fields` the defaults for the open saved result, so the URL has only what the user changes.
+ * @param {Record<string, string>} fields
+ */
+export function applySavedDefaults(fields) {
+  savedDefaults = { name: getValue("saved"), fields };
+  loadFromUrl();
+  saveToUrl("replaceState");
+}
+
+/** @param {string} name */
+export function isListField(name) {
+  return LIST_FIELDS.includes(name) || CATEGORY_FIELDS.includes(name);
+}
 
 /** @param {string} name */
 export function getField(name) {
@@ -34,7 +65,7 @@ export function getList(name) {
 
 /** @param {string[]} names */
 export function getDefaults(names) {
-  return Object.fromEntries(names.map((name) => [name, defaults.get(name) ?? ""]));
+  return Object.fromEntries(names.map((name) => [name, getDefault(name)]));
 }
 
 /** Changes fields without an event. @param {Record<string, string | number>} values */
@@ -43,7 +74,8 @@ export function writeFields(values) {
     const field = getField(name);
     if (field.type === "checkbox") field.checked = value === "true";
     else field.value = `${value}`;
-    // A select would drop an unknown group or level, and so widen the scope without notice.
+    // Dropping an impossible day, or an unknown group or level, would widen the scope without notice.
+    if (field.type === "date") field.setCustomValidity(field.value === value ? "" : "No such day");
     if (field.type === "select-one" && field.value !== value) {
       field.append(createElement("option", { value }, `${value}`));
       field.value = `${value}`;
@@ -57,25 +89,43 @@ export function setFields(values) {
   form.dispatchEvent(new Event("change"));
 }
 
+export function readUrlParameters() {
+  return new URLSearchParams(`${location.search}&${location.hash.slice(1)}`);
+}
+
 export function loadFromUrl() {
-  const parameters = new URLSearchParams(location.search || location.hash.slice(1));
-  for (const [name, defaultValue] of defaults) {
+  const parameters = readUrlParameters();
+  // `saved` is the first field, so the other defaults follow from it.
+  for (const name of defaults.keys()) {
     const values = parameters.getAll(name);
-    let value = values[0] ?? defaultValue;
-    if (CATEGORY_FIELDS.includes(name)) value = formatItems(values);
+    let value = values[0];
+    if (CATEGORY_FIELDS.includes(name)) value = formatItems(values.filter(Boolean));
     if (LIST_FIELDS.includes(name)) value = formatItems(values.flatMap(parseItems));
-    writeFields({ [name]: value });
+    writeFields({ [name]: values.length > 0 ? value : getDefault(name) });
   }
+}
+
+/** Returns the fields that differ from their defaults, as the parameters of a URL. */
+export function listChangedFields() {
+  const url = readUrlParameters();
+  // Until a saved result's defaults are known, any parameter of its link may be a change.
+  const keepsUrl =
+    url.get("saved") === getValue("saved") && getValue("saved") !== savedDefaults.name;
+  return [...defaults.keys()]
+    .filter((name) => getValue(name) !== getDefault(name) || (keepsUrl && url.has(name)))
+    .flatMap((name) =>
+      (CATEGORY_FIELDS.includes(name) && getValue(name) ? getList(name) : [getValue(name)]).map(
+        (value) => [name, value],
+      ),
+    );
 }
 
 /** @param {"pushState" | "replaceState"} method */
 export function saveToUrl(method) {
-  const url = new URL("/", location.href);
-  for (const [name, defaultValue] of defaults) {
-    if (getValue(name) === defaultValue) continue;
-    const values = CATEGORY_FIELDS.includes(name) ? getList(name) : [getValue(name)];
-    for (const value of values) url.searchParams.append(name, value);
-  }
+  const url = new URL(
+    `/?${new URLSearchParams(listChangedFields())}`.replace(/\?$/, ""),
+    location.href,
+  );
   if (url.search.length > MAX_QUERY_STRING_LENGTH)
     [url.hash, url.search] = [url.search.slice(1), ""];
   if (url.href !== location.href) history[method](null, "", url);

@@ -9,6 +9,7 @@ import { createButton, createElement } from "./dom.js";
  * @property {(row: Row) => import("./dom.js").Content} render
  * @property {boolean} [numeric]
  * @property {string} [sort] the column's sort key
+ * @property {boolean} [ascending] whether the first sort ascends, by default unless `numeric`
  * @property {string} [description]
  */
 /**
@@ -17,12 +18,15 @@ import { createButton, createElement } from "./dom.js";
  */
 
 /** @template Row @param {Column<Row>} column @param {TableOptions<Row>} options */
-function createHeader({ title, numeric, sort, description = "" }, { sorting, onSort }) {
+function createHeader(
+  { title, numeric, ascending = !numeric, sort, description = "" },
+  { sorting, onSort },
+) {
   const cell = createElement("th", { class: numeric ? "number" : "", title: description }, title);
   if (!sort || !sorting || !onSort) return cell;
   const sorted = sorting.sort === sort;
   if (sorted) cell.ariaSort = `${sorting.order}ending`;
-  const order = (sorted ? sorting.order === "asc" : numeric) ? "desc" : "asc";
+  const order = (sorted ? sorting.order === "asc" : !ascending) ? "desc" : "asc";
   cell.replaceChildren(createButton({}, title, () => onSort({ sort, order })));
   return cell;
 }

@@ -3,18 +3,28 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, beforeEach } from "node:test";
 import { chromium } from "playwright-core";
-import { findLeader, loadData, readToken, retryOperation, TIMEOUT_MS } from "./cluster.js";
+import {
+  callLeader,
+  findLeader,
+  loadData,
+  readToken,
+  retryOperation,
+  TIMEOUT_MS,
+} from "./cluster.js";
 
 await loadData();
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+// The cluster has its own certificate authority, which a service worker needs to be trusted too.
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM,
+  args: ["--ignore-certificate-errors"],
+});
 /** @type {import("playwright-core").Page} */
 export let page;
 /** @type {Error[]} */
 let pageErrors = [];
 
 beforeEach(async () => {
-  // The cluster has its own certificate authority.
-  page = await browser.newPage({ ignoreHTTPSErrors: true });
+  page = await browser.newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
   pageErrors = [];
   page.on("pageerror", (error) => pageErrors.push(error));
@@ -68,6 +78,18 @@ export function waitForText(selector, expected) {
       `${selector} has "${actual.slice(0, 500)}", expected "${expected}"; notices: ${notices}`,
     );
   });
+}
+
+/** Saves the current view until the end of the test. @param {import("node:test").TestContext} context @param {string} name */
+export async function saveView(context, name) {
+  context.after(() => callLeader("DELETE", `/v1/saved-results/${encodeURIComponent(name)}`));
+  await clickButton("Saved results");
+  await enterText("Save the current answer as", name);
+  await retryOperation(async () =>
+    assert.equal(await getField("Save the current answer as").inputValue(), ""),
+  );
+  await waitForText("#saved-list", name);
+  await clickButton("Close");
 }
 
 /** Exports the current view, and returns the file. @param {string} buttonName */

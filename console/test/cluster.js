@@ -1,5 +1,6 @@
 /** Controls the cluster that ConsoleTest.java has started, and loads the baskets that all tests share. */
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { dirname, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -83,6 +84,19 @@ export function insertBaskets(site, date, repeatedBaskets, batchId = date) {
     .join("");
   const url = `${getBatchUrl(site, batchId)}?date=${date}`;
   return retryOperation(() => sendRequest(url, { method: "PUT", body }, "application/x-ndjson"));
+}
+
+/**
+ * Inserts a batch that expires at the end of the test.
+ * @param {import("node:test").TestContext} context @param {string} site @param {string} date
+ * @param {[number, string[]][]} repeatedBaskets
+ */
+export function insertTemporaryBaskets(context, site, date, repeatedBaskets) {
+  const batchId = randomUUID();
+  context.after(() =>
+    retryOperation(() => sendRequest(getBatchUrl(site, batchId), { method: "DELETE" })),
+  );
+  return insertBaskets(site, date, repeatedBaskets, batchId);
 }
 
 /** @param {string} idPrefix @param {"SIGSTOP" | "SIGCONT" | "SIGKILL"} signal */

@@ -11,7 +11,7 @@ import {
   selectOption,
   waitForText,
 } from "./browser.js";
-import { findLeader, readToken } from "./cluster.js";
+import { callLeader, CATALOG, findLeader, insertTemporaryBaskets, readToken } from "./cluster.js";
 
 test("replaces a refused or malformed token, and signs out", async () => {
   await page.goto(`${(await findLeader()).url}/?threshold=10%25`);
@@ -22,7 +22,7 @@ test("replaces a refused or malformed token, and signs out", async () => {
     await getField("Analyst token").click();
     await page.keyboard.insertText(token);
     await page.keyboard.press("Enter");
-    await waitForText("#sign-in", expected);
+    await waitForText("#sign-in [role=alert]", expected);
   }
   await page.keyboard.press("Escape");
   await getField("Analyst token").click();
@@ -89,10 +89,10 @@ test("accepts a product's name in every item field", async () => {
 
   await getField("Rules").check();
   await enterText("If a basket has", "Thé vert, loose");
-  await waitForText("#result-table tbody", /^Thé vert, loose tea ?jam 40% 100% \S+ \S+ ∞$/);
+  await waitForText("#result-table tbody", /^Thé vert, loose tea ?jam 40% 100% \S+ \S+ ∞ < 0.001$/);
   await getField("If a basket has").press("Backspace");
   await enterText("Then it also has", "Thé vert, loose");
-  await waitForText("#result-table tbody", /^jam ?Thé vert, loose tea 40% 53.3%( \S+){3}$/);
+  await waitForText("#result-table tbody", /^jam ?Thé vert, loose tea 40% 53.3%( \S+){3} < 0.001$/);
 });
 
 test("completes names, and asks which of two equal names is meant", async () => {
@@ -139,4 +139,82 @@ test("includes and excludes categories, also from the URL", async () => {
   await getField("Include categories").fill("spr");
   await page.getByRole("option", { name: "Spreads" }).click();
   await waitForText("#result-table tbody", /^jam 1 75 75% jam ?Thé vert, loose tea 2 40 40%$/);
+});
+
+test("reports a day that does not exist, typed or in a link", async () => {
+  await openConsole("threshold=10%");
+  await waitForText("#answer-status", "Exact");
+  await getField("Last day").pressSequentially("04312024");
+  await waitForText("#answer", /^Failed Last day is incomplete, or does not exist/);
+  await getField("Last day").fill("2024-04-30");
+  await waitForText("#answer-facts", "until 30 Apr 2024");
+
+  await page.goto(page.url().replace("04-30", "04-31"));
+  await waitForText("#answer", /^Failed Last day is incomplete, or does not exist/);
+});
+
+test("copies a link with the product that was just typed", async () => {
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await openConsole("threshold=10%");
+  await getField("Include items").fill("Bananas");
+  await clickButton("Copy link");
+  await waitForText("#share", "Copied");
+  assert.match(await page.evaluate(() => navigator.clipboard.readText()), /include=4011$/);
+});
+
+test("takes another letter case, Tab on a suggestion, and searches with commas or without accents", async () => {
+  await openConsole("threshold=5%");
+  await waitForText("#answer-status", "Exact");
+  await enterText("Exclude items", "H");
+  await waitForText("#page-summary", "of 133 itemsets");
+  await getField("Exclude items").fill("banan");
+  await waitForText("[role=listbox]", "Bananas");
+  for (const key of ["ArrowDown", "Tab"]) await page.keyboard.press(key);
+  await waitForText("#page-summary", "of 131 itemsets");
+
+  await getField("Search").fill("jam, the");
+  await waitForText("#result-table tbody", /^jam ?Thé vert, loose tea 2 40 40%$/);
+});
+
+test("suggests the best seller of equal names, although the answer has none", async (context) => {
+  context.after(() => callLeader("PUT", "/v1/catalog", { items: CATALOG }));
+  const items = Array.from({ length: 60 }, (_, index) => ({
+    code: `s${index}`,
+    name: "Strawberries",
+  }));
+  await callLeader("PUT", "/v1/catalog", { items: [...items, ...CATALOG] });
+  await insertTemporaryBaskets(context, "north", "2024-03-04", [
+    [9, ["s57"]],
+    [6, ["s3"]],
+  ]);
+  await openConsole("threshold=50%", "administrator");
+
+  await getField("Include items").fill("strawberries");
+
+  await waitForText("[role=listbox]", /^Strawberries s57 9 baskets Strawberries s3 6 baskets/);
+});
+
+test("explains errors with the labels of the page", async () => {
+  await openConsole("threshold=10%&minLength=3&maxLength=2");
+  await waitForText("#answer-error", "Min items, 3, is above Max items, 2.");
+  for (const [query, expected] of [
+    [
+      "thresholdType=topK&threshold=5&kind=maximal",
+      "“Kind” 'maximal' requires “Minimum support” or “Minimum count”",
+    ],
+    ["siteGroup=maxLength", "“Site group” is 'maxLength'"],
+    ["level=aisle", "“Count by” is 'aisle'"],
+  ]) {
+    await page.goto(new URL(`/?${query}`, page.url()).href);
+    await waitForText("#answer-error", expected);
+  }
+});
+
+test("goes back past a slowly typed search in one step", async () => {
+  await openConsole("threshold=10%");
+  await getField("Search").pressSequentially("jam", { delay: 400 });
+  await waitForText("#page-summary", "of 2 itemsets");
+  await page.goBack();
+  await waitForText("#page-summary", "of 6 itemsets");
+  assert.equal(await getField("Search").inputValue(), "");
 });

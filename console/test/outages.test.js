@@ -9,12 +9,14 @@ import {
   getField,
   openConsole,
   page,
+  saveView,
   waitForText,
 } from "./browser.js";
 import {
   callLeader,
   findLeader,
   insertBaskets,
+  insertTemporaryBaskets,
   pauseProcesses,
   QUERY_URLS,
   readToken,
@@ -80,8 +82,10 @@ test("shows intervals while a site is absent, and becomes exact when it returns"
   await waitForText("#answer-facts", /Baskets (0|50) – 100/);
   await waitForText("#result-table", "Spreads 1 30 – 80 30% – 100%");
   await waitForText("#itemset-facts", "Baskets 30 – 80 Support 0% – 100%");
+  await waitForText("#itemset-table", "south 0 – 50 unknown");
   await page.goBack();
   await getField("Rules").check();
+  await waitForText("#filter-note", "a minimum uses the upper bound");
   await waitForText("#result-table", /Drinks ?Spreads 30% – 80% 37.5% – 100%/);
 
   resumeSite();
@@ -129,6 +133,67 @@ test("names the sites that a comparison awaits, and compares the others", async 
   await clickButton("Use only the other sites");
 
   await waitForText("#answer", /^Exact Scope north.*Baseline north.*Baskets 50 vs 50.* s$/);
+});
+
+test("lists the top k with ranges while a site is absent", async (context) => {
+  pauseProcesses(context, "south");
+  await openConsole("thresholdType=topK&threshold=4&fromDate=2024-02-29");
+  await waitForText("#answer", /^Approximate.*could not be reached: south/);
+  await waitForText("#page-summary", "of 4 itemsets");
+  await waitForText("#result-table", "jam 1 30 – 80");
+});
+
+test("compares sites exactly while another is absent, and bounds the chain", async (context) => {
+  await insertTemporaryBaskets(context, "north", "2024-03-12", [[25, ["tea"]]]);
+  pauseProcesses(context, "south");
+  await openConsole("threshold=30%&sites=north&fromDate=2024-03-11&toDate=2024-03-17");
+  await getField("Compare").check();
+  await waitForText("#answer", /^Exact.*Baskets 25 vs 50/);
+  await waitForText("#result-table", "tea 1 30 25 60% 100% 1.67");
+
+  await clickButton("Remove north", "#scope > :first-child");
+  await waitForText("#answer", /^Approximate.*Baskets \d+ – \d+ vs.*could not be reached: south/);
+  await waitForText("#result-table", /tea 1 30 – 80 25 – 75/);
+});
+
+test("catches up when a site returns from an outage that was not yet noticed", async (context) => {
+  await openConsole("threshold=10%&itemset=jam");
+  await waitForText("#answer-status", "Exact");
+  await insertTemporaryBaskets(context, "south", "2024-03-11", [[20, ["jam"]]]);
+  // The first reply is exact at an older sequence, as for a site that is taken to be slow.
+  const exact = await callLeader("POST", "/v1/queries", { minCount: 80, exactOnly: true });
+  const body = `${JSON.stringify({ ...exact, basketCount: 100, laggingSites: ["south"] })}\n`;
+  await page.route("**/v1/queries", (route) => route.fulfill({ body }), { times: 1 });
+  const resumeSite = pauseProcesses(context, "south");
+  await clickButton("Run query");
+  await waitForText("#answer-warning", /south\..*updates by itself/);
+  await waitForText("#itemset-warning", "south");
+  await insertTemporaryBaskets(context, "north", "2024-03-04", [[10, ["jam"]]]);
+
+  resumeSite();
+
+  await waitForText("#answer", /^Exact.*Baskets 1[23]0 .* s$/);
+  await waitForText("#itemset-facts", "Baskets 105");
+});
+
+test("keeps a saved view open across a failover, and signs out at the new leader", async (context) => {
+  await page.addInitScript(() => Reflect.deleteProperty(Navigator.prototype, "serviceWorker"));
+  await openConsole("threshold=5%&search=apples");
+  await saveView(context, "apples");
+  await page.goto(new URL("/?saved=apples", page.url()).href);
+  await waitForText("#page-summary", "1–50 of 192 itemsets");
+  const leader = await findLeader();
+
+  pauseProcesses(context, leader.id);
+  await clickButton("Next");
+
+  await waitForText("#page-summary", "51–100 of 192 itemsets");
+  assert.equal((await downloadFile("NDJSON")).lines.length, 192);
+  await waitForText("#reload-warning", "a reload would fail");
+  await clickButton("Sign out");
+  await page.waitForURL((url) => url.origin !== leader.url);
+  await enterText("Analyst token", readToken("analyst"));
+  await waitForText("#page-summary", "51–100 of 192 itemsets");
 });
 
 test("pages and exports an expired result when the network returns", async () => {
@@ -199,7 +264,7 @@ test("moves to the leader from a follower's other host name", async () => {
 });
 
 // After this test the cluster tolerates no other fault of a coordinator.
-test("completes an export at the new leader after the old one is killed", async () => {
+test("completes an export, and reloads, at the new leader after the old one is killed", async () => {
   await openConsole("threshold=5%");
   await waitForText("#answer-status", "Exact");
   const leader = await findLeader();
@@ -212,4 +277,8 @@ test("completes an export at the new leader after the old one is killed", async 
   await clickButton("Next");
   await waitForText("#page-summary", "51–100 of 261");
   assert.deepEqual(await page.locator(".error:visible").allInnerTexts(), []);
+
+  await page.reload();
+  await enterText("Analyst token", readToken("analyst"));
+  await waitForText("#page-summary", "51–100 of 261");
 });

@@ -48,7 +48,21 @@ test("creates, edits and deletes a site group with an administrator's token", as
   await enterText("Sites of the group", "north");
   await enterText("Administrator token", readToken("administrator"));
   await waitForText("#answer-facts", "Baskets 100");
-  await clickButton("Delete Coast 1");
+  await clickButton("Coast 1");
+  await enterText("Group name", "Coast 2");
+  await waitForText("#group-list tbody", /^Coast 2 north, south Delete$/);
+  await waitForText("#answer-facts", "Scope Coast 2");
+
+  await enterText("Sites of the group", "west");
+  await waitForText("#site-groups", "Unknown site “west”");
+  await clickButton("Close");
+  await clickButton("Site groups");
+  assert.equal(await getField("Sites of the group").inputValue(), "");
+  assert.equal(await page.locator("#site-groups [role=alert]:visible").count(), 0);
+  await clickButton("Delete Coast 2");
+  await waitForText("#group-error", "needs a valid administrator token");
+  await getField("Administrator token").fill(readToken("administrator"));
+  await clickButton("Delete Coast 2");
   await waitForText("#group-list", "There is no site group");
 });
 
@@ -56,7 +70,7 @@ test("finds the rules between categories", async () => {
   await openConsole("threshold=10%&view=rules&include=4011");
   await selectOption("level", "category");
   await enterText("If a basket has", "drinks");
-  await waitForText("#result-table tbody", /^Drinks ?Spreads 40% 100% 1.33 0.100 ∞$/);
+  await waitForText("#result-table tbody", /^Drinks ?Spreads 40% 100% 1.33 0.100 ∞ < 0.001$/);
   await page.locator("#result-table tbody tr").click();
   await waitForText("#itemset-table tbody", "north 30 50 60% south 10 50 20%");
 });
@@ -79,7 +93,7 @@ test("compares a week with the previous one", async () => {
 
 for (const [kind, query, expectedRow] of [
   ["an answer", "", "Drinks ?Spreads 2 30 60%"],
-  ["a comparison", "&compare=true", "Drinks ?Spreads 2 40 30 40% 60% 1.50 \\+20 pts"],
+  ["a comparison", "&compare=true", "Drinks ?Spreads 2 40 30 40% 60% 1.50 \\+20 pts 0.0245"],
 ]) {
   test(`saves, opens, exports and deletes ${kind}`, async () => {
     await openConsole(`threshold=20%&sites=north&level=category&minLength=2${query}`);

@@ -53,6 +53,7 @@ record ConsoleEndpoints(LeaderRouter router) {
             Header.CONTENT_SECURITY_POLICY,
             "default-src 'self'; frame-ancestors 'none'; connect-src 'self' " + coordinators)
         .header(Header.CACHE_CONTROL, "no-cache")
+        .header("Service-Worker-Allowed", "/")
         .result(content);
   }
 
