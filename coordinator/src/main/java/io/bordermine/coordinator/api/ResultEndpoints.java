@@ -70,7 +70,7 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       ResultWorkspace.Session session = download.session;
       Result result = download.getResult();
       String metadata = download.findMetadata();
-      ResultWorkspace.Page page = session.readPage(result, request);
+      ResultWorkspace.Page page = session.browsePage(result, request);
       context.header("X-Total-Count", Integer.toString(page.matchCount()));
       context.res().addHeader(Header.VARY, Header.ACCEPT_ENCODING);
       OutputStream output = openResponse(context, request.format());

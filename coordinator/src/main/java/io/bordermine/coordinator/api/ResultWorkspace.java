@@ -1,5 +1,9 @@
 package io.bordermine.coordinator.api;
 
+import java.util.function.BiFunction;
+import io.bordermine.core.analysis.ItemsetSort;
+import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.coordinator.results.FutureCache;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
@@ -43,9 +47,15 @@ final class ResultWorkspace {
 
   private static final Duration TABLE_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
+  /** A longer page is a download, which is not followed by the next. */
+  private static final int MAX_BROWSED_PAGE_ROWS = 1000;
+
+  private record OrderKey(Result result, ItemsetFilter filter, ItemsetSort sort, ItemCatalog catalog, boolean includeNames) {}
+
   private final ResourceLimit tableMemory;
   private final ResourceLimit ruleMemory;
   private final FutureCache<Result, FrequentItemsets> tables;
+  private final FutureCache<OrderKey, SortedRows> orders;
   private final SharedNdjsonWriter ndjsonWriter;
   private final FairScheduler blockScheduler;
   private final FairScheduler analysisScheduler;
@@ -62,6 +72,7 @@ final class ResultWorkspace {
                     itemsets.getTable().getRowCount(),
                     itemsets.getTable().bounds() == null,
                     BYTES_PER_ANALYZED_ROW));
+    orders = new FutureCache<>(memoryBytes / 24, sorted -> (sorted.rows().length + 256L) * Integer.BYTES);
     ndjsonWriter = new SharedNdjsonWriter(memoryBytes / 24);
     int coreCount = Runtime.getRuntime().availableProcessors();
     Executor threads =
@@ -79,6 +90,7 @@ final class ResultWorkspace {
   void evictUnused() {
     ndjsonWriter.evictUnused(FRAME_IDLE_TIMEOUT);
     tables.evictUnused(TABLE_IDLE_TIMEOUT);
+    orders.evictUnused(TABLE_IDLE_TIMEOUT);
   }
 
   Session openSession(ClientConnection connection) {
@@ -134,9 +146,6 @@ final class ResultWorkspace {
 
     /** Without filters, an appendable format is read block by block and needs no reservation. */
     Page readPage(Result result, PageRequest request) {
-      if (result.base() != null) {
-        return readComparisonPage(result, result.base(), request);
-      }
       if (!request.selectsAll(result)) {
         return readFilteredPage(result, request);
       }
@@ -156,64 +165,68 @@ final class ResultWorkspace {
       return rows.getPage(offset, limit, getExecutor());
     }
 
+    /** Like {@link #readPage}, but sorts all rows once, and keeps their order for further pages. */
+    Page browsePage(Result result, PageRequest request) {
+      // The command line prints only the first ranks, which need no complete sort.
+      if (request.selectsAll(result)
+          || request.limit() == 0
+          || request.limit() > MAX_BROWSED_PAGE_ROWS
+          || (request.sort().key() == ItemsetSort.Key.RANK && request.offset() == 0)) {
+        return readPage(result, request);
+      }
+      var key = new OrderKey(result, request.filter(), request.sort(), request.catalog(), request.includeNames());
+      SortedRows sorted = orders.findValue(key);
+      if (sorted == null) {
+        SortedRows computed = sortRows(result, request, Integer.MAX_VALUE, (rows, _) -> rows);
+        sorted = orders.getValue(key, () -> computed, Runnable::run).join();
+      }
+      reserveReply(2 * request.limit(), false);
+      return sorted.readPage(result, request, (side, rows) -> side.rows().gatherRows(rows));
+    }
+
     private Page readFilteredPage(Result result, PageRequest request) {
-      result.checkKind(request.filter());
       Page page =
-          analyzeResult(
-              result,
-              0,
-              matches -> {
-                ItemsetSelection top = result.view().keepTop(matches);
-                ItemsetSelection selected = top.filter(request.filter(), request.catalog());
-                return new Page(
-                    selected.getRowCount(),
-                    matches.getUpperBoundOutside(top),
-                    List.of(
-                        request
-                            .sort()
-                            .sortItemsets(selected, request.getSortCatalog(), request.getEndRow())
-                            .getPage(request.offset(), request.limit())
-                            .toTable()),
-                    null);
-              });
-      reserveReply(Math.min(page.matchCount(), request.limit()), result.rows().exact());
+          sortRows(result, request, request.getEndRow(),
+              (sorted, getTable) ->
+                  sorted.readPage(result, request, (side, rows) -> ItemsetSelection.gatherRows(getTable.apply(side), rows)));
+      int rowCount = Math.min(page.matchCount(), request.limit());
+      reserveReply(result.base() == null ? rowCount : 2 * rowCount, result.rows().exact());
       return page;
     }
 
-    private Page readComparisonPage(Result result, Result base, PageRequest request) {
+    /** Passes at least {@code rowLimit} sorted rows, and the table of each side, to {@code reader}. */
+    private <T> T sortRows(
+        Result result, PageRequest request, long rowLimit,
+        BiFunction<SortedRows, Function<Result, ItemsetTable>, T> reader) {
+      Result base = result.base();
+      result.checkKind(request.filter());
       Validation.checkArgument(
-          request.filter().kind() == ItemsetKind.ALL,
+          base == null || request.filter().kind() == ItemsetKind.ALL,
           "kind needs the itemsets of each scope; pass it when creating the comparison");
-      Page page =
-          analyzeResult(
-              result,
-              0,
-              rows -> {
-                var comparison =
-                    ItemsetComparison.ofTables(
-                        rows.toTable(),
-                        result.basketCountBounds(),
-                        readItemsets(base).getTable(),
-                        base.basketCountBounds());
-                ItemsetSelection selected = rows.filter(request.filter(), request.catalog());
-                ItemsetSelection sorted =
-                    request.limit() == 0
+      return analyzeResult(
+          result,
+          0,
+          matches -> {
+            ItemsetTable table = matches.getSource().getTable();
+            ItemsetTable baseTable = base == null ? table : readItemsets(base).getTable();
+            ItemsetComparison comparison =
+                base == null ? null : ItemsetComparison.ofTables(table, result.basketCountBounds(), baseTable, base.basketCountBounds());
+            ItemsetSelection top = result.view().keepTop(matches);
+            ItemsetSelection selected = top.filter(request.filter(), request.catalog());
+            ItemsetSelection sorted =
+                comparison == null
+                    ? request.sort().sortItemsets(selected, request.getSortCatalog(), rowLimit)
+                    : request.limit() == 0
                         ? selected
-                        : request
-                            .sort()
-                            .sortComparison(
-                                selected,
-                                comparison,
-                                request.getSortCatalog(),
-                                request.getEndRow());
-                return new Page(
+                        : request.sort().sortComparison(selected, comparison, request.getSortCatalog(), rowLimit);
+            return reader.apply(
+                new SortedRows(
+                    sorted.copyRows(0, (int) Math.min(sorted.getRowCount(), rowLimit)),
                     selected.getRowCount(),
-                    0,
-                    List.of(),
-                    comparison.selectRows(sorted.getPage(request.offset(), request.limit())));
-              });
-      reserveReply(2 * Math.min(page.matchCount(), request.limit()), false);
-      return page;
+                    matches.getUpperBoundOutside(top),
+                    comparison != null && comparison.hasIntervals()),
+                side -> side.equals(result) ? table : baseTable);
+          });
     }
 
     /** Returns the itemsets of {@code request} in a source that has all their subsets. */

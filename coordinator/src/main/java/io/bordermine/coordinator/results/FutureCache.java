@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.results;
 
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -43,6 +45,16 @@ public final class FutureCache<K, V> {
         entry.future.whenComplete((value, failure) ->
             finishEntry(key, entry, failure == null ? weigher.applyAsLong(value) : Long.MAX_VALUE));
     return entry.future.completeAsync(loader, executor);
+  }
+
+  /** Returns null unless the value is complete. */
+  public synchronized @Nullable V findValue(K key) {
+    Entry entry = entries.get(key);
+    if (entry == null || entry.future.state() != Future.State.SUCCESS) {
+      return null;
+    }
+    entry.lastUseNanos = System.nanoTime();
+    return entry.future.resultNow();
   }
 
   private synchronized void finishEntry(K key, Entry entry, long byteCount) {

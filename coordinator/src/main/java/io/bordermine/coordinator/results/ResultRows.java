@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.results;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.result.Widening;
 import java.util.ArrayList;
@@ -61,6 +64,27 @@ public record ResultRows(
         .map(block -> block.readRows(itemNames, !exact))
         .map(table -> exact ? table : disclosure.maskTable(widening.widenTable(table)))
         .iterator();
+  }
+
+  /** Reads {@code rows} in the given order, and decodes only the blocks that have one. */
+  public ItemsetTable gatherRows(int[] rows) {
+    int[] sorted = Arrays.stream(rows).sorted().toArray();
+    List<ItemsetTable> parts = new ArrayList<>();
+    int index = 0;
+    int start = 0;
+    for (RowBlock block : blocks) {
+      IntArrayList blockRows = new IntArrayList();
+      while (index < sorted.length && sorted[index] < start + block.getRowCount()) {
+        blockRows.add(sorted[index++] - start);
+      }
+      if (!blockRows.isEmpty()) {
+        parts.add(ItemsetSelection.gatherRows(withBlocks(List.of(block)).iterator().next(), blockRows.toIntArray()));
+      }
+      start += block.getRowCount();
+    }
+    return ItemsetSelection.gatherRows(
+        Tables.joinBlocks(itemNames, rows.length, !exact, parts),
+        Arrays.stream(rows).map(row -> Arrays.binarySearch(sorted, row)).toArray());
   }
 
   /** Reads all rows onto the heap. */

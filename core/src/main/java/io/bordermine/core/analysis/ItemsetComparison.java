@@ -89,17 +89,6 @@ public record ItemsetComparison(
         new ItemsetTable.Bounds(lower, upper));
   }
 
-  /** Takes a {@code selection} of the rows of {@code table}. */
-  public ItemsetComparison selectRows(ItemsetSelection selection) {
-    int[] rows = selection.copyRows(0, selection.getRowCount());
-    return new ItemsetComparison(
-        ItemsetSelection.gatherRows(table, rows),
-        basketCount,
-        ItemsetSelection.gatherRows(baseTable, rows),
-        baseBasketCount,
-        hasIntervals);
-  }
-
   /**
    * Returns the two-sided p-value of a row's change. Of intervals, it takes the counts with the
    * smallest change.

@@ -94,7 +94,8 @@ public final class ItemsetSelection {
     return new ItemsetSelection(source, copyRows(start, Math.min(limit, getRowCount() - start)));
   }
 
-  int[] copyRows(int start, int length) {
+  /** Returns {@code length} of the selected rows' indexes in the source. */
+  public int[] copyRows(int start, int length) {
     int[] copy = new int[length];
     Arrays.setAll(copy, index -> getRow(start + index));
     return copy;
@@ -161,7 +162,7 @@ public final class ItemsetSelection {
     return rows == null ? table : gatherRows(table, rows);
   }
 
-  static ItemsetTable gatherRows(ItemsetTable table, int[] rows) {
+  public static ItemsetTable gatherRows(ItemsetTable table, int[] rows) {
     int[] sourceOffsets = table.offsets();
     int[] offsets = new int[rows.length + 1];
     for (int index = 0; index < rows.length; index++) {

@@ -42,7 +42,7 @@ class ItemsetComparisonTest {
     ItemsetSelection rows = new FrequentItemsets(comparison.table(), 0, 0).selectAll();
     var sort = new ItemsetSort(key, order);
     ItemsetComparison sorted =
-        comparison.selectRows(
+        selectRows(comparison, 
             sort.sortComparison(rows, comparison, ItemCatalog.EMPTY, Long.MAX_VALUE));
     List<Integer> masks = toMasks(sorted.table());
     List<Double> absoluteChanges = new ArrayList<>();
@@ -70,6 +70,13 @@ class ItemsetComparisonTest {
         masks.stream().limit(7).toList(),
         toMasks(
             sort.sortComparison(rows, comparison, ItemCatalog.EMPTY, 7).getPage(0, 7).toTable()));
+  }
+
+  private static ItemsetComparison selectRows(ItemsetComparison comparison, ItemsetSelection selection) {
+    int[] rows = selection.copyRows(0, selection.getRowCount());
+    return ItemsetComparison.ofTables(
+        ItemsetSelection.gatherRows(comparison.table(), rows), comparison.basketCount(),
+        ItemsetSelection.gatherRows(comparison.baseTable(), rows), comparison.baseBasketCount());
   }
 
   private static void assertBounds(double expected, double lower, double upper, boolean exact) {
