@@ -138,6 +138,7 @@ test("names the sites that a comparison awaits, and compares the others", async 
 test("lists the top k with ranges while a site is absent", async (context) => {
   pauseProcesses(context, "south");
   await openConsole("thresholdType=topK&threshold=4&fromDate=2024-02-29");
+  await waitForText("#answer-progress", /of 2 sites/);
   await waitForText("#answer", /^Approximate.*could not be reached: south/);
   await waitForText("#page-summary", "of 4 itemsets");
   await waitForText("#result-table", "jam 1 30 – 80");

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
@@ -59,7 +61,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     Map<String, Object> storeComparison() {
       services.results().checkCapacity(view);
       DisclosurePolicy.Permit permit = checkRequest(request.scope());
-      DisclosurePolicy.Permit basePermit = checkRequest(request.baseScope());
+      DisclosurePolicy.Permit basePermit = checkBaseline();
       AnswerQueue answers = new AnswerQueue(stages);
       AnswerQueue baseAnswers = new AnswerQueue(stages);
       Cancellable query =
@@ -87,6 +89,19 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
               scope.engineScope(),
               request.timeout(),
               stream::keepAlive);
+    }
+
+    /** A refusal must say which of the two scopes it refers to. */
+    private DisclosurePolicy.Permit checkBaseline() {
+      try {
+        return checkRequest(request.baseScope());
+      } catch (BordermineException e) {
+        if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+          throw e;
+        }
+        String message = String.valueOf(e.getMessage()).replaceFirst("^the scope\\b", "the baseline");
+        throw new BordermineException(e.getCode(), message, e.getSites());
+      }
     }
 
     private Map<String, Object> joinAnswers(Answer answer, Answer base) {
