@@ -147,7 +147,8 @@ test("lists the top k with ranges while a site is absent", async (context) => {
 test("compares sites exactly while another is absent, and bounds the chain", async (context) => {
   await insertTemporaryBaskets(context, "north", "2024-03-12", [[25, ["tea"]]]);
   pauseProcesses(context, "south");
-  await openConsole("threshold=30%&sites=north&fromDate=2024-03-11&toDate=2024-03-17");
+  // No other test has these dates, whose stored counts would narrow the ranges.
+  await openConsole("threshold=30%&sites=north&fromDate=2024-03-10&toDate=2024-03-16");
   await getField("Compare").check();
   await waitForText("#answer", /^Exact.*Baskets 25 vs 50/);
   await waitForText("#result-table", "tea 1 30 25 60% 100% 1.67");

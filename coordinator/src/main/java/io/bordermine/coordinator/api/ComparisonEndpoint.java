@@ -37,24 +37,12 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     }
   }
 
-  private final class Execution {
-    private final long startNanos = System.nanoTime();
-    private final StageTimer stages = new StageTimer();
-    private final String resultId = ResultEndpoints.createResultId(coordinatorId);
-    private final Context context;
-    private final ClientConnection connection;
-    private final ComparisonRequest request;
+  private final class Execution extends AnalysisExecution<ComparisonRequest> {
     private final ResultView view;
-    private final JsonLineStream stream;
-    private final Disclosure disclosure;
 
     Execution(Context context, ComparisonRequest request) {
-      this.context = context;
-      this.request = request;
-      connection = ClientConnection.of(context);
+      super(services, coordinatorId, context, request);
       view = request.scope().createView(request.filter(), ResultView.NO_TOP_K);
-      stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
-      disclosure = services.disclosure().getDisclosure(context);
     }
 
     /** Returns the fields of both answers, without their snapshots. */
@@ -78,17 +66,6 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
         query.cancel();
         baseQuery.cancel();
       }
-    }
-
-    private DisclosurePolicy.Permit checkRequest(ResolvedScope scope) {
-      return services
-          .disclosure()
-          .checkRequest(
-              context,
-              request.threshold(),
-              scope.engineScope(),
-              request.timeout(),
-              stream::keepAlive);
     }
 
     /** A refusal must say which of the two scopes it refers to. */
@@ -185,23 +162,10 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
 
     private ItemsetTable fillCounts(
         ItemsetTable itemsets, ItemsetSelection matches, Answer answer, ResolvedScope scope) {
-      var counter =
-          new CutCounter(
-              services.engine(),
-              connection,
-              stream::keepAlive,
-              stages,
-              request.allowLag(),
-              this::getRemainingTime);
       return ItemsetComparison.fillCounts(
           itemsets,
           matches.getSource().getTable(),
-          unlisted -> counter.countItemsets(unlisted, scope.engineScope(), answer.toAnsweredCut()));
-    }
-
-    private Duration getRemainingTime() {
-      return Duration.ofMillis(
-          Math.max(1, request.timeout().minusNanos(System.nanoTime() - startNanos).toMillis()));
+          createCounter(answer, scope));
     }
 
     void writeComparison(Map<String, Object> fields) {

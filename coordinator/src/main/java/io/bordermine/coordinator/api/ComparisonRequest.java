@@ -27,7 +27,7 @@ record ComparisonRequest(
     PageRequest inlinePage,
     Duration timeout,
     QueryEngine.AllowLag allowLag,
-    boolean heartbeats) {
+    boolean heartbeats) implements AnalysisRequest {
   static ComparisonRequest readBody(Context context, ApiServices services)
       throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = services.readAuditedBody(context);
@@ -66,14 +66,4 @@ record ComparisonRequest(
         heartbeats);
   }
 
-  QueryEngine.Query toEngineQuery(ResolvedScope queriedScope) {
-    return new QueryEngine.Query(
-        threshold,
-        allowLag,
-        timeout,
-        true,
-        allowLag == QueryEngine.AllowLag.UNREACHABLE,
-        queriedScope.engineScope(),
-        QueryRequest.toRestriction(filter));
-  }
 }

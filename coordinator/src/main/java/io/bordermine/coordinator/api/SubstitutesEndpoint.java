@@ -55,37 +55,16 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
                 query));
   }
 
-  private final class Execution {
-    private final long startNanos = System.nanoTime();
-    private final StageTimer stages = new StageTimer();
-    private final String resultId = ResultEndpoints.createResultId(coordinatorId);
-    private final Context context;
-    private final ClientConnection connection;
-    private final SubstitutesRequest request;
-    private final JsonLineStream stream;
-    private final Disclosure disclosure;
-
+  private final class Execution extends AnalysisExecution<SubstitutesRequest> {
     Execution(Context context, SubstitutesRequest request) {
-      this.context = context;
-      this.request = request;
-      connection = ClientConnection.of(context);
-      stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
-      disclosure = services.disclosure().getDisclosure(context);
+      super(services, coordinatorId, context, request);
     }
 
     Answer queryItems() {
       services.results().checkCapacity(request.view());
-      DisclosurePolicy.Permit permit =
-          services
-              .disclosure()
-              .checkRequest(
-                  context,
-                  request.threshold(),
-                  request.scope().engineScope(),
-                  request.timeout(),
-                  stream::keepAlive);
+      DisclosurePolicy.Permit permit = checkRequest(request.scope());
       AnswerQueue answers = new AnswerQueue(stages);
-      Cancellable query = services.engine().submitQuery(request.toEngineQuery(), answers);
+      Cancellable query = services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
       try {
         Answer answer = answers.awaitAnswer(stream);
         permit.renewIfReturned(answer.unreachableSites());
@@ -102,14 +81,6 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
           ReplyFields.createLine(answer.isExact() ? "exact" : "approximate");
       fields.put("item", request.item());
       fields.putAll(ReplyFields.describeAnswer(answer, request.scope()));
-      var counter =
-          new CutCounter(
-              services.engine(),
-              connection,
-              stream::keepAlive,
-              stages,
-              request.allowLag(),
-              this::getRemainingTime);
       try (var session = services.workspace().openSession(connection);
           var items =
               services
@@ -120,7 +91,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
                 session.analyzeResult(
                     items.getResult().applyDisclosure(disclosure), 0, ItemsetSelection::toTable),
                 request.item(),
-                pairs -> counter.countItemsets(pairs, scope, answer.toAnsweredCut()));
+                createCounter(answer, request.scope()));
         services
             .results()
             .addResult(
@@ -141,11 +112,6 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
             .close();
       }
       return fields;
-    }
-
-    private Duration getRemainingTime() {
-      return Duration.ofMillis(
-          Math.max(1, request.timeout().minusNanos(System.nanoTime() - startNanos).toMillis()));
     }
 
     void writeSubstitutes(Map<String, Object> fields) {

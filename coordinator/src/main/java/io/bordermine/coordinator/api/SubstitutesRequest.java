@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.Threshold;
@@ -28,7 +29,7 @@ record SubstitutesRequest(
     SubstituteQuery inlineQuery,
     Duration timeout,
     QueryEngine.AllowLag allowLag,
-    boolean heartbeats) {
+    boolean heartbeats) implements AnalysisRequest {
 
   static SubstitutesRequest readParameters(RequestParameters parameters, ResolvedScope scope) {
     String item = parameters.findText("item").orElse("");
@@ -62,14 +63,8 @@ record SubstitutesRequest(
         page.limit());
   }
 
-  QueryEngine.Query toEngineQuery() {
-    return new QueryEngine.Query(
-        threshold,
-        allowLag,
-        timeout,
-        true,
-        allowLag == QueryEngine.AllowLag.UNREACHABLE,
-        scope.engineScope(),
-        QueryRequest.toRestriction(view.filter()));
+  @Override
+  public ItemsetFilter filter() {
+    return view.filter();
   }
 }

@@ -72,7 +72,7 @@ public record ResultRows(
     List<ItemsetTable> parts = new ArrayList<>();
     int index = 0;
     int start = 0;
-    for (RowBlock block : blocks) {
+    for (RowBlock block : blocks()) {
       IntArrayList blockRows = new IntArrayList();
       while (index < sorted.length && sorted[index] < start + block.getRowCount()) {
         blockRows.add(sorted[index++] - start);

@@ -1,0 +1,48 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.core.analysis.CountSource;
+import io.javalin.http.Context;
+import java.time.Duration;
+
+/** The state and the steps that the executions of each {@link AnalysisRequest} share. */
+abstract class AnalysisExecution<R extends AnalysisRequest> {
+  final StageTimer stages = new StageTimer();
+  final String resultId;
+  final ClientConnection connection;
+  final R request;
+  final JsonLineStream stream;
+  final Disclosure disclosure;
+  private final long startNanos = System.nanoTime();
+  private final ApiServices apiServices;
+  private final Context context;
+
+  AnalysisExecution(ApiServices services, String coordinatorId, Context context, R request) {
+    apiServices = services;
+    this.context = context;
+    this.request = request;
+    resultId = ResultEndpoints.createResultId(coordinatorId);
+    connection = ClientConnection.of(context);
+    stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
+    disclosure = services.disclosure().getDisclosure(context);
+  }
+
+  DisclosurePolicy.Permit checkRequest(ResolvedScope scope) {
+    return apiServices
+        .disclosure()
+        .checkRequest(context, request.threshold(), scope.engineScope(), request.timeout(), stream::keepAlive);
+  }
+
+  /** Returns a counter at the cut of {@code answer}. */
+  CountSource createCounter(Answer answer, ResolvedScope scope) {
+    var counter =
+        new CutCounter(apiServices.engine(), connection, stream::keepAlive, stages, request.allowLag(), this::getRemainingTime);
+    return itemsets -> counter.countItemsets(itemsets, scope.engineScope(), answer.toAnsweredCut());
+  }
+
+  private Duration getRemainingTime() {
+    return Duration.ofMillis(
+        Math.max(1, request.timeout().minusNanos(System.nanoTime() - startNanos).toMillis()));
+  }
+}
