@@ -31,13 +31,24 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
   DisclosurePolicy.Permit checkRequest(ResolvedScope scope) {
     return apiServices
         .disclosure()
-        .checkRequest(context, request.threshold(), scope.engineScope(), request.timeout(), stream::keepAlive);
+        .checkRequest(
+            context,
+            request.threshold(),
+            scope.engineScope(),
+            request.timeout(),
+            stream::keepAlive);
   }
 
   /** Returns a counter at the cut of {@code answer}. */
   CountSource createCounter(Answer answer, ResolvedScope scope) {
     var counter =
-        new CutCounter(apiServices.engine(), connection, stream::keepAlive, stages, request.allowLag(), this::getRemainingTime);
+        new CutCounter(
+            apiServices.engine(),
+            connection,
+            stream::keepAlive,
+            stages,
+            request.allowLag(),
+            this::getRemainingTime);
     return itemsets -> counter.countItemsets(itemsets, scope.engineScope(), answer.toAnsweredCut());
   }
 

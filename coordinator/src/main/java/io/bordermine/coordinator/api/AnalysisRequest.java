@@ -19,7 +19,12 @@ interface AnalysisRequest {
 
   default QueryEngine.Query toEngineQuery(ResolvedScope queriedScope) {
     return new QueryEngine.Query(
-        threshold(), allowLag(), timeout(), true, allowLag() == QueryEngine.AllowLag.UNREACHABLE,
-        queriedScope.engineScope(), QueryRequest.toRestriction(filter()));
+        threshold(),
+        allowLag(),
+        timeout(),
+        true,
+        allowLag() == QueryEngine.AllowLag.UNREACHABLE,
+        queriedScope.engineScope(),
+        QueryRequest.toRestriction(filter()));
   }
 }

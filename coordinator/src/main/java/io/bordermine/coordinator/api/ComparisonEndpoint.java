@@ -1,12 +1,11 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.coordinator.Answer;
-import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultView;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemsetComparison;
@@ -16,7 +15,6 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +74,8 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
         if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
           throw e;
         }
-        String message = String.valueOf(e.getMessage()).replaceFirst("^the scope\\b", "the baseline");
+        String message =
+            String.valueOf(e.getMessage()).replaceFirst("^the scope\\b", "the baseline");
         throw new BordermineException(e.getCode(), message, e.getSites());
       }
     }
@@ -163,9 +162,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     private ItemsetTable fillCounts(
         ItemsetTable itemsets, ItemsetSelection matches, Answer answer, ResolvedScope scope) {
       return ItemsetComparison.fillCounts(
-          itemsets,
-          matches.getSource().getTable(),
-          createCounter(answer, scope));
+          itemsets, matches.getSource().getTable(), createCounter(answer, scope));
     }
 
     void writeComparison(Map<String, Object> fields) {

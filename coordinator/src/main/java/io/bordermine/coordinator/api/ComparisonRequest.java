@@ -27,7 +27,8 @@ record ComparisonRequest(
     PageRequest inlinePage,
     Duration timeout,
     QueryEngine.AllowLag allowLag,
-    boolean heartbeats) implements AnalysisRequest {
+    boolean heartbeats)
+    implements AnalysisRequest {
   static ComparisonRequest readBody(Context context, ApiServices services)
       throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = services.readAuditedBody(context);
@@ -65,5 +66,4 @@ record ComparisonRequest(
         allowLag,
         heartbeats);
   }
-
 }

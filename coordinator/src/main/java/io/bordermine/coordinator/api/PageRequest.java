@@ -65,7 +65,8 @@ record PageRequest(
 
   /** Returns whether every row of {@code result} matches, before paging. */
   boolean selectsAll(Result result) {
-    return result.base() == null && result.view().keepsAll()
+    return result.base() == null
+        && result.view().keepsAll()
         && filter.equals(ItemsetFilter.NONE)
         && sort.equals(ItemsetSort.RESULT_DEFAULT);
   }

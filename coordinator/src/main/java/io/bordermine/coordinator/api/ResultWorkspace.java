@@ -1,9 +1,5 @@
 package io.bordermine.coordinator.api;
 
-import java.util.function.BiFunction;
-import io.bordermine.core.analysis.ItemsetSort;
-import io.bordermine.core.analysis.ItemsetFilter;
-import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.coordinator.results.FutureCache;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
@@ -12,9 +8,12 @@ import io.bordermine.coordinator.results.SharedNdjsonWriter;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetComparison;
+import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.ItemsetSort;
 import io.bordermine.core.analysis.RuleGenerator;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.RuleTable;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,12 @@ final class ResultWorkspace {
   /** A longer page is a download, which is not followed by the next. */
   private static final int MAX_BROWSED_PAGE_ROWS = 1000;
 
-  private record OrderKey(Result result, ItemsetFilter filter, ItemsetSort sort, ItemCatalog catalog, boolean includeNames) {}
+  private record OrderKey(
+      Result result,
+      ItemsetFilter filter,
+      ItemsetSort sort,
+      ItemCatalog catalog,
+      boolean includeNames) {}
 
   private final ResourceLimit tableMemory;
   private final ResourceLimit ruleMemory;
@@ -72,7 +77,9 @@ final class ResultWorkspace {
                     itemsets.getTable().getRowCount(),
                     itemsets.getTable().bounds() == null,
                     BYTES_PER_ANALYZED_ROW));
-    orders = new FutureCache<>(memoryBytes / 24, sorted -> (sorted.rows().length + 256L) * Integer.BYTES);
+    orders =
+        new FutureCache<>(
+            memoryBytes / 24, sorted -> (sorted.rows().length + 256L) * Integer.BYTES);
     ndjsonWriter = new SharedNdjsonWriter(memoryBytes / 24);
     int coreCount = Runtime.getRuntime().availableProcessors();
     Executor threads =
@@ -174,7 +181,9 @@ final class ResultWorkspace {
           || (request.sort().key() == ItemsetSort.Key.RANK && request.offset() == 0)) {
         return readPage(result, request);
       }
-      var key = new OrderKey(result, request.filter(), request.sort(), request.catalog(), request.includeNames());
+      var key =
+          new OrderKey(
+              result, request.filter(), request.sort(), request.catalog(), request.includeNames());
       SortedRows sorted = orders.findValue(key);
       if (sorted == null) {
         SortedRows computed = sortRows(result, request, Integer.MAX_VALUE, (rows, _) -> rows);
@@ -186,17 +195,27 @@ final class ResultWorkspace {
 
     private Page readFilteredPage(Result result, PageRequest request) {
       Page page =
-          sortRows(result, request, request.getEndRow(),
+          sortRows(
+              result,
+              request,
+              request.getEndRow(),
               (sorted, getTable) ->
-                  sorted.readPage(result, request, (side, rows) -> ItemsetSelection.gatherRows(getTable.apply(side), rows)));
+                  sorted.readPage(
+                      result,
+                      request,
+                      (side, rows) -> ItemsetSelection.gatherRows(getTable.apply(side), rows)));
       int rowCount = Math.min(page.matchCount(), request.limit());
       reserveReply(result.base() == null ? rowCount : 2 * rowCount, result.rows().exact());
       return page;
     }
 
-    /** Passes at least {@code rowLimit} sorted rows, and the table of each side, to {@code reader}. */
+    /**
+     * Passes at least {@code rowLimit} sorted rows, and the table of each side, to {@code reader}.
+     */
     private <T> T sortRows(
-        Result result, PageRequest request, long rowLimit,
+        Result result,
+        PageRequest request,
+        long rowLimit,
         BiFunction<SortedRows, Function<Result, ItemsetTable>, T> reader) {
       Result base = result.base();
       result.checkKind(request.filter());
@@ -210,7 +229,10 @@ final class ResultWorkspace {
             ItemsetTable table = matches.getSource().getTable();
             ItemsetTable baseTable = base == null ? table : readItemsets(base).getTable();
             ItemsetComparison comparison =
-                base == null ? null : ItemsetComparison.ofTables(table, result.basketCountBounds(), baseTable, base.basketCountBounds());
+                base == null
+                    ? null
+                    : ItemsetComparison.ofTables(
+                        table, result.basketCountBounds(), baseTable, base.basketCountBounds());
             ItemsetSelection top = result.view().keepTop(matches);
             ItemsetSelection selected = top.filter(request.filter(), request.catalog());
             ItemsetSelection sorted =
@@ -218,7 +240,10 @@ final class ResultWorkspace {
                     ? request.sort().sortItemsets(selected, request.getSortCatalog(), rowLimit)
                     : request.limit() == 0
                         ? selected
-                        : request.sort().sortComparison(selected, comparison, request.getSortCatalog(), rowLimit);
+                        : request
+                            .sort()
+                            .sortComparison(
+                                selected, comparison, request.getSortCatalog(), rowLimit);
             return reader.apply(
                 new SortedRows(
                     sorted.copyRows(0, (int) Math.min(sorted.getRowCount(), rowLimit)),

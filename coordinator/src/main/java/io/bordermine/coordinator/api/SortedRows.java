@@ -20,7 +20,9 @@ record SortedRows(int[] rows, int matchCount, long omittedUpperBound, boolean ha
       Result result, PageRequest request, BiFunction<Result, int[], ItemsetTable> reader) {
     int[] page =
         Arrays.copyOfRange(
-            rows, Math.min(rows.length, request.offset()), (int) Math.min(rows.length, request.getEndRow()));
+            rows,
+            Math.min(rows.length, request.offset()),
+            (int) Math.min(rows.length, request.getEndRow()));
     ItemsetTable table = reader.apply(result, page);
     Result base = result.base();
     return base == null
@@ -30,6 +32,10 @@ record SortedRows(int[] rows, int matchCount, long omittedUpperBound, boolean ha
             0,
             List.of(),
             new ItemsetComparison(
-                table, result.basketCountBounds(), reader.apply(base, page), base.basketCountBounds(), hasIntervals));
+                table,
+                result.basketCountBounds(),
+                reader.apply(base, page),
+                base.basketCountBounds(),
+                hasIntervals));
   }
 }

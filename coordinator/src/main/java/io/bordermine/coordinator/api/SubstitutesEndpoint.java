@@ -1,7 +1,6 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.Answer;
-import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
@@ -13,7 +12,6 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -64,7 +62,8 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
       services.results().checkCapacity(request.view());
       DisclosurePolicy.Permit permit = checkRequest(request.scope());
       AnswerQueue answers = new AnswerQueue(stages);
-      Cancellable query = services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
+      Cancellable query =
+          services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
       try {
         Answer answer = answers.awaitAnswer(stream);
         permit.renewIfReturned(answer.unreachableSites());

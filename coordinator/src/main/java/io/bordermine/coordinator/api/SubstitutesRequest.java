@@ -1,10 +1,10 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetSort;
 import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.core.analysis.SubstituteQuery;
@@ -29,7 +29,8 @@ record SubstitutesRequest(
     SubstituteQuery inlineQuery,
     Duration timeout,
     QueryEngine.AllowLag allowLag,
-    boolean heartbeats) implements AnalysisRequest {
+    boolean heartbeats)
+    implements AnalysisRequest {
 
   static SubstitutesRequest readParameters(RequestParameters parameters, ResolvedScope scope) {
     String item = parameters.findText("item").orElse("");

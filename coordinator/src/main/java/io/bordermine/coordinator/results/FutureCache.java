@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.results;
 
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -9,9 +7,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A least-recently-used cache whose concurrent users share one computation. Thread-safe. */
 public final class FutureCache<K, V> {

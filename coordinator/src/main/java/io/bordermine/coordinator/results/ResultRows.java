@@ -1,11 +1,11 @@
 package io.bordermine.coordinator.results;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.result.Widening;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -78,7 +78,9 @@ public record ResultRows(
         blockRows.add(sorted[index++] - start);
       }
       if (!blockRows.isEmpty()) {
-        parts.add(ItemsetSelection.gatherRows(withBlocks(List.of(block)).iterator().next(), blockRows.toIntArray()));
+        parts.add(
+            ItemsetSelection.gatherRows(
+                withBlocks(List.of(block)).iterator().next(), blockRows.toIntArray()));
       }
       start += block.getRowCount();
     }

@@ -22,13 +22,23 @@ class PagingTest {
   void pagesEqualTheWholeDownload(boolean exact) throws Exception {
     try (var api = new ApiFixture(directory, QueryApi.Limits.createDefault())) {
       api.onSubmit = listener -> listener.onAnswer(createAnswer(10_000, exact));
-      String result = "/v1/results/" + api.openStream("/v1/queries", "{'minCount': 1}").next().get("resultId").asString();
-      for (String view : List.of("sort=items", "sort=items&order=asc", "order=asc", "search=7", "sort=rank&search=8")) {
+      String result =
+          "/v1/results/"
+              + api.openStream("/v1/queries", "{'minCount': 1}").next().get("resultId").asString();
+      for (String view :
+          List.of(
+              "sort=items",
+              "sort=items&order=asc",
+              "order=asc",
+              "search=7",
+              "sort=rank&search=8")) {
         List<String> expected = api.sendGet(result + "?" + view).body().lines().toList();
         for (int offset : new int[] {0, 2000, expected.size() - 7, expected.size() + 1}) {
           var page = api.sendGet("%s?%s&offset=%d&limit=900".formatted(result, view, offset));
-          assertEquals(expected.stream().skip(offset).limit(900).toList(), page.body().lines().toList());
-          assertEquals(expected.size(), page.headers().firstValueAsLong("X-Total-Count").orElseThrow());
+          assertEquals(
+              expected.stream().skip(offset).limit(900).toList(), page.body().lines().toList());
+          assertEquals(
+              expected.size(), page.headers().firstValueAsLong("X-Total-Count").orElseThrow());
         }
       }
     }
@@ -47,7 +57,8 @@ class PagingTest {
         sortNanos = Math.min(sortNanos, measureRequest(api, page + 0 + filter));
         pageNanos = Math.min(pageNanos, measureRequest(api, page + 200_000 + filter));
       }
-      assertTrue(3 * pageNanos < sortNanos, pageNanos + " ns for a page, " + sortNanos + " ns for a sort");
+      assertTrue(
+          3 * pageNanos < sortNanos, pageNanos + " ns for a page, " + sortNanos + " ns for a sort");
     }
   }
 

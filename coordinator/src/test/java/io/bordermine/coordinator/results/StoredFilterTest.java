@@ -12,15 +12,23 @@ import tools.jackson.databind.json.JsonMapper;
 
 class StoredFilterTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"'' | 1", ", \"normalizesSearch\": true | 2"})
+  @CsvSource(
+      delimiter = '|',
+      value = {"'' | 1", ", \"normalizesSearch\": true | 2"})
   void searchThatAnOlderReleaseSavedKeepsItsRows(String newField, int expectedRowCount) {
     String json =
         """
         {"kind": "ALL", "minLength": 1, "maxLength": 9, "include": [], "exclude": [],
          "includeCategories": [], "excludeCategories": [], "search": "creme"%s}
-        """.formatted(newField);
+        """
+            .formatted(newField);
     var table =
-        new ItemsetTable(new String[] {"creme", "crème"}, new int[] {0, 1, 2}, new int[] {0, 1}, new long[] {2, 1}, null);
+        new ItemsetTable(
+            new String[] {"creme", "crème"},
+            new int[] {0, 1, 2},
+            new int[] {0, 1},
+            new long[] {2, 1},
+            null);
 
     assertEquals(
         expectedRowCount,

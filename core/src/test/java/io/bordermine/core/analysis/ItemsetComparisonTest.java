@@ -42,8 +42,8 @@ class ItemsetComparisonTest {
     ItemsetSelection rows = new FrequentItemsets(comparison.table(), 0, 0).selectAll();
     var sort = new ItemsetSort(key, order);
     ItemsetComparison sorted =
-        selectRows(comparison, 
-            sort.sortComparison(rows, comparison, ItemCatalog.EMPTY, Long.MAX_VALUE));
+        selectRows(
+            comparison, sort.sortComparison(rows, comparison, ItemCatalog.EMPTY, Long.MAX_VALUE));
     List<Integer> masks = toMasks(sorted.table());
     List<Double> absoluteChanges = new ArrayList<>();
     for (int row = 0; row < masks.size(); row++) {
@@ -72,7 +72,8 @@ class ItemsetComparisonTest {
             sort.sortComparison(rows, comparison, ItemCatalog.EMPTY, 7).getPage(0, 7).toTable()));
   }
 
-  private static ItemsetComparison selectRows(ItemsetComparison comparison, ItemsetSelection selection) {
+  private static ItemsetComparison selectRows(
+      ItemsetComparison comparison, ItemsetSelection selection) {
     int[] rows = selection.copyRows(0, selection.getRowCount());
     return ItemsetComparison.ofTables(
         ItemsetSelection.gatherRows(comparison.table(), rows), comparison.basketCount(),
