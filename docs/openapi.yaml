@@ -1020,6 +1020,7 @@ components:
         requestCount: {type: integer, description: Only for an unexpired batch and not in the log}
         contentHash: {type: string}
         receiptHash: {type: string}
+        staged: {type: boolean}
     ClockReply: {type: object, properties: {time: {type: string, format: date-time}}}
     Endpoints:
       type: array
