@@ -139,8 +139,12 @@ public final class Speculation {
    */
   public CompletableFuture<Optional<Prediction>> start() {
     Executor workers = context.runtime().backgroundWorkers();
-    return round
-        .start(sketchedSites.stream().map(List::of).toList())
+    // Few sites are a stratum each, whatever their sketches are.
+    List<Site> askedSites = sketchedSites.size() > MAX_STRATA ? sketchedSites : List.of();
+    for (int index = askedSites.size(); index < sketchedSites.size(); index++) {
+      addMember(Reply.getDefaultInstance(), index);
+    }
+    return round.start(askedSites.stream().map(List::of).toList())
         .thenApplyAsync(_ -> Strata.divideSites(members, MAX_STRATA), workers)
         .thenComposeAsync(this::sampleStrata, context.loop())
         .thenCompose(sums -> {

@@ -35,6 +35,9 @@ final class Growth {
   private static final Logger LOGGER = LoggerFactory.getLogger(Growth.class);
   private static final int MAX_EXPANSIONS = 1_000_000;
 
+  /** A refusal shrinks the steps by this factor, and a success grows them by it. */
+  private static final int STEP_RATIO = 4;
+
   /** An expansion rarely names more candidates. A step that would fit then needs no preparation. */
   private static final int MAX_USUAL_CANDIDATES = 128;
 
@@ -324,7 +327,8 @@ final class Growth {
       if (refusal.getReason() == RefusalReason.TOO_MANY_CANDIDATES) {
         preparing.call().cancel();
         // Predicted supersets may have added to the planned expansions.
-        maxExpansions = Math.min(maxExpansions, expansionCount) / 2;
+        maxExpansions = Math.min(maxExpansions, expansionCount);
+        maxExpansions = maxExpansions < STEP_RATIO ? maxExpansions / 2 : maxExpansions / STEP_RATIO;
         phase = new Idle();
       } else {
         preparing.call().removeSite(site);
@@ -353,7 +357,7 @@ final class Growth {
 
     if (phase instanceof Preparing preparing && preparing.barrier().isPassed()) {
       // One dense part of the plan must not make all later steps small.
-      maxExpansions = Math.min(MAX_EXPANSIONS, 2 * maxExpansions);
+      maxExpansions = Math.min(MAX_EXPANSIONS, STEP_RATIO * maxExpansions);
       LOGGER.debug("Quota support {}: prepared", preparing.plan().getVersion().quotaSupport());
       advancer.markPrepared(preparing.plan().getVersion());
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));

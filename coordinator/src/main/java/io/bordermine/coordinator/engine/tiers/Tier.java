@@ -262,10 +262,7 @@ public final class Tier {
       return;
     }
     lastAttempt = attempt;
-    // A query does not wait for the margin, unless that comes almost for free with a small tier.
-    boolean withMargin =
-        purpose == Purpose.MARGIN
-            || (!isServing() && counts.getSettled().size() <= context.tuning().largePlanSize());
+    boolean withMargin = purpose == Purpose.MARGIN || (!isServing() && isMarginCheap());
     long[] windowSizes =
         counts.getContributions().keySet().stream()
             .mapToLong(site -> site.getVerified().getPosition().getBasketCount())
@@ -285,6 +282,17 @@ public final class Tier {
             isServing() ? Map.of() : inputs.getItemRanks(this)),
         getTrend(),
         inputs.selectStrategy(this));
+  }
+
+  /** A query waits for the margin only in a small tier that many more queries will use. */
+  private boolean isMarginCheap() {
+    int maxSize = context.tuning().largePlanSize();
+    return getRole() != TierRole.SCOPED
+        && counts.getSettled().size() <= maxSize
+        && (statistics == null
+            || !statistics.curve().supportsExtrapolation()
+            || statistics.curve().estimateMinSize(Floor.toCount(support, totals.windowSize()))
+                <= maxSize);
   }
 
   /** A tier that is being built polls nothing early. */
