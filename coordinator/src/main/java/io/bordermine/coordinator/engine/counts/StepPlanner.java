@@ -35,6 +35,7 @@ public final class StepPlanner {
   private static final double MIN_QUOTA_FRACTION = 0.05;
 
   private static final int HIGHEST_MIN_QUOTA = 16;
+  private static final double QUOTA_SEARCH_RATIO = 0.95;
 
   /** Without any margin, each new batch would lift a few more candidates to the threshold. */
   private static final double MAX_TARGET_FRACTION = 0.985;
@@ -187,15 +188,27 @@ public final class StepPlanner {
         layout.cut().positions().values().stream().mapToLong(SitePosition::expiredBaskets).sum());
   }
 
-  private PlanDelta createQuotaDelta(double quotaSupport) {
-    return new PlanDelta(
-        quotaSupport,
+  private PlanDelta createQuotaDelta(double highestSupport) {
+    double quotaSupport = highestSupport;
+    int minQuota = selectMinQuota(quotaSupport);
+    double budget = highestSupport * Arrays.stream(goal.windowSizes()).sum();
+    // If it fits, the larger sites give up quota so that every site has one.
+    if (minQuota == 0 && !layout.space().scope().limitsDates() && sumQuotas(0, 1) <= budget) {
+      minQuota = 1;
+      while (sumQuotas(quotaSupport, 1) > budget) {
+        quotaSupport *= QUOTA_SEARCH_RATIO;
+      }
+    }
+    return new PlanDelta(quotaSupport,
         List.of(),
         new long[0],
         new int[0],
-        goal.tierId(),
-        selectMinQuota(quotaSupport),
+        goal.tierId(), minQuota,
         layout.settled().isEmpty() ? layout.space().scope() : PlanScope.ALL);
+  }
+
+  private long sumQuotas(double quotaSupport, int minQuota) {
+    return Arrays.stream(goal.windowSizes()).map(size -> Plan.computeQuota(quotaSupport, minQuota, size)).sum();
   }
 
   /** With a quota of 0, a small site would name every pair of one long basket. */
