@@ -116,7 +116,7 @@ class SpeculationTest extends SimulatedClusterTest {
     client.insertBatch(0, "1000x rye");
     client.insertBatch(1, "200x a b c d");
     assertEquals(16, client.queryCounts("0.1").size());
-    // The sketch and the sample of the first site.
-    assertEquals(2, cluster.sumCounter("bordermine.cross.site.replies", "task", "sample"));
+    // The sample of the first site. So few sites need no sketches.
+    assertEquals(1, cluster.sumCounter("bordermine.cross.site.replies", "task", "sample"));
   }
 }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.policy;
 
+import io.bordermine.coordinator.engine.counts.Floor;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -107,9 +108,12 @@ final class EvictionPolicy {
 
   private boolean isUnused(TierView tier) {
     if (!tier.isServing()) {
-      return tier.getRole() == TierRole.SCOPED
-          && !tier.countedAhead()
-          && !tier.wasUsedWithin(MIN_IDLE_TIME);
+      return !tier.countedAhead()
+          && !tier.wasUsedWithin(MIN_IDLE_TIME)
+          && (tier.getRole() == TierRole.SCOPED
+              || new RefusalPolicy(remaining, cluster, settings)
+                  .predictSizeFailure(new Demand(tier.space(), Floor.toThreshold(tier.support())))
+                  .isPresent());
     }
     // The vector of an unreachable site cannot be counted again.
     return !tier.wasUsedWithin(tuning.unusedTierLifetime())

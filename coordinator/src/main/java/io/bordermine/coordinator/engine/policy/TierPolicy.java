@@ -199,7 +199,7 @@ public final class TierPolicy {
         && parent.isPresent()
         && parent.get().size() > settings.tuning().largePlanSize()
         && parent.get().support() > TierView.MAX_SIMILAR_SUPPORT_RATIO * finalSupport
-        && parent.get().findCurrentStatistics().isEmpty()) {
+        && parent.get().awaitsStatistics()) {
       actions.add(new TierAction.Refresh(parent.get().id()));
       return;
     }

@@ -46,6 +46,9 @@ public record TierView(
   /** A tier is never too large for a support that is at most this factor above its own. */
   static final double MAX_SIMILAR_SUPPORT_RATIO = 2;
 
+  /** Statistics are current until the baskets divided by this have changed. */
+  private static final int MAX_CHANGE_DIVISOR = 20;
+
   /** A new plan has two or three itemsets for each frequent one. */
   private static final int MAX_ITEMSETS_PER_ROW = 6;
 
@@ -99,7 +102,12 @@ public record TierView(
   Optional<TierStatistics> findCurrentStatistics() {
     return Optional.ofNullable(statistics)
         .filter(known ->
-            backlog + Math.abs(known.curve().getBasketCount() - basketCount) <= basketCount / 20);
+            backlog + Math.abs(known.curve().getBasketCount() - basketCount) <= basketCount / MAX_CHANGE_DIVISOR);
+  }
+
+  /** Statistics that lack an absent site stay outdated, so only a backlog is worth waiting for. */
+  boolean awaitsStatistics() {
+    return statistics == null || backlog > basketCount / MAX_CHANGE_DIVISOR;
   }
 
   long getByteSize() {
