@@ -199,16 +199,20 @@ public final class StepPlanner {
         quotaSupport *= QUOTA_SEARCH_RATIO;
       }
     }
-    return new PlanDelta(quotaSupport,
+    return new PlanDelta(
+        quotaSupport,
         List.of(),
         new long[0],
         new int[0],
-        goal.tierId(), minQuota,
+        goal.tierId(),
+        minQuota,
         layout.settled().isEmpty() ? layout.space().scope() : PlanScope.ALL);
   }
 
   private long sumQuotas(double quotaSupport, int minQuota) {
-    return Arrays.stream(goal.windowSizes()).map(size -> Plan.computeQuota(quotaSupport, minQuota, size)).sum();
+    return Arrays.stream(goal.windowSizes())
+        .map(size -> Plan.computeQuota(quotaSupport, minQuota, size))
+        .sum();
   }
 
   /** With a quota of 0, a small site would name every pair of one long basket. */

@@ -1,10 +1,10 @@
 package io.bordermine.coordinator.engine.policy;
 
-import io.bordermine.coordinator.engine.counts.Floor;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
+import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.core.Threshold;
 import java.time.Duration;

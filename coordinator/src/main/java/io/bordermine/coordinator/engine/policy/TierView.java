@@ -102,7 +102,8 @@ public record TierView(
   Optional<TierStatistics> findCurrentStatistics() {
     return Optional.ofNullable(statistics)
         .filter(known ->
-            backlog + Math.abs(known.curve().getBasketCount() - basketCount) <= basketCount / MAX_CHANGE_DIVISOR);
+            backlog + Math.abs(known.curve().getBasketCount() - basketCount)
+                <= basketCount / MAX_CHANGE_DIVISOR);
   }
 
   /** Statistics that lack an absent site stay outdated, so only a backlog is worth waiting for. */

@@ -144,7 +144,8 @@ public final class Speculation {
     for (int index = askedSites.size(); index < sketchedSites.size(); index++) {
       addMember(Reply.getDefaultInstance(), index);
     }
-    return round.start(askedSites.stream().map(List::of).toList())
+    return round
+        .start(askedSites.stream().map(List::of).toList())
         .thenApplyAsync(_ -> Strata.divideSites(members, MAX_STRATA), workers)
         .thenComposeAsync(this::sampleStrata, context.loop())
         .thenCompose(sums -> {
