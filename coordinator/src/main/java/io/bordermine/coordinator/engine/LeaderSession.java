@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine;
 
+import io.bordermine.coordinator.engine.queries.ApproximationBudget;
+
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -97,7 +99,7 @@ final class LeaderSession implements ChildRegistry.Listener {
             new VectorStore(context, replicator),
             this::refuseDemand);
     monitor = new FrequentSetMonitor(context, directory, dispatcher, tiers);
-    sources = new QuerySources(context, directory, dispatcher, prober, publisher, tiers, monitor);
+    sources = new QuerySources(context, directory, dispatcher, prober, publisher, tiers, monitor, new ApproximationBudget(settings.tuning()));
     nextAnnouncementNanos = context.nanoTime();
     activeUntilNanos = context.nanoTime();
     nextPassNanos = context.nanoTime();

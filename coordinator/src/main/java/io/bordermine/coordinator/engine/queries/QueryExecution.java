@@ -292,7 +292,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                     .filter(candidate ->
                         candidate.getCounts().getSpace().includes(demand.space())
                             && (candidate.isServing() || candidate.getEstimates().length > 0))
-                    .min(Comparator.comparingDouble(Tier::getSupport)));
+                    .sorted(Comparator.comparingDouble(Tier::getSupport))
+                    .filter(candidate -> candidate.isServing() || reserveCopy(candidate))
+                    .findFirst());
     if (tier.isEmpty()
         && !context.hasElapsed(startNanos, EMPTY_ANSWER_DELAY)
         && !(sources.tiers().isRestored() && haveReachableSitesAnswered())) {
@@ -302,7 +304,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     Source source =
         new Source(
             tier.map(Tier::getId).orElse(0L), SiteDirectory.listNames(sites, Site::isUnreachable));
-    if (source.equals(lastSource)) {
+    if (source.equals(lastSource)
+        || (request.lastApproximation != null && tier.isPresent() && !reserveCopy(tier.get()))) {
       return;
     }
     approximating = true;
@@ -343,6 +346,17 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   /** Work on a smaller plan goes first. */
   private Executor getExecutor(AnswerBasis basis) {
     return task -> context.work().submitTask(basis.snapshot().getLayout().plan().size(), task);
+  }
+
+  /** Predicted estimates need a copy of the intervals, and so does refining an earlier answer. */
+  private boolean reserveCopy(Tier tier) {
+    return sources.approximations().tryReserve(request, tier.getCounts().getPlan().getPlan().size());
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    sources.approximations().release(request);
   }
 
   private double getAnsweredSupport() {

@@ -16,4 +16,4 @@ public record QuerySources(
     Prober prober,
     CutPublisher publisher,
     TierManager tiers,
-    FrequentSetMonitor monitor) {}
+    FrequentSetMonitor monitor, ApproximationBudget approximations) {}

@@ -1,0 +1,30 @@
+package io.bordermine.coordinator.engine.queries;
+
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+class ApproximationBudgetTest {
+  @Test
+  void admitsOneLargeCopyAtATime() {
+    var budget = new ApproximationBudget(EngineTuning.createForHeap(2L << 30));
+    ClientRequest first = createRequest();
+    ClientRequest second = createRequest();
+    assertTrue(budget.tryReserve(first, 2_000_000));
+    assertTrue(budget.tryReserve(second, 2_000_000));
+    assertFalse(budget.tryReserve(second, 10_000_000));
+    budget.release(first);
+    assertTrue(budget.tryReserve(second, 10_000_000));
+    assertFalse(budget.tryReserve(first, 2_000_000));
+  }
+
+  private static ClientRequest createRequest() {
+    return new ClientRequest(
+        0, Duration.ZERO, _ -> {}, _ -> {},
+        (_, _) -> {
+          throw new UnsupportedOperationException();
+        });
+  }
+}
