@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine;
 
-import io.bordermine.coordinator.engine.queries.ApproximationBudget;
-
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -10,6 +8,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.monitor.FrequentSetMonitor;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.policy.TierRole;
+import io.bordermine.coordinator.engine.queries.ApproximationBudget;
 import io.bordermine.coordinator.engine.queries.ClientRequest;
 import io.bordermine.coordinator.engine.queries.Execution;
 import io.bordermine.coordinator.engine.queries.QuerySources;
@@ -99,7 +98,16 @@ final class LeaderSession implements ChildRegistry.Listener {
             new VectorStore(context, replicator),
             this::refuseDemand);
     monitor = new FrequentSetMonitor(context, directory, dispatcher, tiers);
-    sources = new QuerySources(context, directory, dispatcher, prober, publisher, tiers, monitor, new ApproximationBudget(settings.tuning()));
+    sources =
+        new QuerySources(
+            context,
+            directory,
+            dispatcher,
+            prober,
+            publisher,
+            tiers,
+            monitor,
+            new ApproximationBudget(settings.tuning()));
     nextAnnouncementNanos = context.nanoTime();
     activeUntilNanos = context.nanoTime();
     nextPassNanos = context.nanoTime();

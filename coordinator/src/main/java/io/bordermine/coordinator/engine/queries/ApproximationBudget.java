@@ -1,8 +1,8 @@
 package io.bordermine.coordinator.engine.queries;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.bordermine.coordinator.engine.context.EngineTuning;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The heap for approximate answers that copy their plan and intervals, and that their requests keep
@@ -23,7 +23,8 @@ public final class ApproximationBudget {
   boolean tryReserve(ClientRequest request, int planSize) {
     long byteCount = (long) BYTES_PER_ITEMSET * planSize;
     long otherBytes =
-        bytesByRequest.values().stream().mapToLong(Long::longValue).sum() - bytesByRequest.getOrDefault(request, 0L);
+        bytesByRequest.values().stream().mapToLong(Long::longValue).sum()
+            - bytesByRequest.getOrDefault(request, 0L);
     if (otherBytes > 0 && otherBytes + byteCount > maxBytes) {
       return false;
     }

@@ -350,7 +350,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   /** Predicted estimates need a copy of the intervals, and so does refining an earlier answer. */
   private boolean reserveCopy(Tier tier) {
-    return sources.approximations().tryReserve(request, tier.getCounts().getPlan().getPlan().size());
+    return sources
+        .approximations()
+        .tryReserve(request, tier.getCounts().getPlan().getPlan().size());
   }
 
   @Override

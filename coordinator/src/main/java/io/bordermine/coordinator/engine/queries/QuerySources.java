@@ -16,4 +16,5 @@ public record QuerySources(
     Prober prober,
     CutPublisher publisher,
     TierManager tiers,
-    FrequentSetMonitor monitor, ApproximationBudget approximations) {}
+    FrequentSetMonitor monitor,
+    ApproximationBudget approximations) {}

@@ -1,10 +1,11 @@
 package io.bordermine.coordinator.engine.queries;
 
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import io.bordermine.coordinator.engine.context.EngineTuning;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class ApproximationBudgetTest {
   @Test
@@ -22,7 +23,10 @@ class ApproximationBudgetTest {
 
   private static ClientRequest createRequest() {
     return new ClientRequest(
-        0, Duration.ZERO, _ -> {}, _ -> {},
+        0,
+        Duration.ZERO,
+        _ -> {},
+        _ -> {},
         (_, _) -> {
           throw new UnsupportedOperationException();
         });
