@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import java.util.stream.IntStream;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
@@ -136,21 +137,25 @@ final class BorderCounts {
   /** Does the same as {@link #updateCounts} for candidates. */
   Report updateCandidates(SparseVector differences, int sign) {
     VectorBuilder excessChanges = new VectorBuilder();
-    VectorBuilder insertions = new VectorBuilder();
+    VectorBuilder absent = new VectorBuilder();
     for (int index = 0; index < differences.size(); index++) {
       long key = differences.keys()[index];
       int difference = sign * (int) differences.values()[index];
       int previous = explicit.addIfPresent(key, difference);
       if (previous != CandidateTable.ABSENT) {
         excessChanges.add(key, computeExcessChange(previous, difference));
-      } else if (implicit.getWatermark() == 0) {
-        insertions.add(key, difference);
-        excessChanges.add(key, computeExcessChange(0, difference));
       } else {
-        implicit.addDifference(key, difference, quota);
+        absent.add(key, difference);
+        if (implicit.getWatermark() == 0) {
+          excessChanges.add(key, computeExcessChange(0, difference));
+        }
       }
     }
-    explicit.insertAll(insertions.build());
+    if (implicit.getWatermark() == 0) {
+      explicit.insertAll(absent.build());
+    } else {
+      implicit.addDifferences(absent.build(), quota);
+    }
     return Report.ofExcesses(excessChanges.build());
   }
 
@@ -190,10 +195,17 @@ final class BorderCounts {
     if (total[0] + explicit.size() <= limit) {
       return total[0] + explicit.size();
     }
+    BitSet extendedPrefixes = new BitSet();
+    plan.findAddedExpansions(base).stream().map(plan::getParent).forEach(extendedPrefixes::set);
+    if (quota >= baseQuota) {
+      long bound =
+          total[0] + extendedPrefixes.stream().mapToLong(prefix -> countJoins(plan, prefix)).sum();
+      if (bound <= limit) {
+        return bound;
+      }
+    }
     total[0] += explicit.countAbove(quota);
     if (total[0] > limit) {
-      BitSet extendedPrefixes = new BitSet();
-      plan.findAddedExpansions(base).stream().map(plan::getParent).forEach(extendedPrefixes::set);
       explicit.visitCountsAbove(
           Math.max(quota, baseQuota),
           (key, _) ->
@@ -203,6 +215,13 @@ final class BorderCounts {
                       : 0);
     }
     return total[0];
+  }
+
+  /** Returns the number of explicit joins of the children of {@code prefix}. */
+  private long countJoins(Plan plan, int prefix) {
+    return IntStream.range(plan.getChildStart(prefix), plan.getChildEnd(prefix))
+        .mapToLong(offset -> explicit.getRowSize(plan.getChild(offset)))
+        .sum();
   }
 
   /** Changes the quota. Returns the change of the excesses. */

@@ -42,7 +42,7 @@ public record BorderTuning(
           Duration.ofSeconds(3),
           Duration.ofSeconds(10),
           Duration.ofMillis(250),
-          25_000,
+          2_000,
           256);
 
   /** Returns thresholds that a simulation with a few hundred baskets reaches. */

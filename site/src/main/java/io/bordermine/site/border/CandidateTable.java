@@ -46,6 +46,12 @@ final class CandidateTable {
     return previous;
   }
 
+  int getRowSize(int parent) {
+    Block block = getBlock(parent >> BLOCK_BITS);
+    int row = parent & (BLOCK_ROWS - 1);
+    return block.offsets.get(row + 1) - block.offsets.get(row);
+  }
+
   /** Appends the item of each candidate of {@code parent} to {@code items}. */
   void listItems(int parent, IntArrayList items) {
     Block block = getBlock(parent >> BLOCK_BITS);

@@ -14,6 +14,9 @@ final class CheckpointSchedule {
   /** A plan that has grown by its size divided by this costs about a recount to extend. */
   private static final int GROWTH_DIVISOR = 32;
 
+  /** A smaller step is repeated after a restart with one pass over the baskets. */
+  private static final int MIN_GROWTH = 25_000;
+
   private final CopyContext copy;
   private final Map<Long, Checkpoint> checkpointsByTier = new HashMap<>();
 
@@ -34,7 +37,7 @@ final class CheckpointSchedule {
             plan.getTierId(), _ -> new Checkpoint(0, 0, SitePosition.ORIGIN, now));
     boolean hasGrown =
         plan.size() - last.planSize
-            > Math.max(tuning.smallPlanItemsets(), last.planSize / GROWTH_DIVISOR);
+            > Math.max(MIN_GROWTH, last.planSize / GROWTH_DIVISOR);
     boolean isOutdated =
         plan.getVersion() != last.version
             || LocalCounts.countChangedBaskets(last.position, position)

@@ -1,5 +1,7 @@
 package io.bordermine.site.border;
 
+import io.bordermine.core.plan.SparseVector;
+import java.util.stream.LongStream;
 import io.bordermine.core.plan.Plan;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -21,6 +23,10 @@ final class ImplicitBounds {
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private static final int UNKNOWN = -1;
+  private static final int PREFETCH_COUNT = 128;
+
+  /** Keeps the compiler from removing the reads of a prefetch. */
+  int prefetchSum;
 
   private int watermark;
 
@@ -73,15 +79,33 @@ final class ImplicitBounds {
     }
   }
 
+  /** Records changes of the counts of implicit candidates. */
+  void addDifferences(SparseVector differences, long quota) {
+    long[] keys = differences.keys();
+    for (int start = 0; start < keys.length; start += PREFETCH_COUNT) {
+      int end = Math.min(keys.length, start + PREFETCH_COUNT);
+      // Without the branches of the second loop, the cache misses overlap.
+      for (int index = start; index < end; index++) {
+        prefetchSum += sketch.get(computeCell(keys[index]));
+      }
+      for (int index = start; index < end; index++) {
+        addDifference(keys[index], (int) differences.values()[index], quota);
+      }
+    }
+  }
+
+  private int computeCell(long key) {
+    long hash = key * HASH_MULTIPLIER;
+    return (int) Math.unsignedMultiplyHigh((hash ^ (hash >>> 32)) * HASH_MULTIPLIER, cellCount);
+  }
+
   /** Records a change of the count of an implicit candidate. */
   void addDifference(long key, int difference, long quota) {
     cachedMaxSuspectBound = UNKNOWN;
     if (!suspects.isEmpty() && suspects.containsKey(key)) {
       suspects.addTo(key, difference);
     } else if (difference > 0 && commonBound != Integer.MAX_VALUE) {
-      long hash = key * HASH_MULTIPLIER;
-      int cell =
-          (int) Math.unsignedMultiplyHigh((hash ^ (hash >>> 32)) * HASH_MULTIPLIER, cellCount);
+      int cell = computeCell(key);
       int bound = watermark + sketch.get(cell) + difference;
       if (2L * bound <= watermark + quota) {
         sketch.add(cell, difference);
@@ -135,22 +159,24 @@ final class ImplicitBounds {
     return overflowCount;
   }
 
-  /**
-   * Returns, in ascending order, the suspects whose bound has come three quarters of the way from
-   * the watermark to the quota. Most others result from collisions in the sketch. Those are spread
-   * over all items, so counting them would cost as much as a recount.
-   */
-  long[] listUrgentSuspects(long quota) {
+  LongStream streamSuspectsAbove(long bound) {
     return suspects.long2IntEntrySet().stream()
-        .filter(entry -> 4L * entry.getIntValue() > watermark + 3 * quota)
-        .mapToLong(Long2IntMap.Entry::getLongKey)
-        .sorted()
-        .toArray();
+        .filter(entry -> entry.getIntValue() > bound)
+        .mapToLong(Long2IntMap.Entry::getLongKey);
   }
 
-  /** Waits for seven eighths of the way, so that one scan serves many urgent suspects. */
-  boolean isSuspectScanDue(long quota) {
-    return 8L * findMaxSuspectBound() > watermark + 7 * quota;
+  /**
+   * Suspects above three quarters of the way from the watermark to the quota are <em>urgent</em>.
+   * Most others result from collisions in the sketch. Those are spread over all items, so counting
+   * them would cost as much as a recount.
+   */
+  long getUrgentBound(long quota) {
+    return (watermark + 3 * quota) / 4;
+  }
+
+  /** A scan waits for seven eighths of the way, so that it serves many urgent suspects. */
+  long getScanBound(long quota) {
+    return (watermark + 7 * quota) / 8;
   }
 
   /** Removes a key that is now tracked, explicit or known to be at most the watermark. */

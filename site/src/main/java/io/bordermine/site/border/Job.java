@@ -58,7 +58,7 @@ final class Job {
   /**
    * Queues work that may read the whole window.
    *
-   * @param itemsetCount the size of the plan, as an estimate of the cost
+   * @param itemsetCount the number of itemsets to count, as an estimate of the cost
    */
   <T> CompletableFuture<T> submitScan(long itemsetCount, Function<ScanContext, T> body) {
     return shared.scans.submitTask(this, itemsetCount, threadCount, body);
@@ -66,7 +66,7 @@ final class Job {
 
   /** Queues work on a few batches, for threads that the operating system prefers to scans. */
   <T> CompletableFuture<T> submitUpdate(long itemsetCount, Function<ScanContext, T> body) {
-    return shared.updates.submitTask(this, itemsetCount, 1, body);
+    return shared.updates.submitTask(this, itemsetCount, threadCount, body);
   }
 
   /** Queues a pass over itemsets. It cannot yield, so a long one must not delay the updates. */

@@ -190,7 +190,7 @@ final class LocalCounts {
 
   private void resolveOverdueSuspects(ScanContext context) {
     if (counts.getImplicitBounds().findMaxSuspectBound() > counts.getQuota()) {
-      resolveSuspects(context);
+      resolveSuspects(counts.getQuota(), context);
     }
   }
 
@@ -259,10 +259,9 @@ final class LocalCounts {
     change.add(updated.changeQuota(interimQuota));
     update.applyBatches(added, removed, inPlace ? context.toSequential() : context);
     if (!surgeRows.isEmpty()) {
-      RequiredItems items = new RequiredItems(prepared, updated, surgeRows.stream());
       window.scanOccurrences(
           target.sequence(),
-          items,
+          new NewestSegments(prepared, updated, surgeRows),
           "surge",
           context,
           segments -> {
@@ -294,20 +293,32 @@ final class LocalCounts {
     }
   }
 
-  private void resolveSuspects(ScanContext context) {
-    long[] keys = counts.getImplicitBounds().listUrgentSuspects(counts.getQuota());
-    RequiredItems items =
-        new RequiredItems(prepared, counts, Arrays.stream(keys).mapToInt(Plan::getKeyParent));
-    recordChange(
-        counts.resolveCandidates(
-            window.scanOccurrences(
-                position.sequence(),
-                items,
-                "suspects",
-                context,
-                segments ->
-                    prepared.counter().countCandidates(keys, segments, context).toVector())));
-    Arrays.stream(keys).forEach(counts.getImplicitBounds()::removeSuspect);
+  /**
+   * Counts the suspects above {@code bound}, and those urgent ones that need no further segments. A
+   * new item's suspects recur with every batch, and must not cause a scan of the whole window.
+   */
+  private void resolveSuspects(long bound, ScanContext context) {
+    ImplicitBounds implicit = counts.getImplicitBounds();
+    NewestSegments selector =
+        new NewestSegments(prepared, counts, implicit.streamSuspectsAbove(bound));
+    window.scanOccurrences(
+        position.sequence(),
+        selector,
+        "suspects",
+        context,
+        segments -> {
+          long[] keys =
+              implicit
+                  .streamSuspectsAbove(Math.min(bound, implicit.getUrgentBound(counts.getQuota())))
+                  .filter(selector::hasAllOccurrences)
+                  .sorted()
+                  .toArray();
+          recordChange(
+              counts.resolveCandidates(
+                  prepared.counter().countCandidates(keys, segments, context).toVector()));
+          Arrays.stream(keys).forEach(implicit::removeSuspect);
+          return true;
+        });
   }
 
   /** Replaces all counters by a scan of the window at {@code target}. */
@@ -338,10 +349,13 @@ final class LocalCounts {
 
   /** Returns whether {@link #tightenBounds} should run before a refresh has to wait for a scan. */
   boolean hasLooseBounds() {
-    return isRecountDue() || counts.getImplicitBounds().isSuspectScanDue(counts.getQuota());
+    ImplicitBounds implicit = counts.getImplicitBounds();
+    return isRecountDue()
+        || implicit.findMaxSuspectBound() > implicit.getScanBound(counts.getQuota());
   }
 
-  private boolean isRecountDue() {
+  /** Returns whether {@link #tightenBounds} would count the whole plan. */
+  boolean isRecountDue() {
     ImplicitBounds implicit = counts.getImplicitBounds();
     return implicit.getOverflowCount() > budget.getSuspectLimit() / 8
         || implicit.getOmittedIncrease() > counts.getQuota() / 4
@@ -356,7 +370,7 @@ final class LocalCounts {
     }
     moveTo(target, true, context);
     if (hasLooseBounds()) {
-      resolveSuspects(context);
+      resolveSuspects(counts.getImplicitBounds().getScanBound(counts.getQuota()), context);
     }
   }
 
@@ -384,7 +398,7 @@ final class LocalCounts {
       counts.addScanResult(
           window.scanOccurrences(
               position.sequence(),
-              new RequiredItems(successor, counts, scannedIndexes.stream()),
+              new NewestSegments(successor, counts, scannedIndexes),
               "expansion",
               context,
               segments ->
@@ -399,6 +413,15 @@ final class LocalCounts {
     return quota >= counts.getQuota()
         || (counts.getImplicitBounds().getCommonBound() <= quota
             && 8L * counts.getWatermark() <= 7 * quota);
+  }
+
+  /** Returns the number of itemsets that a change to {@code successor} counts, at most. */
+  long estimateStepSize(Plan successor) {
+    return hasMarginFor(successor)
+        ? Math.max(
+            successor.size() - getPlan().size(),
+            successor.findAddedExpansions(getPlan()).cardinality())
+        : successor.size();
   }
 
   /** Returns the new plan indexes whose counts are unknown. */

@@ -120,7 +120,10 @@ final class PlanMaintenance {
       boolean held =
           now - nextAdvanceNanos < 0
               || (counts != null && slot.usage.wasAnsweredWithin(HOLD_AFTER_REQUEST));
-      if (mayScan && counts != null && counts.hasLooseBounds()) {
+      // A suspect that is left to a refresh delays queries more than its scan does now.
+      if (counts != null
+          && counts.hasLooseBounds()
+          && (mayScan || (held && !counts.isRecountDue()))) {
         SitePosition target = held ? counts.getPosition() : committed;
         startJob(job -> tightenBounds(target, job));
       } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds, moves and compares the counts of plan versions. Confined to the event loop. */
 final class PlanOperations {
+  /** About the number of a large plan's itemsets whose counts a basket changes. */
+  private static final int ITEMSETS_PER_BASKET = 50;
+
   private final CopyContext copy;
   private final PlanRegistry registry;
 
@@ -113,7 +116,7 @@ final class PlanOperations {
                     moveCounts(counts, to, job)
                         .thenCompose(_ ->
                             job.submitPass(
-                                counts.getPlan().size(),
+                                estimateComparisonSize(base.getPlan(), counts.getPlan(), from, to),
                                 () -> {
                                   counts.checkExcessCount(
                                       base.getPlan(),
@@ -126,6 +129,18 @@ final class PlanOperations {
                                   return new Advance(report, counts.getBasketCount());
                                 }))),
         copy.getLoop());
+  }
+
+  /** Two versions share the pages of counters that neither the step nor a basket has changed. */
+  private static long estimateComparisonSize(
+      Plan base, Plan plan, SitePosition from, SitePosition to) {
+    return Math.min(
+        plan.size(),
+        base.getQuotaSupport() != plan.getQuotaSupport()
+            ? Long.MAX_VALUE
+            : plan.size()
+                - base.size()
+                + ITEMSETS_PER_BASKET * LocalCounts.countChangedBaskets(from, to));
   }
 
   private static CompletableFuture<LocalCounts> moveCounts(
@@ -174,7 +189,8 @@ final class PlanOperations {
             copy.getLoop())
         .thenCompose(fork ->
             job.submitScan(
-                plan.plan().size(),
+                fork.map(counts -> counts.estimateStepSize(plan.plan()))
+                    .orElse((long) plan.plan().size()),
                 context -> scanCounts(plan, fork.orElse(null), position, context)));
   }
 

@@ -32,6 +32,12 @@ final class ScanScheduler {
   /** A task overtakes those of its class with at least this many times its itemsets. */
   private static final int MIN_SIZE_RATIO = 3;
 
+  /** A task with up to this multiple of {@link #smallPlanItemsets} is short. */
+  private static final int SHORT_SIZE_RATIO = 32;
+
+  /** After a suspension, a task yields to none of its class for that time divided by this. */
+  private static final int TURN_DIVISOR = 4;
+
   private final Function<NodeRuntime, Executor> poolSelector;
   private final boolean limitsMemory;
   private final long timeSliceNanos;
@@ -95,7 +101,7 @@ final class ScanScheduler {
   }
 
   private synchronized void addEntry(Task<?> task, Runnable action, Runnable cancellation) {
-    Entry entry = new Entry(task, task.job.getWorkClass(), entryCount++, action, cancellation);
+    Entry entry = new Entry(task, task.getWorkClass(), entryCount++, action, cancellation);
     entriesByAge.add(entry);
     entriesBySize.add(entry);
     dispatchEntries(task.job.runtime);
@@ -151,7 +157,7 @@ final class ScanScheduler {
         || entry.task.started
         || listRunningTasks(entry.task).stream()
             .allMatch(running ->
-                running.job.getWorkClass() != entry.workClass
+                running.getWorkClass() != entry.workClass
                     || entry.task.isMuchSmallerThan(running));
   }
 
@@ -191,7 +197,7 @@ final class ScanScheduler {
     final long itemsetCount;
     final CompletableFuture<T> result = new CompletableFuture<>();
 
-    /** Until this time the task yields to none of its class, which leaves it half of the time. */
+    /** Until this time the task yields to none of its class, so that it cannot starve. */
     private volatile long turnEndNanos;
 
     /** Guarded by the scheduler. */
@@ -203,7 +209,7 @@ final class ScanScheduler {
     }
 
     void runBody(int threadCount, Function<ScanContext, T> body) {
-      turnEndNanos = readClock() - timeSliceNanos;
+      turnEndNanos = readClock();
       ScanContext context =
           new ScanContext(
               helper -> addEntry(this, helper, () -> {}),
@@ -226,25 +232,30 @@ final class ScanScheduler {
           preemptionCount.incrementAndGet();
           long startNanos = readClock();
           next.action.run();
-          if (next.workClass == job.getWorkClass()) {
-            extendTurn(startNanos);
+          if (next.workClass == getWorkClass()) {
+            startTurn(startNanos);
           }
         }
       }
     }
 
-    private synchronized void extendTurn(long suspensionNanos) {
-      long earliestEnd = suspensionNanos - timeSliceNanos;
-      turnEndNanos =
-          earliestEnd
-              + Math.max(0, turnEndNanos - earliestEnd)
-              + 2 * (readClock() - suspensionNanos);
+    private void startTurn(long suspensionNanos) {
+      long now = readClock();
+      turnEndNanos = now + Math.min(timeSliceNanos, (now - suspensionNanos) / TURN_DIVISOR);
     }
 
     private boolean isOvertakenBy(Entry other) {
-      int order = other.workClass.compareTo(job.getWorkClass());
+      int order = other.workClass.compareTo(getWorkClass());
       return order < 0
           || (order == 0 && other.task.isMuchSmallerThan(this) && readClock() - turnEndNanos >= 0);
+    }
+
+    /** A short cold task competes with the warm ones, so that it waits for no long one. */
+    WorkClass getWorkClass() {
+      WorkClass workClass = job.getWorkClass();
+      return workClass == WorkClass.COLD && itemsetCount <= SHORT_SIZE_RATIO * smallPlanItemsets
+          ? WorkClass.WARM
+          : workClass;
     }
 
     boolean isMuchSmallerThan(Task<?> other) {

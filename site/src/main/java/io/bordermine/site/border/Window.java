@@ -176,18 +176,18 @@ final class Window {
         segments -> scanner.apply(recordScan(cause, segments)));
   }
 
-  /** Applies {@code scanner} to a part of those baskets with all occurrences of {@code items}. */
+  /** Applies {@code scanner} to the part of those baskets that {@code selector} selects. */
   <T> T scanOccurrences(
       long sequence,
-      RequiredItems items,
+      NewestSegments selector,
       String cause,
       ScanContext context,
       Function<List<Segment>, T> scanner) {
     return readBatches(
         listBatches(sequence),
-        items.getFilter(),
+        selector.getFilter(),
         context,
-        segments -> scanner.apply(recordScan(cause, items.selectSegments(segments, context))));
+        segments -> scanner.apply(recordScan(cause, selector.selectSegments(segments, context))));
   }
 
   private List<Segment> recordScan(String cause, List<Segment> segments) {

@@ -117,6 +117,18 @@ class BorderMaintenanceTest {
   }
 
   @Test
+  void suspectsOfNewItemsAreCountedOnlyInTheNewestSegments() {
+    Plan plan =
+        coordinator.assertExpansion(coordinator.assertExpansion(Plan.EMPTY, items), NEW_ITEMS);
+    SitePosition before = log.getHead();
+    // This pair becomes an urgent suspect, but stays below the quota.
+    SitePosition promotion = log.insertBatch(nCopies(48, Set.of("i3", "i4")));
+    assertRefreshWithoutScan(plan, before, promotion);
+    coordinator.assertRefresh(plan, promotion, log.insertBatch(nCopies(66, Set.of("i0", "new0"))));
+    assertEquals(66, getScannedBaskets("suspects"));
+  }
+
+  @Test
   void surgeRecountsOnlyTheRowsOfItsItems() {
     Plan plan =
         coordinator.assertExpansion(coordinator.assertExpansion(Plan.EMPTY, items), NEW_ITEMS);

@@ -84,8 +84,26 @@ class SharedResourcesTest {
 
   @Test
   void foregroundScansOfSimilarSizeRunInOrder() {
-    runForegroundUnits(50_000);
+    runForegroundUnits(2 * BorderTuning.DEFAULT.smallPlanItemsets());
     assertEquals(List.of("unit 0", "unit 1", "foreground"), events);
+  }
+
+  @Test
+  void onlyAShortColdScanSuspendsALongWarmScan() {
+    Job cold = shared.createJob(runtime, "site", WorkClass.COLD);
+    var _ =
+        shared
+            .createJob(runtime, "site", WorkClass.WARM)
+            .submitScan(
+                10_000_000,
+                context -> {
+                  var _ = cold.submitScan(1_000_000, _ -> events.add("long"));
+                  var _ = submitEvent(cold, "short");
+                  context.checkCancellation();
+                  return events.add("warm");
+                });
+    simulation.waitUntil(() -> events.size() >= 3, TestCoordinator.TIMEOUT);
+    assertEquals(List.of("short", "warm", "long"), events);
   }
 
   private void runForegroundUnits(long itemsetCount) {
