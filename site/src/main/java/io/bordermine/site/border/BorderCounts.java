@@ -1,6 +1,5 @@
 package io.bordermine.site.border;
 
-import java.util.stream.IntStream;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
@@ -11,6 +10,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The counters of one plan: exact for tracked itemsets, untracked items and explicit candidates,

@@ -36,8 +36,7 @@ final class CheckpointSchedule {
         checkpointsByTier.computeIfAbsent(
             plan.getTierId(), _ -> new Checkpoint(0, 0, SitePosition.ORIGIN, now));
     boolean hasGrown =
-        plan.size() - last.planSize
-            > Math.max(MIN_GROWTH, last.planSize / GROWTH_DIVISOR);
+        plan.size() - last.planSize > Math.max(MIN_GROWTH, last.planSize / GROWTH_DIVISOR);
     boolean isOutdated =
         plan.getVersion() != last.version
             || LocalCounts.countChangedBaskets(last.position, position)

@@ -1,14 +1,14 @@
 package io.bordermine.site.border;
 
-import io.bordermine.core.plan.SparseVector;
-import java.util.stream.LongStream;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.stream.LongStream;
 
 /**
  * Upper bounds on the counts of the candidates that are not explicit.

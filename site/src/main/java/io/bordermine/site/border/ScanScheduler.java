@@ -157,8 +157,7 @@ final class ScanScheduler {
         || entry.task.started
         || listRunningTasks(entry.task).stream()
             .allMatch(running ->
-                running.getWorkClass() != entry.workClass
-                    || entry.task.isMuchSmallerThan(running));
+                running.getWorkClass() != entry.workClass || entry.task.isMuchSmallerThan(running));
   }
 
   /** Call it with the lock held after each change. */
