@@ -39,8 +39,17 @@ public final class VectorStore {
   private CompletableFuture<Void> lastFlush = CompletableFuture.completedFuture(null);
   private long replyCount;
   private long refreshBytes;
-  private boolean cleaningOverdue;
+  private Overload cleanerOverload = Overload.NONE;
   private boolean closed;
+
+  /** How far the disk or the cleaner lags behind the refreshes. */
+  public enum Overload {
+    NONE,
+    /** Refreshes that no query waits for should pause. */
+    MODERATE,
+    /** The refreshes of all large tiers should pause. */
+    SEVERE
+  }
 
   /**
    * Replies that a restart would add to a tier's checkpoint.
@@ -165,13 +174,12 @@ public final class VectorStore {
     return log.getUnwrittenBytes();
   }
 
-  /** Returns whether the disk or the cleaner lags, so that refreshes should become rarer. */
-  public boolean isBacklogged() {
-    return cleaningOverdue || getUnsavedBytes() > MAX_UNSAVED_BYTES;
+  public Overload getOverload() {
+    return getUnsavedBytes() > MAX_UNSAVED_BYTES ? Overload.SEVERE : cleanerOverload;
   }
 
-  public void setCleaningOverdue(boolean overdue) {
-    cleaningOverdue = overdue;
+  public void setCleanerOverload(Overload overload) {
+    cleanerOverload = overload;
   }
 
   /** Returns the bytes from the start of the log to its end. */

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import io.bordermine.coordinator.engine.storage.VectorStore.Overload;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -73,11 +74,7 @@ final class LogCleaner {
 
   void startRoundIfDue() {
     if (running) {
-      // The garbage of an evicted tier is no reason to delay refreshes.
-      vectors.setCleaningOverdue(
-          !vectors.hasFailedRecently()
-              && vectors.getLogBytes() > computeMaxLogBytes()
-              && computeOwedBytes() > liveBytes / 4);
+      vectors.setCleanerOverload(computeOverload());
     } else if (!closed
         && context.nanoTime() >= nextRoundNanos
         && (vectors.getEndOffset() >= dueEndOffset
@@ -89,6 +86,14 @@ final class LogCleaner {
 
   void close() {
     closed = true;
+  }
+
+  /** The garbage of an evicted tier is no reason to delay refreshes, so only their debt counts. */
+  private Overload computeOverload() {
+    if (vectors.hasFailedRecently() || computeOwedBytes() < liveBytes / 4 || vectors.getLogBytes() <= computeMaxLogBytes()) {
+      return Overload.NONE;
+    }
+    return vectors.getLogBytes() > computeMaxLogBytes() + liveBytes / 4 ? Overload.SEVERE : Overload.MODERATE;
   }
 
   private long computeMaxLogBytes() {
@@ -118,7 +123,7 @@ final class LogCleaner {
             .whenCompleteAsync(
                 (_, _) -> {
                   running = false;
-                  vectors.setCleaningOverdue(false);
+                  vectors.setCleanerOverload(Overload.NONE);
                   startRoundIfDue();
                 },
                 context.loop());

@@ -248,7 +248,11 @@ final class SiteAdvancer {
   }
 
   private boolean isThrottled() {
-    return vectors.isBacklogged() && counts.getSettled().size() > context.tuning().largePlanSize();
+    return switch (vectors.getOverload()) {
+      case NONE -> false;
+      case MODERATE -> refreshPriority == Priority.BACKGROUND;
+      case SEVERE -> counts.getSettled().size() > context.tuning().largePlanSize();
+    };
   }
 
   /**
