@@ -11,8 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * The coordinators' irreplaceable state (membership and published cut), leadership, and checkpoints
- * of recomputable state. Methods are thread-safe and do not block. Futures complete on any thread.
+ * The coordinators' irreplaceable state (membership and published cut) and leadership. Methods are thread-safe and do not block. Futures complete on any thread.
  */
 public interface ClusterStateStore {
   /**
@@ -33,35 +32,6 @@ public interface ClusterStateStore {
    * share writes.
    */
   CompletableFuture<Void> publish(long term, long membershipVersion, Cut cut);
-
-  /** Returns the checkpoint that release 0.1.0 left; empty if it is absent or corrupt. */
-  CompletableFuture<Optional<byte[]>> loadCheckpoint();
-
-  /**
-   * Atomically replaces the checkpoint of {@code key}. Fails on a follower.
-   *
-   * <p>The future completes when this or a later value is on the local disk. Until then the store
-   * holds {@code value}, which must not change, so the caller limits its unfinished saves. Writes
-   * take effect in order, and a queued one is dropped for a later one of its key. Followers copy
-   * them in that order with best effort: after a failover each key may have any earlier value or
-   * none, and a deleted key may reappear, also when a follower returns. Power loss can drop a
-   * recently created key whose value is under 64 KiB.
-   */
-  CompletableFuture<Void> saveCheckpoint(String key, byte[] value);
-
-  /** Deletes the checkpoint of {@code key}, if any, in order with the saves. */
-  CompletableFuture<Void> deleteCheckpoint(String key);
-
-  /**
-   * Completes when each responsive follower has all earlier writes, or 1 s after the local disk.
-   */
-  CompletableFuture<Void> flushCheckpoints();
-
-  /** Returns the keys that this coordinator or a responsive peer has, in ascending order. */
-  CompletableFuture<List<String>> listCheckpoints();
-
-  /** Returns the local value, or else a responsive peer's; empty if all are absent or corrupt. */
-  CompletableFuture<Optional<byte[]>> loadCheckpoint(String key);
 
   /**
    * Reports the last heartbeat of each copy that this coordinator can reach. The leader and the

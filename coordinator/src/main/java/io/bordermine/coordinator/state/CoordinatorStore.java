@@ -39,9 +39,6 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private final EventLoop loop;
   private final RandomGenerator random;
   private final StateLog log;
-  private final ValueReplicator checkpointReplicator;
-  private final ValueFiles checkpointFiles;
-  private final CheckpointStore checkpoints;
   private final ValueReplicator attachmentReplicator;
   private final ValueFiles attachmentFiles;
   private final DocumentService documents;
@@ -67,10 +64,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     this.initialSites = List.copyOf(initialSites);
     Predicate<String> shouldCopyFrom =
         peerId -> log.getLeaderId().filter(List.of(id, peerId)::contains).isPresent();
-    checkpointFiles =
-        new ValueFiles(runtime.disk(), "checkpoint", CheckpointStore.MAX_UNSYNCED_BYTES);
-    checkpointReplicator = new ValueReplicator(runtime, id, checkpointFiles, peers, shouldCopyFrom);
-    checkpoints = new CheckpointStore(runtime, checkpointFiles, checkpointReplicator);
+    deleteOldCheckpoints(runtime.disk());
     attachmentFiles = new ValueFiles(runtime.disk(), "attachment", 0);
     attachmentReplicator = new ValueReplicator(runtime, id, attachmentFiles, peers, shouldCopyFrom);
     documents =
@@ -83,6 +77,15 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
                 attachmentFiles,
                 simulatedPeers == null ? attachmentReplicator : simulatedPeers));
     log.start(new RoleHandler());
+  }
+
+  /** Releases 0.1.0 and 0.2.0 kept their tiers here. Those are counted again. */
+  private static void deleteOldCheckpoints(Disk disk) throws IOException {
+    for (String name : disk.listFiles()) {
+      if (name.startsWith("checkpoint")) {
+        disk.delete(name);
+      }
+    }
   }
 
   /**
@@ -133,43 +136,6 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
             result, "term %d has ended; the current term is %d".formatted(term, current.getTerm()));
       }
     });
-  }
-
-  @Override
-  public CompletableFuture<Optional<byte[]>> loadCheckpoint() {
-    return checkpoints.loadLegacyFile();
-  }
-
-  @Override
-  public CompletableFuture<Void> saveCheckpoint(String key, byte[] value) {
-    return writeCheckpoint(key, Optional.of(value));
-  }
-
-  @Override
-  public CompletableFuture<Void> deleteCheckpoint(String key) {
-    return writeCheckpoint(key, Optional.empty());
-  }
-
-  @Override
-  public CompletableFuture<Void> flushCheckpoints() {
-    return checkpoints.flushWrites();
-  }
-
-  private CompletableFuture<Void> writeCheckpoint(String key, Optional<byte[]> value) {
-    LeaderTerm current = leaderTerm;
-    return current == null
-        ? CompletableFuture.failedFuture(new BordermineException(ErrorCode.UNAVAILABLE, NOT_LEADER))
-        : checkpoints.writeValue(key, value, current.getTerm());
-  }
-
-  @Override
-  public CompletableFuture<List<String>> listCheckpoints() {
-    return checkpoints.listKeys();
-  }
-
-  @Override
-  public CompletableFuture<Optional<byte[]>> loadCheckpoint(String key) {
-    return checkpoints.loadValue(key);
   }
 
   @Override
@@ -227,17 +193,12 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
 
   @Override
   public void close() {
-    checkpointReplicator.close();
     attachmentReplicator.close();
     log.close();
   }
 
   EventLoop getLoop() {
     return loop;
-  }
-
-  ValueFiles getCheckpointFiles() {
-    return checkpointFiles;
   }
 
   ValueFiles getAttachmentFiles() {

@@ -38,38 +38,15 @@ class ReplicatedStoreTest {
   }
 
   @Test
-  void followersCopyLargeCheckpointWhileCutsArePublished() throws Exception {
-    try (var group = new RaftGroupFixture(directory, 3)) {
-      group.waitUntilReady();
-      byte[] checkpoint = new byte[100 << 20];
-      new Random(1).nextBytes(checkpoint);
-      Member leader = group.waitForLeader();
-      leader.getStore().saveCheckpoint("key", checkpoint).join();
-      for (Member follower : group.getOthers(leader)) {
-        waitUntil(() -> {
-          assertDoesNotThrow(group::publishNextCut);
-          return follower.getStore().loadCheckpoint("key").join().isPresent();
-        });
-        assertArrayEquals(
-            checkpoint, follower.getStore().loadCheckpoint("key").join().orElseThrow());
-      }
-    }
-  }
-
-  @Test
   void isolatedLeaderConfirmsNothingAndItsSuccessorHasAllState() throws Exception {
     try (var group = new RaftGroupFixture(directory, 3)) {
       group.waitUntilReady();
       byte[] catalog = new byte[DocumentStore.MAX_DOCUMENT_BYTES];
-      byte[] checkpoint = new byte[2 * Frames.CHUNK_BYTES + 1];
       new Random(1).nextBytes(catalog);
-      new Random(2).nextBytes(checkpoint);
       Member leader = group.waitForLeader();
       StoreFixtures.saveCatalog(leader.getStore(), catalog).join();
-      leader.getStore().saveCheckpoint("key", checkpoint).join();
       Cut cut = group.publishNextCut();
       for (Member follower : group.getOthers(leader)) {
-        waitUntil(() -> follower.getStore().loadCheckpoint("key").join().isPresent());
         waitUntil(() -> follower.getStore().getState().getPublishedCut().equals(cut));
       }
 
@@ -81,7 +58,6 @@ class ReplicatedStoreTest {
       assertFalse(state.possiblyStale());
       CoordinatorStore successor = group.waitForLeader().getStore();
       assertArrayEquals(catalog, StoreFixtures.getCatalog(successor));
-      assertArrayEquals(checkpoint, successor.loadCheckpoint("key").join().orElseThrow());
       leader.isolated = false;
       waitUntil(() -> leader.getStore().getLeaderId().equals(successor.getLeaderId()));
     }

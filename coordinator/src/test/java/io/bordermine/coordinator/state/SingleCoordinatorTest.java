@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.runtime.Disk;
 import io.bordermine.core.Cut;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
@@ -107,34 +108,23 @@ class SingleCoordinatorTest {
     for (long seed = 0; seed < 300; seed++) {
       SingleStoreFixture fixture = new SingleStoreFixture(seed, 1);
       fixture.simulation.waitFor(StoreFixtures.saveCatalog(fixture.store, content), TIMEOUT);
-      fixture.simulation.waitFor(fixture.store.saveCheckpoint("key", content), TIMEOUT);
       fixture.publishCut(createCut(1, 1));
       fixture.node.getDisk().corruptRandomFile();
       fixture.restartStore();
       assertArrayEquals(content, StoreFixtures.getCatalog(fixture.store));
       assertTrue(Set.of(createCut(1, 0), createCut(1, 1)).contains(fixture.getState().published()));
-      assertArrayEquals(
-          content,
-          fixture.simulation.waitFor(fixture.store.loadCheckpoint("key"), TIMEOUT).orElse(content));
     }
   }
 
   @Test
-  void lastSavedCheckpointSurvivesPowerLoss() throws IOException {
+  void checkpointsOfEarlierReleasesAreDeleted() throws IOException {
     SingleStoreFixture fixture = new SingleStoreFixture(1, 1);
-    assertEquals(
-        Optional.empty(), fixture.simulation.waitFor(fixture.store.loadCheckpoint("key"), TIMEOUT));
-    byte[] checkpoint = new byte[2 * Frames.CHUNK_BYTES];
-    fixture.simulation.getRandom().nextBytes(checkpoint);
-    fixture.simulation.waitFor(
-        CompletableFuture.allOf(
-            fixture.store.saveCheckpoint("key", new byte[1]),
-            fixture.store.saveCheckpoint("key", checkpoint)),
-        TIMEOUT);
-    fixture.node.losePower();
+    Disk disk = fixture.node.getDisk().mount();
+    List<String> names = List.of("checkpoint", "checkpoint-1");
+    for (String name : names) {
+      disk.open(name).close();
+    }
     fixture.restartStore();
-    assertArrayEquals(
-        checkpoint,
-        fixture.simulation.waitFor(fixture.store.loadCheckpoint("key"), TIMEOUT).orElseThrow());
+    assertTrue(disk.listFiles().stream().noneMatch(names::contains));
   }
 }

@@ -152,8 +152,7 @@ final class RaftModelNode implements StateLog {
       }
     }
     if (isLeader() || leaderId.equals(channel.peerId)) {
-      CheckpointCopyModel.pullValues(channel, store, CoordinatorStore::getCheckpointFiles, 8);
-      CheckpointCopyModel.pullValues(channel, store, CoordinatorStore::getAttachmentFiles, 1);
+      ValueCopyModel.pullValues(channel, store, CoordinatorStore::getAttachmentFiles, 1);
     }
     if (isLeader()) {
       sendEntries(channel);

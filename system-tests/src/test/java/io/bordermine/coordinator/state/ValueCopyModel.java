@@ -10,9 +10,9 @@ import java.util.Queue;
 import java.util.function.Function;
 
 /** Merges the value files of two {@link RaftModelNode}s, as the threads of a real store do. */
-final class CheckpointCopyModel {
+final class ValueCopyModel {
 
-  private CheckpointCopyModel() {}
+  private ValueCopyModel() {}
 
   private record Value(ValueHeader header, Queue<byte[]> chunks) {}
 
