@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * The coordinators' irreplaceable state (membership and published cut) and leadership. Methods are thread-safe and do not block. Futures complete on any thread.
+ * The coordinators' irreplaceable state (membership and published cut) and leadership. Methods are
+ * thread-safe and do not block. Futures complete on any thread.
  */
 public interface ClusterStateStore {
   /**

@@ -2,7 +2,6 @@ package io.bordermine.coordinator.state;
 
 import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;

@@ -1,11 +1,11 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import io.bordermine.coordinator.engine.storage.VectorStore.Overload;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.coordinator.engine.storage.VectorStore.Overload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -90,10 +90,14 @@ final class LogCleaner {
 
   /** The garbage of an evicted tier is no reason to delay refreshes, so only their debt counts. */
   private Overload computeOverload() {
-    if (vectors.hasFailedRecently() || computeOwedBytes() < liveBytes / 4 || vectors.getLogBytes() <= computeMaxLogBytes()) {
+    if (vectors.hasFailedRecently()
+        || computeOwedBytes() < liveBytes / 4
+        || vectors.getLogBytes() <= computeMaxLogBytes()) {
       return Overload.NONE;
     }
-    return vectors.getLogBytes() > computeMaxLogBytes() + liveBytes / 4 ? Overload.SEVERE : Overload.MODERATE;
+    return vectors.getLogBytes() > computeMaxLogBytes() + liveBytes / 4
+        ? Overload.SEVERE
+        : Overload.MODERATE;
   }
 
   private long computeMaxLogBytes() {
