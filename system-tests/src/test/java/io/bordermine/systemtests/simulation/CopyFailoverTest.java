@@ -22,14 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The faults of one site after which a spare takes over, and those after which it must not. */
-class CopyFailoverTest {
-  private final SimulatedCluster cluster = new SimulatedCluster(1, Shape.createFlat(1), true);
-  private final Simulation simulation = cluster.simulation;
-  private final RecordingClient client = new RecordingClient(cluster);
-  private final Site site = cluster.sites.getFirst();
-  private final Copy first = site.nodes().get(0);
-  private final Copy second = site.nodes().get(1);
-  private final Copy spare = site.nodes().get(2);
+class CopyFailoverTest extends SpareSiteTest {
+  
 
   @BeforeEach
   void insertFirstBatch() {
@@ -176,7 +170,5 @@ class CopyFailoverTest {
         site::toString);
   }
 
-  private void runSeconds(int seconds) {
-    simulation.runFor(Duration.ofSeconds(seconds));
-  }
+  
 }

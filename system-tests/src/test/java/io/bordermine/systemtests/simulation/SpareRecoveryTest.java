@@ -24,14 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both copies of a site lose acknowledged writes that another node still holds. */
-class SpareRecoveryTest {
-  private final SimulatedCluster cluster = new SimulatedCluster(1, Shape.createFlat(1), true);
-  private final Simulation simulation = cluster.simulation;
-  private final RecordingClient client = new RecordingClient(cluster);
-  private final Site site = cluster.sites.getFirst();
-  private final Copy first = site.nodes().get(0);
-  private final Copy second = site.nodes().get(1);
-  private final Copy spare = site.nodes().get(2);
+class SpareRecoveryTest extends SpareSiteTest {
+  
   private final Map<Copy, SimulatedDisk.Snapshot> oldDisks = new HashMap<>();
 
   @BeforeEach
@@ -154,7 +148,5 @@ class SpareRecoveryTest {
     assertTrue(message.contains("holds sequence 3"), message);
   }
 
-  private void runSeconds(int seconds) {
-    simulation.runFor(Duration.ofSeconds(seconds));
-  }
+  
 }
