@@ -8,10 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
-import io.bordermine.simulation.Simulation;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
-import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
-import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The faults of one site after which a spare takes over, and those after which it must not. */
 class CopyFailoverTest extends SpareSiteTest {
-  
 
   @BeforeEach
   void insertFirstBatch() {
@@ -169,6 +165,4 @@ class CopyFailoverTest extends SpareSiteTest {
             Duration.ofSeconds(timeoutSeconds)),
         site::toString);
   }
-
-  
 }

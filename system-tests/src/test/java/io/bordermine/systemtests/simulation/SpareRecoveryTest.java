@@ -9,10 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.BordermineException;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
-import io.bordermine.simulation.Simulation;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
-import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
-import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both copies of a site lose acknowledged writes that another node still holds. */
 class SpareRecoveryTest extends SpareSiteTest {
-  
+
   private final Map<Copy, SimulatedDisk.Snapshot> oldDisks = new HashMap<>();
 
   @BeforeEach
@@ -147,6 +144,4 @@ class SpareRecoveryTest extends SpareSiteTest {
     String message = assertThrows(CompletionException.class, this::restoreSite).toString();
     assertTrue(message.contains("holds sequence 3"), message);
   }
-
-  
 }

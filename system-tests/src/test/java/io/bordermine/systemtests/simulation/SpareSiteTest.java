@@ -1,11 +1,10 @@
 package io.bordermine.systemtests.simulation;
 
 import io.bordermine.simulation.Simulation;
-import java.time.Duration;
-
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
 
 /** A cluster of one site with two copies and a spare. */
 abstract class SpareSiteTest {
