@@ -1,9 +1,10 @@
 package io.bordermine.counting;
 
+import java.util.BitSet;
 import io.bordermine.core.plan.Plan;
 import java.util.Arrays;
 
-/** Some itemsets, and the joins with an operand that a base plan does not expand. */
+/** Some itemsets, and the joins with an operand among {@code expansions}. */
 final class IncrementalScope implements ScanScope {
   private static final byte REPORTED = 1;
   private static final byte OPERAND = 2;
@@ -12,16 +13,16 @@ final class IncrementalScope implements ScanScope {
   private static final byte CHILDREN_MARKED = 16;
   private static final byte HAS_LISTED_CANDIDATES = 32;
 
-  private final Plan base;
+  private final BitSet expansions;
   private final Plan plan;
   private final long[] candidateKeys;
 
   private final byte[] flags;
   private final byte[] minDepths;
 
-  IncrementalScope(Plan base, Plan plan, int[] trackedIndexes, long[] candidateKeys) {
+  IncrementalScope(BitSet expansions, Plan plan, int[] trackedIndexes, long[] candidateKeys) {
     this.candidateKeys = candidateKeys;
-    this.base = base;
+    this.expansions = expansions;
     this.plan = plan;
     this.flags = new byte[plan.size()];
     this.minDepths = new byte[plan.size()];
@@ -37,7 +38,7 @@ final class IncrementalScope implements ScanScope {
       markReportedRow(Plan.getKeyParent(key));
       markOperandsOf(Plan.getKeyParent(key), Plan.getKeyItem(key));
     }
-    for (int index : plan.findAddedExpansions(base).stream().toArray()) {
+    for (int index : expansions.stream().toArray()) {
       if (!hasFlag(plan.getParent(index), CHILDREN_MARKED)) {
         markNewJoins(plan.getParent(index));
       }
@@ -54,7 +55,7 @@ final class IncrementalScope implements ScanScope {
       if (!plan.isExpanded(child)) {
         continue;
       }
-      hasNewOperand |= !base.isExpanded(child);
+      hasNewOperand |= expansions.get(child);
       if (firstChild == Plan.ABSENT) {
         firstChild = child;
         continue;
@@ -126,7 +127,7 @@ final class IncrementalScope implements ScanScope {
   @Override
   public boolean includesCandidate(int index, int item) {
     if (hasFlag(index, HAS_NEW_JOINS)
-        && !(base.isExpanded(index) && base.isExpanded(findSibling(index, item)))) {
+        && (expansions.get(index) || expansions.get(findSibling(index, item)))) {
       return true;
     }
     return hasFlag(index, HAS_LISTED_CANDIDATES)

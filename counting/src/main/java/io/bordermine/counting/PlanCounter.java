@@ -1,5 +1,6 @@
 package io.bordermine.counting;
 
+import java.util.BitSet;
 import io.bordermine.core.plan.Plan;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -18,7 +19,7 @@ public final class PlanCounter {
   /** The dictionary code of each rank. */
   final int[] codes;
 
-  /** Weak, because it holds a base plan that the copies soon release. */
+  /** Weak, because the copies take a step at about the same time, and only once. */
   private WeakReference<PreparedStep> lastStep = new WeakReference<>(null);
 
   public PlanCounter(Plan plan, ItemDictionary dictionary) {
@@ -46,25 +47,25 @@ public final class PlanCounter {
   }
 
   /**
-   * Counts only {@code trackedIndexes} and the candidates that have an operand which {@code base}
-   * does not expand.
+   * Counts only {@code trackedIndexes} and the candidates that have an operand among {@code
+   * expansions}.
    *
-   * @param base a predecessor of this counter's plan, or the plan itself for no candidates
+   * @param expansions indexes that the plan expands; the caller must not change them later
    */
   public PlanCounts countAdded(
-      Plan base,
+      BitSet expansions,
       int[] trackedIndexes,
       List<Segment> segments,
       CandidateSink sink,
       ScanContext context) {
     return countStep(
-        prepareStep(base, trackedIndexes), new Scan(segments, dictionary, context), sink);
+        prepareStep(expansions, trackedIndexes), new Scan(segments, dictionary, context), sink);
   }
 
-  private synchronized PreparedStep prepareStep(Plan base, int[] trackedIndexes) {
+  private synchronized PreparedStep prepareStep(BitSet expansions, int[] trackedIndexes) {
     PreparedStep step = lastStep.get();
-    if (step == null || !step.hasArguments(base, trackedIndexes)) {
-      step = new PreparedStep(base, plan, codes, trackedIndexes, new long[0]);
+    if (step == null || !step.hasArguments(expansions, trackedIndexes)) {
+      step = new PreparedStep(expansions, plan, codes, trackedIndexes, new long[0]);
       lastStep = new WeakReference<>(step);
     }
     return step;
@@ -75,7 +76,7 @@ public final class PlanCounter {
       long[] candidateKeys, List<Segment> segments, ScanContext context) {
     CandidateCollector collector = new CandidateCollector(0);
     countStep(
-        new PreparedStep(plan, plan, codes, new int[0], candidateKeys),
+        new PreparedStep(new BitSet(), plan, codes, new int[0], candidateKeys),
         new Scan(segments, dictionary, context),
         collector);
     return collector.getCandidates();

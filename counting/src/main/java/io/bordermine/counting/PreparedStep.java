@@ -1,5 +1,6 @@
 package io.bordermine.counting;
 
+import java.util.BitSet;
 import io.bordermine.core.plan.Plan;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * window, so the copies in one process share it. Thread-safe.
  */
 final class PreparedStep {
-  private final Plan base;
+  private final BitSet expansions;
   private final Plan plan;
   private final int[] codes;
   private final int[] trackedIndexes;
@@ -18,23 +19,23 @@ final class PreparedStep {
   private @Nullable SmallStep smallStep;
   private @Nullable IncrementalScope scope;
 
-  PreparedStep(Plan base, Plan plan, int[] codes, int[] trackedIndexes, long[] candidateKeys) {
-    this.base = base;
+  PreparedStep(BitSet expansions, Plan plan, int[] codes, int[] trackedIndexes, long[] candidateKeys) {
+    this.expansions = expansions;
     this.plan = plan;
     this.codes = codes;
     this.trackedIndexes = trackedIndexes.clone();
     this.candidateKeys = candidateKeys;
   }
 
-  boolean hasArguments(Plan otherBase, int[] otherIndexes) {
-    return base.getVersion() == otherBase.getVersion()
+  boolean hasArguments(BitSet otherExpansions, int[] otherIndexes) {
+    return expansions.equals(otherExpansions)
         && Arrays.equals(trackedIndexes, otherIndexes);
   }
 
   /** Returns null if the step is too large. */
   synchronized @Nullable SmallStep getSmallStep() {
     if (!smallStepCreated) {
-      smallStep = SmallStep.create(base, plan, codes, trackedIndexes, candidateKeys);
+      smallStep = SmallStep.create(expansions, plan, codes, trackedIndexes, candidateKeys);
       smallStepCreated = true;
     }
     return smallStep;
@@ -42,7 +43,7 @@ final class PreparedStep {
 
   synchronized ScanScope getScope() {
     if (scope == null) {
-      scope = new IncrementalScope(base, plan, trackedIndexes, candidateKeys);
+      scope = new IncrementalScope(expansions, plan, trackedIndexes, candidateKeys);
     }
     return scope;
   }

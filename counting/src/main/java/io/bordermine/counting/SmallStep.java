@@ -27,7 +27,7 @@ final class SmallStep {
 
   private static final Siblings NO_SIBLINGS = new Siblings(new int[0], new int[0]);
 
-  private final Plan base;
+  private final BitSet expansions;
   private final Plan plan;
   private final int[] codes;
   private final List<Itemset> itemsets = new ArrayList<>();
@@ -40,8 +40,8 @@ final class SmallStep {
   /** An itemset to find. The {@code index} of a candidate is {@link Plan#ABSENT}. */
   private record Itemset(long key, int index, boolean reported, int[] codes, Siblings siblings) {}
 
-  private SmallStep(Plan base, Plan plan, int[] codes) {
-    this.base = base;
+  private SmallStep(BitSet expansions, Plan plan, int[] codes) {
+    this.expansions = expansions;
     this.plan = plan;
     this.codes = codes;
   }
@@ -52,15 +52,15 @@ final class SmallStep {
    * @param codes the dictionary code of each rank
    */
   static @Nullable SmallStep create(
-      Plan base, Plan plan, int[] codes, int[] trackedIndexes, long[] candidateKeys) {
+      BitSet expansions, Plan plan, int[] codes, int[] trackedIndexes, long[] candidateKeys) {
     BitSet reported = new BitSet();
     Arrays.stream(trackedIndexes).forEach(reported::set);
-    BitSet indexes = plan.findAddedExpansions(base);
+    BitSet indexes = BitSet.valueOf(expansions.toLongArray());
     indexes.or(reported);
     if (indexes.cardinality() + candidateKeys.length > MAX_ITEMSET_COUNT) {
       return null;
     }
-    SmallStep step = new SmallStep(base, plan, codes);
+    SmallStep step = new SmallStep(expansions, plan, codes);
     step.addTracked(indexes, reported);
     for (long key : candidateKeys) {
       if (step.isCandidate(key)) {
@@ -77,7 +77,7 @@ final class SmallStep {
     Int2ObjectMap<Siblings> siblingsByParent = new Int2ObjectOpenHashMap<>();
     for (int index = indexes.nextSetBit(1); index >= 0; index = indexes.nextSetBit(index + 1)) {
       Siblings siblings =
-          plan.isExpanded(index) && !base.isExpanded(index)
+          expansions.get(index)
               ? siblingsByParent.computeIfAbsent(plan.getParent(index), this::listSiblings)
               : NO_SIBLINGS;
       joinCount += siblings.indexes.length;
@@ -172,7 +172,7 @@ final class SmallStep {
             siblingItem < item
                 ? Plan.createKey(itemset.index, siblingItem)
                 : Plan.createKey(sibling, item);
-        if ((siblingItem < item || base.isExpanded(sibling)) && isCandidate(key)) {
+        if ((siblingItem < item || !expansions.get(sibling)) && isCandidate(key)) {
           candidates.add(key, counts[offset]);
         }
       }

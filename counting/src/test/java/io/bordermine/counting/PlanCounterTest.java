@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.BitSet;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;
@@ -59,7 +60,7 @@ class PlanCounterTest {
       collector = new CandidateCollector(0);
       counter.countScope(
           new Scan(baskets.segments, baskets.dictionary, context),
-          new IncrementalScope(plan, plan, new int[0], keyArray),
+          new IncrementalScope(new BitSet(), plan, new int[0], keyArray),
           collector);
       assertCandidates(baskets, plan, keys, 0, collector.getCandidates());
 
@@ -87,9 +88,9 @@ class PlanCounterTest {
           search
               ? counter.countScope(
                   new Scan(baskets.segments, baskets.dictionary, context),
-                  new IncrementalScope(base, plan, indexes, new long[0]),
+                  new IncrementalScope(plan.findAddedExpansions(base), plan, indexes, new long[0]),
                   collector)
-              : counter.countAdded(base, indexes, baskets.segments, collector, context);
+              : counter.countAdded(plan.findAddedExpansions(base), indexes, baskets.segments, collector, context);
       assertTracked(baskets, plan, indexes, added);
       assertCandidates(
           baskets, plan, listCandidates(base, plan), watermark, collector.getCandidates());
@@ -125,7 +126,7 @@ class PlanCounterTest {
     int[] codes = new PlanCounter(plan, baskets.dictionary).codes;
     CandidateCollector collector = new CandidateCollector(0);
     assertNotNull(
-        requireNonNull(SmallStep.create(base, plan, codes, indexes, new long[0]))
+        requireNonNull(SmallStep.create(plan.findAddedExpansions(base), plan, codes, indexes, new long[0]))
             .count(scan, collector));
     SortedMap<Long, Long> expected = countKeys(baskets, plan, listCandidates(base, plan));
     expected.replaceAll((_, count) -> copyCount * count);
@@ -162,7 +163,7 @@ class PlanCounterTest {
     PlanCounts actual =
         new PlanCounter(plan, baskets.dictionary)
             .countAdded(
-                plan,
+                new BitSet(),
                 indexes,
                 Collections.nCopies(copyCount, baskets.segments.getFirst()),
                 new CandidateCollector(0),

@@ -5,7 +5,6 @@ import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.PlanCounts;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -61,8 +60,14 @@ final class BorderCounts {
     return explicit.size();
   }
 
-  void listExplicitItems(int parent, IntArrayList items) {
-    explicit.listItems(parent, items);
+  void visitExplicitRow(int parent, CountVisitor visitor) {
+    explicit.visitRow(parent, visitor);
+  }
+
+  /** Returns the count of a candidate, or {@link CandidateTable#ABSENT} if it has only a bound. */
+  int findCandidateCount(long key) {
+    int count = explicit.addIfPresent(key, 0);
+    return count == CandidateTable.ABSENT && getWatermark() == 0 ? 0 : count;
   }
 
   ImplicitBounds getImplicitBounds() {

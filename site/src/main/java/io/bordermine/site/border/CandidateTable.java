@@ -2,7 +2,6 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -42,7 +41,9 @@ final class CandidateTable {
       return ABSENT;
     }
     int previous = block.counts.get(offset);
-    block.counts.set(offset, previous + difference);
+    if (difference != 0) {
+      block.counts.set(offset, previous + difference);
+    }
     return previous;
   }
 
@@ -52,14 +53,14 @@ final class CandidateTable {
     return block.offsets.get(row + 1) - block.offsets.get(row);
   }
 
-  /** Appends the item of each candidate of {@code parent} to {@code items}. */
-  void listItems(int parent, IntArrayList items) {
+  /** Visits the item and the count of each candidate of {@code parent}. */
+  void visitRow(int parent, CountVisitor visitor) {
     Block block = getBlock(parent >> BLOCK_BITS);
     int row = parent & (BLOCK_ROWS - 1);
     for (int offset = block.offsets.get(row), end = block.offsets.get(row + 1);
         offset < end;
         offset++) {
-      items.add(block.items.get(offset));
+      visitor.visitCount(block.items.get(offset), block.counts.get(offset));
     }
   }
 

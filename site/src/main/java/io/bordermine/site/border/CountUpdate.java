@@ -75,6 +75,10 @@ final class CountUpdate {
       return;
     }
     int maxOmittedCount = computeMaxOmittedCount(Segment.countBaskets(segments));
+    if (sign < 0 && maxOmittedCount > 0) {
+      // An expiry raises no bound. Only a suspect would gain from a small decrease.
+      maxOmittedCount = (int) Math.max(maxOmittedCount, target.getQuota() / MARGIN_DIVISOR);
+    }
     Sink sink =
         new Sink(
             sign,
@@ -119,7 +123,7 @@ final class CountUpdate {
 
     @Override
     public void listExemptItems(int parent, IntArrayList items) {
-      source.listExplicitItems(parent, items);
+      source.visitExplicitRow(parent, (item, _) -> items.add((int) item));
     }
 
     @Override

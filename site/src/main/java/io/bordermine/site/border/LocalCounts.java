@@ -7,7 +7,6 @@ import io.bordermine.counting.CountList;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -377,8 +376,10 @@ final class LocalCounts {
   /**
    * Changes to {@code successor} at {@code target}, and scans only for the counts that are not
    * known. Returns false if its quota needs a recount. A failure leaves the counts unusable.
+   *
+   * @param deeper the counts of another plan with the same scope at {@code target}
    */
-  boolean extendPlan(PreparedPlan successor, SitePosition target, ScanContext context) {
+  boolean extendPlan(PreparedPlan successor, SitePosition target, @Nullable LocalCounts deeper, ScanContext context) {
     // A higher minimum is the remedy for baskets whose excesses this plan cannot hold.
     if (successor.plan().getMinQuota() > Math.max(counts.getQuota(), getPlan().getMinQuota())
         || !hasMarginFor(successor.plan())
@@ -389,23 +390,40 @@ final class LocalCounts {
     Plan base = getPlan();
     counts.setQuota(successor.plan().getQuota(getBasketCount()));
     peakQuota = Math.max(peakQuota, counts.getQuota());
-    int[] unknownIndexes = trackKnownItemsets(successor.plan());
+    BitSet unknownIndexes = trackKnownItemsets(successor.plan());
     prepared = successor;
-    BitSet scannedIndexes = successor.plan().findAddedExpansions(base);
-    Arrays.stream(unknownIndexes).forEach(scannedIndexes::set);
-    if (!scannedIndexes.isEmpty()) {
+    BitSet expansions = getPlan().findAddedExpansions(base);
+    if (!unknownIndexes.isEmpty() || !expansions.isEmpty()) {
       ScanSink sink = prepareScan(counts, getBasketCount());
-      counts.addScanResult(
-          window.scanOccurrences(
-              position.sequence(),
-              new NewestSegments(successor, counts, scannedIndexes),
-              "expansion",
-              context,
-              segments ->
-                  successor.counter().countAdded(base, unknownIndexes, segments, sink, context)));
+      if (deeper != null) {
+        DeeperTier source = new DeeperTier(deeper.getPlan(), deeper.counts, getPlan(), counts);
+        source.copyTrackedCounts(unknownIndexes);
+        source.copyJoins(expansions, sink, context);
+      }
+      scanStep(unknownIndexes, expansions, sink, context);
     }
     resolveOverdueSuspects(context);
     return true;
+  }
+
+  private void scanStep(
+      BitSet unknownIndexes, BitSet expansions, ScanSink sink, ScanContext context) {
+    BitSet scannedIndexes = new BitSet();
+    scannedIndexes.or(unknownIndexes);
+    scannedIndexes.or(expansions);
+    if (!scannedIndexes.isEmpty()) {
+      counts.addScanResult(
+          window.scanOccurrences(
+              position.sequence(),
+              new NewestSegments(prepared, counts, scannedIndexes),
+              "expansion",
+              context,
+              segments ->
+                  prepared
+                      .counter()
+                      .countAdded(
+                          expansions, unknownIndexes.stream().toArray(), segments, sink, context)));
+    }
   }
 
   private boolean hasMarginFor(Plan successor) {
@@ -425,18 +443,18 @@ final class LocalCounts {
   }
 
   /** Returns the new plan indexes whose counts are unknown. */
-  private int[] trackKnownItemsets(Plan successor) {
-    IntArrayList unknownIndexes = new IntArrayList();
+  private BitSet trackKnownItemsets(Plan successor) {
+    BitSet unknownIndexes = new BitSet();
     for (int index = getPlan().size(); index < successor.size(); index++) {
       long key = Plan.createKey(successor.getParent(index), successor.getItem(index));
       if (successor.getParent(index) == Plan.ROOT) {
         String name = successor.getItemNames().get(successor.getItem(index));
         counts.trackItem(name, index);
       } else if (!getPlan().isJoin(key) || !counts.trackCandidate(key, index)) {
-        unknownIndexes.add(index);
+        unknownIndexes.set(index);
       }
     }
-    return unknownIndexes.toIntArray();
+    return unknownIndexes;
   }
 
   /** Refuses if this plan has more than {@code maxExcessCount} excesses that {@code base} lacks. */

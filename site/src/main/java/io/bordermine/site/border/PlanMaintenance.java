@@ -213,8 +213,7 @@ final class PlanMaintenance {
     /** Applies {@code action} to a fork, so that refreshes continue on the slot's counts. */
     private CompletableFuture<LocalCounts> runOnFork(
         Job job, BiConsumer<LocalCounts, ScanContext> action) {
-      return operations
-          .forkCounts(slot, job)
+      return slot.forkCounts(job)
           .thenCompose(fork ->
               job.submitScan(
                   fork.getPlan().size(),

@@ -6,8 +6,6 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.protocol.wire.AdvanceTask;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +103,7 @@ final class PlanOperations {
     CompletableFuture<Optional<LocalCounts>> baseCounts =
         task.getPrepareOnly() || isEmpty(base)
             ? completedFuture(Optional.empty())
-            : forkCounts(base, job)
+            : base.forkCounts(job)
                 .thenCompose(fork -> moveCounts(fork, from, job))
                 .thenApply(Optional::of);
     return baseCounts.thenComposeAsync(
@@ -164,75 +162,12 @@ final class PlanOperations {
                     context -> Objects.requireNonNull(move.applyMove(true, context))));
   }
 
-  CompletableFuture<LocalCounts> forkCounts(PlanSlot slot, Job job) {
-    return slot.useCounts(job, counts -> job.submitUpdate(0, _ -> counts.fork()));
-  }
-
   /** Completes on the loop once the slot has counts, which may be at another position. */
   CompletableFuture<Boolean> ensureCounted(PlanSlot slot, SitePosition position, Job job) {
     return registry
         .fetchPlan(slot)
-        .thenCompose(plan -> slot.awaitCounts(job, builder -> buildCounts(plan, position, builder)))
+        .thenCompose(plan -> slot.awaitCounts(job, builder -> new CountBuilder(copy, plan, position, builder).buildCounts(registry.listCountedSlots())))
         .thenApply(_ -> true);
-  }
-
-  /** Starts from the closest counted predecessor or a checkpoint, else from nothing. */
-  private CompletableFuture<LocalCounts> buildCounts(
-      PreparedPlan plan, SitePosition position, Job job) {
-    List<PlanSlot> countedSlots = registry.listCountedSlots();
-    return job.submitUpdate(0, _ -> findPredecessor(countedSlots, plan.plan()))
-        .thenComposeAsync(
-            source ->
-                source.isEmpty()
-                    ? completedFuture(Optional.<LocalCounts>empty())
-                    : forkCounts(source.get(), job).handle((fork, _) -> Optional.ofNullable(fork)),
-            copy.getLoop())
-        .thenCompose(fork ->
-            job.submitScan(
-                fork.map(counts -> counts.estimateStepSize(plan.plan()))
-                    .orElse((long) plan.plan().size()),
-                context -> scanCounts(plan, fork.orElse(null), position, context)));
-  }
-
-  private static Optional<PlanSlot> findPredecessor(List<PlanSlot> countedSlots, Plan plan) {
-    return countedSlots.stream()
-        .sorted(
-            Comparator.comparingInt((PlanSlot slot) -> -slot.getPlan().size())
-                .thenComparingInt(slot -> -slot.getPlan().getDeltaCount()))
-        .filter(slot -> slot.getPlan().isPredecessorOf(plan))
-        .findFirst();
-  }
-
-  private LocalCounts scanCounts(
-      PreparedPlan plan,
-      @Nullable LocalCounts predecessor,
-      SitePosition position,
-      ScanContext context) {
-    LocalCounts source = selectSource(plan, predecessor);
-    if (source != null) {
-      if (source.extendPlan(plan, position, context)) {
-        return source;
-      }
-      source.release();
-    }
-    LocalCounts counts = new LocalCounts(plan, copy);
-    counts.recount(position, context);
-    return counts;
-  }
-
-  /** A tier's own checkpoint is closer than the counts of the tier that it was forked from. */
-  private @Nullable LocalCounts selectSource(PreparedPlan plan, @Nullable LocalCounts predecessor) {
-    if (predecessor != null && predecessor.getPlan().getTierId() == plan.plan().getTierId()) {
-      return predecessor;
-    }
-    LocalCounts restored = new CheckpointStore(copy).restoreCounts(plan);
-    if (restored == null) {
-      return predecessor;
-    }
-    if (predecessor != null) {
-      predecessor.release();
-    }
-    return restored;
   }
 
   private static boolean isEmpty(PlanSlot slot) {

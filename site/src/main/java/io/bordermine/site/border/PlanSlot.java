@@ -137,6 +137,10 @@ final class PlanSlot {
             copy.getLoop());
   }
 
+  CompletableFuture<LocalCounts> forkCounts(Job job) {
+    return useCounts(job, counts -> job.submitUpdate(0, _ -> counts.fork()));
+  }
+
   CompletableFuture<?> replaceCounts(Job job, LocalCounts replacement) {
     return useCounts(
         job,

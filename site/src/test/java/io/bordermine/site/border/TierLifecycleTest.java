@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -79,6 +80,34 @@ class TierLifecycleTest {
     assertEquals(2, coordinator.getScanCount());
     assertAdvance(items, from, deeper);
     assertEquals(2 * from.getBasketCount(), coordinator.getScannedBaskets("recount"));
+  }
+
+  @Test
+  void stepReadsItsCountsFromADeeperTier() {
+    log.insertBatch(nCopies(200, Set.of("i0", "i1", "i2")));
+    List<String> names = items.getItemNames();
+    int[] indexes = IntStream.rangeClosed(1, ITEM_COUNT).toArray();
+    Plan deep = extendPlan(Plan.EMPTY, 0.02, names.reversed(), indexes);
+    assertAdvance(Plan.EMPTY, ORIGIN, deep);
+    Plan base = extendPlan(Plan.EMPTY, 0.1, names, new int[] {1});
+    assertAdvance(Plan.EMPTY, ORIGIN, base);
+    SitePosition from = log.getHead();
+    insertBatch(10);
+
+    Plan grown =
+        extendPlan(base, 0.1, List.of(), Arrays.copyOfRange(indexes, 1, ITEM_COUNT));
+    assertFalse(assertAdvance(base, from, grown).getExcesses().isEmpty());
+    assertEquals(0, coordinator.getScannedBaskets("expansion"));
+  }
+
+  private Plan extendPlan(
+      Plan base, double quotaSupport, List<String> names, int[] expandedIndexes) {
+    long tierId = Double.doubleToLongBits(quotaSupport);
+    return coordinator
+        .extendPlan(
+            base,
+            new PlanDelta(quotaSupport, names, new long[0], expandedIndexes, tierId, 0, PlanScope.ALL))
+        .plan();
   }
 
   @Test
