@@ -1,8 +1,8 @@
 package io.bordermine.counting;
 
-import java.util.BitSet;
 import io.bordermine.core.plan.Plan;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Some itemsets, and the joins with an operand among {@code expansions}. */
 final class IncrementalScope implements ScanScope {

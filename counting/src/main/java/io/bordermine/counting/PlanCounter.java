@@ -1,10 +1,10 @@
 package io.bordermine.counting;
 
-import java.util.BitSet;
 import io.bordermine.core.plan.Plan;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 

@@ -1,8 +1,8 @@
 package io.bordermine.counting;
 
-import java.util.BitSet;
 import io.bordermine.core.plan.Plan;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,8 @@ final class PreparedStep {
   private @Nullable SmallStep smallStep;
   private @Nullable IncrementalScope scope;
 
-  PreparedStep(BitSet expansions, Plan plan, int[] codes, int[] trackedIndexes, long[] candidateKeys) {
+  PreparedStep(
+      BitSet expansions, Plan plan, int[] codes, int[] trackedIndexes, long[] candidateKeys) {
     this.expansions = expansions;
     this.plan = plan;
     this.codes = codes;
@@ -28,8 +29,7 @@ final class PreparedStep {
   }
 
   boolean hasArguments(BitSet otherExpansions, int[] otherIndexes) {
-    return expansions.equals(otherExpansions)
-        && Arrays.equals(trackedIndexes, otherIndexes);
+    return expansions.equals(otherExpansions) && Arrays.equals(trackedIndexes, otherIndexes);
   }
 
   /** Returns null if the step is too large. */

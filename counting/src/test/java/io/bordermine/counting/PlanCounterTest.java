@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.BitSet;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +90,8 @@ class PlanCounterTest {
                   new Scan(baskets.segments, baskets.dictionary, context),
                   new IncrementalScope(plan.findAddedExpansions(base), plan, indexes, new long[0]),
                   collector)
-              : counter.countAdded(plan.findAddedExpansions(base), indexes, baskets.segments, collector, context);
+              : counter.countAdded(
+                  plan.findAddedExpansions(base), indexes, baskets.segments, collector, context);
       assertTracked(baskets, plan, indexes, added);
       assertCandidates(
           baskets, plan, listCandidates(base, plan), watermark, collector.getCandidates());
@@ -126,7 +127,8 @@ class PlanCounterTest {
     int[] codes = new PlanCounter(plan, baskets.dictionary).codes;
     CandidateCollector collector = new CandidateCollector(0);
     assertNotNull(
-        requireNonNull(SmallStep.create(plan.findAddedExpansions(base), plan, codes, indexes, new long[0]))
+        requireNonNull(
+                SmallStep.create(plan.findAddedExpansions(base), plan, codes, indexes, new long[0]))
             .count(scan, collector));
     SortedMap<Long, Long> expected = countKeys(baskets, plan, listCandidates(base, plan));
     expected.replaceAll((_, count) -> copyCount * count);

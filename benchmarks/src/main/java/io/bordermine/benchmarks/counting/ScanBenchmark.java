@@ -17,8 +17,8 @@ import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -144,7 +144,8 @@ public final class ScanBenchmark implements Runnable {
         kind + " that expands " + addedIndexes.length,
         () ->
             new PlanCounter(plan, dictionary)
-                .countAdded(plan.findAddedExpansions(base), addedIndexes, window, collector, context));
+                .countAdded(
+                    plan.findAddedExpansions(base), addedIndexes, window, collector, context));
     return collector.getCandidates();
   }
 
@@ -158,7 +159,9 @@ public final class ScanBenchmark implements Runnable {
       int[] indexes = new Random(seed).ints(pollSize, 0, plan.size()).toArray();
       measureOnce(
           "poll of " + pollSize,
-          () -> counter.countAdded(new BitSet(), indexes, window, new CandidateCollector(0), context));
+          () ->
+              counter.countAdded(
+                  new BitSet(), indexes, window, new CandidateCollector(0), context));
     }
     List<List<String>> pair = List.of(plan.getItemNames().stream().limit(2).toList());
     measureOnce("lookup of one pair", () -> ItemsetLookup.count(window, dictionary, pair, context));

@@ -2,8 +2,8 @@ package io.bordermine.site.border;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.bordermine.core.plan.Plan;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
 import java.time.Duration;
 import java.util.Comparator;
@@ -20,7 +20,9 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
   /** A step that reads a deeper tier is scheduled like a scan of its size divided by this. */
   private static final int DEEPER_TIER_DIVISOR = 16;
 
-  /** Starts from the closest predecessor or a checkpoint, else from nothing. Call it on the loop. */
+  /**
+   * Starts from the closest predecessor or a checkpoint, else from nothing. Call it on the loop.
+   */
   CompletableFuture<LocalCounts> buildCounts(List<PlanSlot> countedSlots) {
     return job.submitUpdate(0, _ -> findPredecessor(countedSlots))
         .thenComposeAsync(this::forkCounts, copy.getLoop())

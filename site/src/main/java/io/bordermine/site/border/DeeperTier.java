@@ -10,8 +10,8 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.BitSet;
 
 /**
- * Reads the counts that a step needs from a tier with a lower quota, at the same position and in the
- * same scope. That tier has usually expanded the step's itemsets long ago, and its implicit
+ * Reads the counts that a step needs from a tier with a lower quota, at the same position and in
+ * the same scope. That tier has usually expanded the step's itemsets long ago, and its implicit
  * candidates are below the step's watermark. See journal/site-steps.md.
  */
 final class DeeperTier {
@@ -38,7 +38,9 @@ final class DeeperTier {
     Object2IntMap<String> ids = new Object2IntOpenHashMap<>(deepPlan.getItemNames().size());
     deepPlan.getItemNames().forEach(name -> ids.put(name, ids.size()));
     deepItems =
-        plan.getItemNames().stream().mapToInt(name -> ids.getOrDefault(name, Plan.ABSENT)).toArray();
+        plan.getItemNames().stream()
+            .mapToInt(name -> ids.getOrDefault(name, Plan.ABSENT))
+            .toArray();
     operandsByDeepItem = new int[deepPlan.getItemNames().size()];
   }
 
@@ -128,11 +130,13 @@ final class DeeperTier {
   }
 
   private void copyJoinsOf(IntArrayList operands, int deepPrefix, BitSet expansions) {
-    operands.forEach((int operand) -> operandsByDeepItem[deepItems[plan.getItem(operand)]] = operand);
+    operands.forEach(
+        (int operand) -> operandsByDeepItem[deepItems[plan.getItem(operand)]] = operand);
     operands.forEach((int operand) -> {
       int deepIndex = findDeepChild(deepPrefix, operand);
       CountVisitor visitor =
-          (deepItem, count) -> addJoin(operand, operandsByDeepItem[(int) deepItem], count, expansions);
+          (deepItem, count) ->
+              addJoin(operand, operandsByDeepItem[(int) deepItem], count, expansions);
       deepCounts.visitExplicitRow(deepIndex, visitor);
       for (int offset = deepPlan.getChildStart(deepIndex), end = deepPlan.getChildEnd(deepIndex);
           offset < end;

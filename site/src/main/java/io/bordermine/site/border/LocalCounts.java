@@ -379,7 +379,11 @@ final class LocalCounts {
    *
    * @param deeper the counts of another plan with the same scope at {@code target}
    */
-  boolean extendPlan(PreparedPlan successor, SitePosition target, @Nullable LocalCounts deeper, ScanContext context) {
+  boolean extendPlan(
+      PreparedPlan successor,
+      SitePosition target,
+      @Nullable LocalCounts deeper,
+      ScanContext context) {
     // A higher minimum is the remedy for baskets whose excesses this plan cannot hold.
     if (successor.plan().getMinQuota() > Math.max(counts.getQuota(), getPlan().getMinQuota())
         || !hasMarginFor(successor.plan())

@@ -166,7 +166,12 @@ final class PlanOperations {
   CompletableFuture<Boolean> ensureCounted(PlanSlot slot, SitePosition position, Job job) {
     return registry
         .fetchPlan(slot)
-        .thenCompose(plan -> slot.awaitCounts(job, builder -> new CountBuilder(copy, plan, position, builder).buildCounts(registry.listCountedSlots())))
+        .thenCompose(plan ->
+            slot.awaitCounts(
+                job,
+                builder ->
+                    new CountBuilder(copy, plan, position, builder)
+                        .buildCounts(registry.listCountedSlots())))
         .thenApply(_ -> true);
   }
 

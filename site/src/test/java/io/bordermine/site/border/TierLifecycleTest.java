@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Arrays;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -25,6 +24,7 @@ import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,8 +94,7 @@ class TierLifecycleTest {
     SitePosition from = log.getHead();
     insertBatch(10);
 
-    Plan grown =
-        extendPlan(base, 0.1, List.of(), Arrays.copyOfRange(indexes, 1, ITEM_COUNT));
+    Plan grown = extendPlan(base, 0.1, List.of(), Arrays.copyOfRange(indexes, 1, ITEM_COUNT));
     assertFalse(assertAdvance(base, from, grown).getExcesses().isEmpty());
     assertEquals(0, coordinator.getScannedBaskets("expansion"));
   }
@@ -106,7 +105,8 @@ class TierLifecycleTest {
     return coordinator
         .extendPlan(
             base,
-            new PlanDelta(quotaSupport, names, new long[0], expandedIndexes, tierId, 0, PlanScope.ALL))
+            new PlanDelta(
+                quotaSupport, names, new long[0], expandedIndexes, tierId, 0, PlanScope.ALL))
         .plan();
   }
 
