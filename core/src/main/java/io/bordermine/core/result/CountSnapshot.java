@@ -26,6 +26,7 @@ public final class CountSnapshot {
   private final long[] lowerBounds;
   private final long[] upperBounds;
   private final boolean hasBounds;
+  private final int firstBoundedIndex;
 
   /** The plan's item names in result order, and the index there of each item id of the plan. */
   private record ItemOrder(String[] names, int[] ranks) {}
@@ -34,8 +35,15 @@ public final class CountSnapshot {
    * Takes arrays by plan index, which must not be modified afterwards and may be one instance. An
    * itemset with a negative estimate is never listed.
    */
-  @SuppressWarnings("ReferenceEquality") // Comparing the contents would take a pass over the plan.
   public CountSnapshot(Plan plan, long[] estimates, long[] lowerBounds, long[] upperBounds) {
+    this(plan, estimates, lowerBounds, upperBounds, 0);
+  }
+
+  /** Below {@code firstBoundedIndex}, both bounds of each listed itemset equal its estimate. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the contents would take a pass over the plan.
+  public CountSnapshot(
+      Plan plan, long[] estimates, long[] lowerBounds, long[] upperBounds, int firstBoundedIndex) {
+    this.firstBoundedIndex = firstBoundedIndex;
     this.plan = plan;
     this.estimates = estimates;
     this.lowerBounds = lowerBounds;
@@ -143,14 +151,16 @@ public final class CountSnapshot {
     for (int row = 0; row < indexes.length; row++) {
       offsets[row + 1] += offsets[row];
     }
+    long[] counts = gatherValues(estimates, indexes);
     return new ItemsetTable(
         order.names(),
         offsets,
         mergeLevels(levels, offsets),
-        gatherValues(estimates, indexes),
+        counts,
         withBounds && hasBounds
             ? new ItemsetTable.Bounds(
-                gatherValues(lowerBounds, indexes), gatherValues(upperBounds, indexes))
+                gatherBounds(lowerBounds, indexes, counts),
+                gatherBounds(upperBounds, indexes, counts))
             : null);
   }
 
@@ -206,6 +216,17 @@ public final class CountSnapshot {
       largest = Math.max(largest, other);
     }
     items[start + length] = largest;
+  }
+
+  /** Few rows have a width, and each read of another column is a cache miss. */
+  private long[] gatherBounds(long[] bounds, int[] indexes, long[] counts) {
+    long[] gathered = counts.clone();
+    for (int row = 0; row < indexes.length; row++) {
+      if (indexes[row] >= firstBoundedIndex) {
+        gathered[row] = bounds[indexes[row]];
+      }
+    }
+    return gathered;
   }
 
   private static long[] gatherValues(long[] values, int[] indexes) {

@@ -5,6 +5,7 @@ import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -77,15 +78,19 @@ final class CandidateSearch {
         cutoff = Math.max(cutoff, boundJoin(parent, item, cap + sumExcesses(parent, item)));
       }
     }
-    for (int index = 1; index < settled.size(); index++) {
-      if (counts[index] > cutoff
-          && (cutoff < quotaSum + maxSurplus || !settled.isExpanded(index))
-          && !isLeaf(index)) {
-        // The joins of an expanded itemset that no site names stay within the quotas and surpluses.
-        cutoff =
-            settled.isExpanded(index)
-                ? Math.min(counts[index], quotaSum + maxSurplus)
-                : counts[index];
+    BitSet expanded = settled.expanded();
+    for (int index = expanded.nextClearBit(1);
+        index < settled.size();
+        index = expanded.nextClearBit(index + 1)) {
+      if (counts[index] > cutoff && !isLeaf(index)) {
+        cutoff = counts[index];
+      }
+    }
+    // The joins of an expanded itemset that no site names stay within the quotas and surpluses.
+    long unnamedBound = quotaSum + maxSurplus;
+    for (int index = 1; index < settled.size() && cutoff < unnamedBound; index++) {
+      if (counts[index] > cutoff && !isLeaf(index)) {
+        cutoff = Math.min(counts[index], unnamedBound);
       }
     }
     visitNamedJoins((_, _, bound) -> cutoff = bound);
@@ -140,7 +145,10 @@ final class CandidateSearch {
 
   /** Visits the joins above the cutoff. One may come twice, the second time with its full bound. */
   private void visitNamedJoins(JoinVisitor visitor) {
-    for (int index = 1; index < settled.size(); index++) {
+    int end = settled.size();
+    for (int index = 1;
+        (index = sums.excesses.findRowAbove(index, end, cutoff - quotaSum - maxSurplus)) < end;
+        index++) {
       visitRow(index, visitor);
     }
     SparseVector borrowed = layout.absent().getExcesses();

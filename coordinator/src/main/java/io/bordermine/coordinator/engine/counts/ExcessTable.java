@@ -22,6 +22,7 @@ public final class ExcessTable {
   private static final int ITEM_MASK = (1 << ITEM_BITS) - 1;
   private static final int KEY_BITS = ROW_BITS + ITEM_BITS;
   private static final int KEY_MASK = (1 << KEY_BITS) - 1;
+  private static final int PREFETCH_COUNT = 256;
   private static final long[] EMPTY_PAGE = new long[1];
 
   /** An entry holds its item id plus 1, so that 0 marks a free slot. */
@@ -39,6 +40,10 @@ public final class ExcessTable {
   private int[] rowBounds = {};
 
   private final LongAdder slotCount = new LongAdder();
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
 
   /** Receives one candidate of a row. */
   interface Visitor {
@@ -69,7 +74,11 @@ public final class ExcessTable {
 
   void add(SparseVector added, int sign) {
     long[] keys = added.keys();
-    for (int offset = 0; offset < keys.length; ) {
+    for (int offset = 0, prefetchedEnd = 0; offset < keys.length; ) {
+      if (offset >= prefetchedEnd) {
+        prefetchedEnd = Math.min(keys.length, offset + PREFETCH_COUNT);
+        prefetchSlots(keys, offset, prefetchedEnd);
+      }
       int page = Plan.getKeyParent(keys[offset]) >> ROW_BITS;
       synchronized (locks[page % locks.length]) {
         if (usedSlots[page] < 0) {
@@ -81,6 +90,17 @@ public final class ExcessTable {
         } while (++offset < keys.length && Plan.getKeyParent(keys[offset]) >> ROW_BITS == page);
       }
     }
+  }
+
+  /** A lock keeps the cache misses of successive entries from overlapping, so this takes none. */
+  private void prefetchSlots(long[] keys, int start, int end) {
+    long checksum = 0;
+    for (int offset = start; offset < end; offset++) {
+      int parent = Plan.getKeyParent(keys[offset]);
+      long[] slots = pages[parent >> ROW_BITS];
+      checksum += slots[computeFirstSlot(slots, createKey(parent, Plan.getKeyItem(keys[offset])))];
+    }
+    prefetchChecksum = checksum;
   }
 
   private void addEntry(int page, long candidateKey, long value) {
@@ -120,8 +140,12 @@ public final class ExcessTable {
     return ((parent & ROW_MASK) << ITEM_BITS) | (item + 1);
   }
 
+  private static int computeFirstSlot(long[] slots, int key) {
+    return (int) ((Integer.toUnsignedLong(key * 0x9E3779B9) * slots.length) >>> Integer.SIZE);
+  }
+
   private static int findSlot(long[] slots, int key) {
-    int slot = (int) ((Integer.toUnsignedLong(key * 0x9E3779B9) * slots.length) >>> Integer.SIZE);
+    int slot = computeFirstSlot(slots, key);
     while (slots[slot] != 0 && ((int) slots[slot] & KEY_MASK) != key) {
       slot = slot + 1 == slots.length ? 0 : slot + 1;
     }
@@ -137,6 +161,18 @@ public final class ExcessTable {
   long getRowBound(int parent) {
     int bound = rowBounds[parent];
     return bound == Integer.MAX_VALUE ? Long.MAX_VALUE >> KEY_BITS : bound;
+  }
+
+  /**
+   * Returns the first parent in a range that may have a sum above {@code minSum}, or {@code end}.
+   */
+  int findRowAbove(int start, int end, long minSum) {
+    int limit = Math.clamp(minSum, 0, Integer.MAX_VALUE - 1);
+    int parent = start;
+    while (parent < end && rowBounds[parent] <= limit) {
+      parent++;
+    }
+    return parent;
   }
 
   /** Visits, in no order, the sums of {@code parent} that reach the positive {@code minSum}. */

@@ -34,7 +34,9 @@ public final class TierSnapshot {
     upperBounds = layout.absent().addUpperBounds(totals);
     estimates =
         hideItemsOutsideSpace(layout.absent().affectsTotals() ? estimateCounts(totals) : totals);
-    counts = new CountSnapshot(layout.plan(), estimates, lowerBounds, upperBounds);
+    counts =
+        new CountSnapshot(
+            layout.plan(), estimates, lowerBounds, upperBounds, layout.absent().getFirstIndex());
     untrackedBound = CandidateSearch.createSound(sums, layout, upperBounds).computeBound();
     pollableBound =
         layout.absent().getBasketCount() == 0
@@ -75,12 +77,13 @@ public final class TierSnapshot {
             new AbsentBounds(Plan.EMPTY, PlanVersion.EMPTY, 1)));
   }
 
-  /** Assumes that the absent sites resemble the others. */
+  /** Assumes that the absent sites resemble the others. It may overwrite {@code totals}. */
+  @SuppressWarnings("ReferenceEquality") // The bounds may share the array.
   private long[] estimateCounts(long[] totals) {
     double scale =
         (double) layout.basketCount()
             / Math.max(1, layout.basketCount() - layout.absent().getBasketCount());
-    long[] scaled = totals.clone();
+    long[] scaled = lowerBounds == totals ? totals.clone() : totals;
     for (int index = layout.absent().getFirstIndex(); index < layout.settled().size(); index++) {
       scaled[index] =
           Math.clamp(Math.round(scale * totals[index]), lowerBounds[index], upperBounds[index]);
