@@ -7,8 +7,8 @@ import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.monitor.FrequentSetMonitor;
 import io.bordermine.coordinator.engine.policy.Demand;
-import io.bordermine.coordinator.engine.policy.TierRole;
 import io.bordermine.coordinator.engine.queries.ApproximationBudget;
+
 import io.bordermine.coordinator.engine.queries.ClientRequest;
 import io.bordermine.coordinator.engine.queries.Execution;
 import io.bordermine.coordinator.engine.queries.QuerySources;
@@ -188,7 +188,7 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   private boolean isFollowingCommits(Tier tier) {
     return isActive()
-        && tier.getRole() != TierRole.SCOPED
+        && tiers.isKeptCurrent(tier)
         && !(idleRefresh && monitor.isMonitored(tier));
   }
 

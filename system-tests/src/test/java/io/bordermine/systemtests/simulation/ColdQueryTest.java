@@ -1,5 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
+import io.bordermine.core.ErrorCode;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -120,6 +122,53 @@ class ColdQueryTest extends SimulatedClusterTest {
     assertEquals(1, cluster.sumCounter("bordermine.site.refreshes") - refreshCount);
     questions.forEach(Runnable::run);
     assertEquals(constructionCount, cluster.sumCounter("bordermine.tier.constructions"));
+  }
+
+  @Test
+  void repeatedQuestionFollowsTheCommits() {
+    startChain(2, 500, false);
+    var region = new Scope(Set.of("site-000"), PlanScope.ALL);
+    List<Long> refreshCounts = new ArrayList<>();
+    for (int repeat = 0; repeat < 2; repeat++) {
+      runQuery(SUPPORT, region, Restriction.NONE);
+      client.insertBatch(0, drawBaskets(10));
+      runSeconds(5);
+      refreshCounts.add(cluster.sumCounter("bordermine.site.refreshes"));
+    }
+    assertEquals(List.of(0L, 2L), refreshCounts);
+  }
+
+  @Test
+  void partnersOfARareItemHaveNarrowBoundsWhileASiteIsOff() {
+    startChain(10, 2000, false);
+    runQuery(Threshold.parseSupport("0.5%"), Scope.ALL, Restriction.NONE);
+    FaultInjector faults = new FaultInjector(cluster);
+    cluster.sites.getLast().nodes().forEach(node -> faults.stopMachine(node.machine));
+    runSeconds(15);
+    var stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                new Threshold.MinCount(20),
+                QueryEngine.AllowLag.SLOW,
+                SimulatedCluster.TIMEOUT,
+                true,
+                true,
+                Scope.ALL,
+                new Restriction(List.of("i100"), Integer.MAX_VALUE),
+                true));
+    cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
+    // The absent site has about 20 baskets with that item.
+    assertTrue(stream.answers.getLast().unlistedUpperBound() < 60);
+  }
+
+  @Test
+  void hopelessThresholdGetsNoApproximateAnswer() {
+    startChain(2, 20_000, false);
+    runQuery(Threshold.parseSupport("0.08%"), Scope.ALL, Restriction.NONE);
+    var stream = client.runQuery("0.001%", QueryEngine.AllowLag.SLOW);
+    assertEquals(ErrorCode.RESULT_TOO_LARGE, requireNonNull(stream.error).getCode());
+    assertEquals(List.of(), stream.answers);
   }
 
   @Test

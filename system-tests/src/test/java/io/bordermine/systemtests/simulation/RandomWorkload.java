@@ -182,7 +182,7 @@ final class RandomWorkload {
                 random.nextInt(10) == 0,
                 stopWhenConverged,
                 scope,
-                drawRestriction(scope))));
+                drawRestriction(scope), streams.size() % 2 == 0)));
     return streams.getLast();
   }
 

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
@@ -83,6 +85,15 @@ public final class SiteReport {
         offset++) {
       visitor.accept(Plan.getKeyItem(keys[offset]), excesses.values()[offset]);
     }
+  }
+
+  /** Returns the upper bound of each item, without a reference to this large report. */
+  public ToLongFunction<String> boundItems() {
+    Map<String, Long> bounds = new HashMap<>();
+    Stream.concat(itemIds.keySet().stream(), itemExcesses.keySet().stream())
+        .forEach(name -> bounds.put(name, boundItemset(List.of(name)).upper()));
+    long otherBound = boundExcess(0).upper();
+    return name -> bounds.getOrDefault(name, otherBound);
   }
 
   Interval boundUntrackedItem(String name) {

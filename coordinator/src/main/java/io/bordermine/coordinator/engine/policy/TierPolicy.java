@@ -96,7 +96,7 @@ public final class TierPolicy {
   public static List<TierView> selectServingTiers(List<TierView> tiers, Demand demand) {
     List<TierView> eligible =
         tiers.stream()
-            .filter(tier -> tier.isServing() && tier.space().includes(demand.space()))
+            .filter(tier -> tier.isServing() && demand.acceptsTier(tier.space(), tier.size()))
             .toList();
     List<TierView> warm =
         eligible.stream()
@@ -111,6 +111,12 @@ public final class TierPolicy {
         .min(Comparator.comparingDouble(TierView::support))
         .stream()
         .toList();
+  }
+
+  /** Returns whether the sizes seen so far rule out {@code demand}, for which no tier is warm. */
+  public static boolean expectsRefusal(
+      List<TierView> tiers, Demand demand, ClusterView cluster, EngineSettings settings) {
+    return new RefusalPolicy(tiers, cluster, settings).predictSizeFailure(demand).isPresent();
   }
 
   /** Returns the deepest current tier of a wider space that has all itemsets of {@code space}. */

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.coordinator.engine.tiers.AbsentItemBounds;
+import io.bordermine.core.SitePosition;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -35,8 +37,8 @@ record AnswerBasis(
     Threshold threshold) {
   /** Selects the lowest permitted cut. */
   static AnswerBasis select(
-      TierSnapshot snapshot, List<Site> sites, Cut minimumCut, Threshold threshold) {
-    TierLayout layout = snapshot.getLayout();
+      TierSnapshot snapshot, List<Site> sites, Cut minimumCut, Threshold threshold, AbsentItemBounds itemBounds) {
+ TierLayout layout = snapshot.getLayout();
     Cut cut =
         SiteDirectory.createCut(
             sites,
@@ -47,7 +49,13 @@ record AnswerBasis(
             .mapToLong(site -> site.getConfirmedMillis(cut.getPosition(site.getName())))
             .min()
             .orElse(0);
-    CutChanges widening = CutChanges.between(layout.cut(), cut);
+    CutChanges widening = CutChanges.NONE;
+    for (Site site : sites) {
+      SitePosition position = cut.getPosition(site.getName());
+      CutChanges changes = CutChanges.between(layout.cut().getPosition(site.getName()), position);
+      widening =
+          widening.add(itemBounds.limitChanges(changes, site, position, layout.space().scope()));
+    }
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     CountInterval bounds =
         layout.space().scope().limitsDates()

@@ -81,7 +81,13 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     super(sources, request, resolveSites(sources, request, query.scope()));
     this.query = query;
     this.lagFinder = new LagFinder(this, query.allowLag());
-    this.demand = createDemand(query);
+    // Only a wider tier has the vector with which an exact answer may hold an unreachable site.
+    this.demand =
+        query.expectsFewRows()
+                && !query.restriction().include().isEmpty()
+                && query.allowLag() != QueryEngine.AllowLag.UNREACHABLE
+            ? createDemand(query).limitWiderTiers(context.tuning().largePlanSize())
+            : createDemand(query);
     this.onAnswer = onAnswer;
     this.nextApproximationNanos = startNanos + FIRST_ANSWER_DELAY.toNanos();
   }
@@ -239,7 +245,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         taken -> {
           onEnd.run();
           taken.ifPresent(value ->
-              action.accept(AnswerBasis.select(value, sites, getMinimumCut(), demand.threshold())));
+              action.accept(AnswerBasis.select(value, sites, getMinimumCut(), demand.threshold(), sources.tiers().getAbsentItemBounds())));
         });
   }
 
@@ -290,7 +296,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             .or(() ->
                 sources.tiers().getTiers().stream()
                     .filter(candidate ->
-                        candidate.getCounts().getSpace().includes(demand.space())
+                        demand.acceptsTier(candidate.getCounts().getSpace(), candidate.getCounts().getSettled().size())
                             && (candidate.isServing() || candidate.getEstimates().length > 0))
                     .sorted(Comparator.comparingDouble(Tier::getSupport))
                     .filter(candidate -> candidate.isServing() || reserveCopy(candidate))
@@ -301,6 +307,10 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       return;
     }
     nextApproximationNanos = context.nanoTime() + APPROXIMATION_CHECK_INTERVAL.toNanos();
+    // Listing a whole deep tier would delay the refusal by seconds.
+    if (serving.isEmpty() && sources.tiers().expectsRefusal(demand)) {
+      return;
+    }
     Source source =
         new Source(
             tier.map(Tier::getId).orElse(0L), SiteDirectory.listNames(sites, Site::isUnreachable));

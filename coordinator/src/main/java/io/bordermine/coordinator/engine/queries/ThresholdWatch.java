@@ -91,8 +91,7 @@ public final class ThresholdWatch {
         AnswerBasis.select(
             proven.snapshot(),
             sources.directory().selectSites(demand.space().sites()),
-            sources.publisher().getPublished(),
-            demand.threshold());
+            sources.publisher().getPublished(), demand.threshold(), sources.tiers().getAbsentItemBounds());
     if (!sources.publisher().isCertain() || !basis.cut().equals(proven.set().cut())) {
       return false;
     }

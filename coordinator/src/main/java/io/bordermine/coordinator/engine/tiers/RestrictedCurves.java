@@ -57,7 +57,7 @@ final class RestrictedCurves {
     source.ifPresent(tier ->
         context.continueWith(
             tier.getCounts()
-                .takeRecentSnapshot(0)
+                .takeAnySnapshot()
                 .thenApplyAsync(
                     snapshot -> new SizeCurve(snapshot, space), context.runtime().workers()),
             curve -> curves.put(space, curve),

@@ -91,13 +91,19 @@ public final class Templates {
   private CompletableFuture<Optional<Double>> readWarmSupport(
       Tier tier, SearchSpace space, RowTarget rows) {
     double warmSupport = tier.getSupport();
+    // A search with required items does not read a large tier, so spare rows must be counted.
+    int maxRows =
+        tier.getCounts().getSettled().size() > context.tuning().largePlanSize()
+                && !space.scope().requiredItems().isEmpty()
+            ? Math.clamp(2L * rows.minRows(), 1, rows.maxRows())
+            : rows.maxRows();
     return readCurve(tier, space)
         .thenApply(curve ->
             curve.getProvenSize(
                         Math.max(
                             rows.lowestCount(), Floor.toCount(warmSupport, curve.getBasketCount())))
                     >= rows.minRows()
-                ? Optional.of(Math.max(warmSupport, findRankSupport(curve, rows.maxRows())))
+                ? Optional.of(Math.max(warmSupport, findRankSupport(curve, maxRows)))
                 : Optional.empty());
   }
 

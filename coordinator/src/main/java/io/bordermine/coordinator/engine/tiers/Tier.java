@@ -56,6 +56,7 @@ public final class Tier {
   /** A tier with this multiple of the large plan size is refreshed after the others. */
   private static final int DEEP_SIZE_RATIO = 20;
 
+  private static final Duration MIN_REPEAT_PAUSE = Duration.ofSeconds(1);
   private static final Duration RECENT_USE = Duration.ofSeconds(10);
 
   private final EngineContext context;
@@ -77,6 +78,7 @@ public final class Tier {
   private @Nullable Attempt lastAttempt;
   private OptionalLong growthStartNanos = OptionalLong.empty();
   private boolean marginPending;
+  private boolean repeated;
   private boolean awaited;
   private int maxMarginPolls = FIRST_MARGIN_POLLS;
   private int lastLevel;
@@ -172,7 +174,19 @@ public final class Tier {
   }
 
   public void markUsed() {
+    if (isServing() && !wasUsedWithin(MIN_REPEAT_PAUSE)) {
+      repeated = wasUsedWithin(context.tuning().activePeriod());
+    }
     lastUseNanos = context.nanoTime();
+  }
+
+  /** Returns whether separate queries keep using it. A watch uses it without a pause. */
+  boolean isRepeatedlyUsed() {
+    return repeated && wasUsedWithin(context.tuning().activePeriod().dividedBy(2));
+  }
+
+  long getLastUseNanos() {
+    return lastUseNanos;
   }
 
   boolean wasUsedWithin(Duration duration) {

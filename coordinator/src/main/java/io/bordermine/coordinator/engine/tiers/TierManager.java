@@ -62,8 +62,10 @@ public final class TierManager {
   private final BuildHistory history;
   private final RestrictedCurves restrictedCurves;
   private final Templates templates;
+  private final AbsentItemBounds absentItemBounds;
   private final Map<Long, Tier> tiers = new LinkedHashMap<>();
   private final Set<Tier> refreshRequests = new HashSet<>();
+  private List<Tier> repeatedTiers = List.of();
   private List<TierView> views = List.of();
   private boolean restored;
   private boolean closed;
@@ -84,6 +86,7 @@ public final class TierManager {
     storage = new TierStorage(context, directory, dispatcher, vectors);
     observer = new ClusterObserver(context, directory);
     history = new BuildHistory(context::nanoTime, observer::countExpiredBaskets);
+    absentItemBounds = new AbsentItemBounds(context, site -> findVectorSource(site, PlanScope.ALL));
     templates = new Templates(context, tiers.values());
     restrictedCurves = new RestrictedCurves(context, this::findCurveSource);
   }
@@ -132,6 +135,21 @@ public final class TierManager {
       tier.advancer.abandonAdvances(site -> !members.contains(site));
       tier.getCounts().updateSites(directory.selectSites(tier.getCounts().getSpace().sites()));
     }
+  }
+
+  public AbsentItemBounds getAbsentItemBounds() {
+    return absentItemBounds;
+  }
+
+  /** Returns whether {@code demand}, for which no tier is warm, will probably be refused. */
+  public boolean expectsRefusal(Demand demand) {
+    return TierPolicy.expectsRefusal(
+        views, demand, observer.createView(history, restrictedCurves.getCurves()), context.settings());
+  }
+
+  /** Returns whether {@code tier} is worth a refresh for each commit while analysts are active. */
+  public boolean isKeptCurrent(Tier tier) {
+    return tier.getRole() != TierRole.SCOPED || repeatedTiers.contains(tier);
   }
 
   public Templates getTemplates() {
@@ -243,6 +261,13 @@ public final class TierManager {
   /** Does the work that is due by time. */
   public void runMaintenance() {
     observer.observeSites();
+    repeatedTiers =
+        tiers.values().stream()
+            .filter(tier -> tier.getRole() == TierRole.SCOPED && tier.isRepeatedlyUsed())
+            .sorted(Comparator.comparingLong(Tier::getLastUseNanos).reversed())
+            .limit(context.tuning().maxTierCount())
+            .toList();
+    absentItemBounds.updateSites(directory.getSites().stream().filter(Site::isUnreachable).toList());
     // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
     Predicate<Site> isBusy =
         site -> tiers.values().stream().anyMatch(tier -> tier.advancer.hasBulkAdvance(site));

@@ -1,0 +1,80 @@
+package io.bordermine.coordinator.engine.tiers;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.CutChanges;
+import io.bordermine.coordinator.engine.counts.SiteReport;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.PlanScope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * The item counts of unreachable sites. A tier with required items has no vector of such a site,
+ * which could otherwise add its whole window to every count. Confined to the event loop.
+ */
+public final class AbsentItemBounds {
+  /** Each site costs the decoding of a deep vector, and wide outages make bounds useless anyway. */
+  private static final int MAX_SITE_COUNT = 32;
+
+  private final EngineContext context;
+  private final Function<Site, Optional<Tier>> sources;
+  private final Map<Site, Bounds> boundsBySite = new HashMap<>();
+  private boolean reading;
+
+  private record Bounds(SitePosition position, ToLongFunction<String> upperBounds) {}
+
+  /** {@code sources} returns the tier with a site's best vector of all its baskets. */
+  AbsentItemBounds(EngineContext context, Function<Site, Optional<Tier>> sources) {
+    this.context = context;
+    this.sources = sources;
+  }
+
+  /** Reads the vector of one more of the {@code unreachable} sites, and forgets all others. */
+  void updateSites(List<Site> unreachable) {
+    boundsBySite.keySet().retainAll(unreachable);
+    for (Site site : unreachable) {
+      if (!reading && unreachable.size() <= MAX_SITE_COUNT && !boundsBySite.containsKey(site)) {
+        sources.apply(site).ifPresent(tier -> readBounds(site, tier.getCounts()));
+      }
+    }
+  }
+
+  private void readBounds(Site site, TierCounts counts) {
+    Contribution contribution = counts.getContribution(site);
+    reading = true;
+    context.continueWith(
+        counts
+            .createReportReader(contribution)
+            .get()
+            .thenApply(SiteReport::boundItems)
+            .exceptionally(_ -> _ -> contribution.state().basketCount()),
+        upperBounds -> {
+          reading = false;
+          boundsBySite.put(site, new Bounds(contribution.state().position(), upperBounds));
+        },
+        _ -> reading = false);
+  }
+
+  /** Lowers the insertions of {@code site} to the baskets that can have the required items. */
+  public CutChanges limitChanges(
+      CutChanges changes, Site site, SitePosition position, PlanScope scope) {
+    Bounds bounds = scope.requiredItems().isEmpty() ? null : boundsBySite.get(site);
+    // In a date range, the insertions also bound the number of baskets.
+    if (bounds == null
+        || scope.mapping() != null
+        || scope.limitsDates()
+        || position.sequence() < bounds.position().sequence()) {
+      return changes;
+    }
+    long maxCount =
+        scope.requiredItems().stream().mapToLong(bounds.upperBounds()).min().orElseThrow()
+            + CutChanges.between(bounds.position(), position).inserted();
+    return new CutChanges(
+        Math.min(changes.inserted(), maxCount), changes.expired(), changes.basketChange());
+  }
+}
