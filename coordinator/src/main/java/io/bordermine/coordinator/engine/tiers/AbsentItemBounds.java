@@ -24,6 +24,7 @@ public final class AbsentItemBounds {
   private final EngineContext context;
   private final Function<Site, Optional<Tier>> sources;
   private final Map<Site, Bounds> boundsBySite = new HashMap<>();
+  private List<Site> sites = List.of();
   private boolean reading;
 
   private record Bounds(SitePosition position, ToLongFunction<String> upperBounds) {}
@@ -34,8 +35,9 @@ public final class AbsentItemBounds {
     this.sources = sources;
   }
 
-  /** Reads the vector of one more of the {@code unreachable} sites, and forgets all others. */
+  /** Reads the vectors of the {@code unreachable} sites one at a time, and forgets all others. */
   void updateSites(List<Site> unreachable) {
+    sites = unreachable;
     boundsBySite.keySet().retainAll(unreachable);
     for (Site site : unreachable) {
       if (!reading && unreachable.size() <= MAX_SITE_COUNT && !boundsBySite.containsKey(site)) {
@@ -56,7 +58,7 @@ public final class AbsentItemBounds {
         upperBounds -> {
           reading = false;
           boundsBySite.put(site, new Bounds(contribution.state().position(), upperBounds));
-        },
+ updateSites(sites); },
         _ -> reading = false);
   }
 

@@ -267,7 +267,7 @@ public final class TierManager {
             .sorted(Comparator.comparingLong(Tier::getLastUseNanos).reversed())
             .limit(context.tuning().maxTierCount())
             .toList();
-    absentItemBounds.updateSites(directory.getSites().stream().filter(Site::isUnreachable).toList());
+    updateAbsentItemBounds();
     // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
     Predicate<Site> isBusy =
         site -> tiers.values().stream().anyMatch(tier -> tier.advancer.hasBulkAdvance(site));
@@ -277,6 +277,14 @@ public final class TierManager {
       borrowVectors(tier.getCounts(), site -> tier.isServing() || site.isUnreachable());
     }
     storage.runMaintenance(tiers.values());
+  }
+
+  private void updateAbsentItemBounds() {
+    boolean isNeeded =
+        tiers.values().stream()
+            .anyMatch(tier -> !tier.getCounts().getSpace().scope().requiredItems().isEmpty());
+    absentItemBounds.updateSites(
+        isNeeded ? directory.getSites().stream().filter(Site::isUnreachable).toList() : List.of());
   }
 
   /** Bounds each selected site that has counted nothing by its vector in another tier. */
@@ -357,9 +365,8 @@ public final class TierManager {
             context.runtime().random().nextLong() | 1,
             TierState.BUILDING,
             support,
-            countedAhead,
-            0),
-        counts);
+            countedAhead, 0), counts);
+    updateAbsentItemBounds();
   }
 
   private void discardTier(Tier tier, String reason) {
