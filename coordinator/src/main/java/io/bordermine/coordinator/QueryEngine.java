@@ -143,7 +143,8 @@ public interface QueryEngine {
    * A request for all frequent itemsets.
    *
    * @param exactOnly whether to omit the approximate answers that do not end the query
-   * @param expectsFewRows whether counting the restricted result is cheaper than reading a large one
+   * @param expectsFewRows whether counting the restricted result is cheaper than reading a large
+   *     one
    */
   record Query(
       Threshold threshold,
@@ -152,8 +153,16 @@ public interface QueryEngine {
       boolean exactOnly,
       boolean stopWhenConverged,
       Scope scope,
-      Restriction restriction, boolean expectsFewRows) {
-    public Query(Threshold threshold, AllowLag allowLag, Duration timeout, boolean exactOnly, boolean stopWhenConverged, Scope scope, Restriction restriction) {
+      Restriction restriction,
+      boolean expectsFewRows) {
+    public Query(
+        Threshold threshold,
+        AllowLag allowLag,
+        Duration timeout,
+        boolean exactOnly,
+        boolean stopWhenConverged,
+        Scope scope,
+        Restriction restriction) {
       this(threshold, allowLag, timeout, exactOnly, stopWhenConverged, scope, restriction, false);
     }
 

@@ -65,7 +65,8 @@ record QueryRequest(
         exactOnly,
         stopWhenConverged,
         scope.engineScope(),
-        toRestriction(view.filter()), threshold.isEmpty());
+        toRestriction(view.filter()),
+        threshold.isEmpty());
   }
 
   /** Whether an itemset is closed or maximal depends on its supersets with one more item. */

@@ -8,7 +8,6 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.monitor.FrequentSetMonitor;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.queries.ApproximationBudget;
-
 import io.bordermine.coordinator.engine.queries.ClientRequest;
 import io.bordermine.coordinator.engine.queries.Execution;
 import io.bordermine.coordinator.engine.queries.QuerySources;
@@ -187,9 +186,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   }
 
   private boolean isFollowingCommits(Tier tier) {
-    return isActive()
-        && tiers.isKeptCurrent(tier)
-        && !(idleRefresh && monitor.isMonitored(tier));
+    return isActive() && tiers.isKeptCurrent(tier) && !(idleRefresh && monitor.isMonitored(tier));
   }
 
   private void schedulePass() {

@@ -1,6 +1,5 @@
 package io.bordermine.systemtests.simulation;
 
-import io.bordermine.core.ErrorCode;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +8,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.Restriction;
 import io.bordermine.coordinator.QueryEngine.Scope;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;

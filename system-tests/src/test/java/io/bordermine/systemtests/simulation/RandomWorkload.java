@@ -182,7 +182,8 @@ final class RandomWorkload {
                 random.nextInt(10) == 0,
                 stopWhenConverged,
                 scope,
-                drawRestriction(scope), streams.size() % 2 == 0)));
+                drawRestriction(scope),
+                streams.size() % 2 == 0)));
     return streams.getLast();
   }
 

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
@@ -9,6 +7,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * One site's decoded vector, and the bounds that follow from it under the site's own plan and

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.queries;
 
-import io.bordermine.coordinator.engine.tiers.AbsentItemBounds;
-import io.bordermine.core.SitePosition;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -13,9 +11,11 @@ import io.bordermine.coordinator.engine.counts.TierLayout;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.tiers.AbsentItemBounds;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.result.ItemsetListing;
 import java.util.List;
@@ -37,8 +37,12 @@ record AnswerBasis(
     Threshold threshold) {
   /** Selects the lowest permitted cut. */
   static AnswerBasis select(
-      TierSnapshot snapshot, List<Site> sites, Cut minimumCut, Threshold threshold, AbsentItemBounds itemBounds) {
- TierLayout layout = snapshot.getLayout();
+      TierSnapshot snapshot,
+      List<Site> sites,
+      Cut minimumCut,
+      Threshold threshold,
+      AbsentItemBounds itemBounds) {
+    TierLayout layout = snapshot.getLayout();
     Cut cut =
         SiteDirectory.createCut(
             sites,

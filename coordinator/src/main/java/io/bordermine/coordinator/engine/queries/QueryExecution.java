@@ -245,7 +245,13 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         taken -> {
           onEnd.run();
           taken.ifPresent(value ->
-              action.accept(AnswerBasis.select(value, sites, getMinimumCut(), demand.threshold(), sources.tiers().getAbsentItemBounds())));
+              action.accept(
+                  AnswerBasis.select(
+                      value,
+                      sites,
+                      getMinimumCut(),
+                      demand.threshold(),
+                      sources.tiers().getAbsentItemBounds())));
         });
   }
 
@@ -296,7 +302,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             .or(() ->
                 sources.tiers().getTiers().stream()
                     .filter(candidate ->
-                        demand.acceptsTier(candidate.getCounts().getSpace(), candidate.getCounts().getSettled().size())
+                        demand.acceptsTier(
+                                candidate.getCounts().getSpace(),
+                                candidate.getCounts().getSettled().size())
                             && (candidate.isServing() || candidate.getEstimates().length > 0))
                     .sorted(Comparator.comparingDouble(Tier::getSupport))
                     .filter(candidate -> candidate.isServing() || reserveCopy(candidate))

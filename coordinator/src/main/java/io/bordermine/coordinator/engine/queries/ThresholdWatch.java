@@ -91,7 +91,9 @@ public final class ThresholdWatch {
         AnswerBasis.select(
             proven.snapshot(),
             sources.directory().selectSites(demand.space().sites()),
-            sources.publisher().getPublished(), demand.threshold(), sources.tiers().getAbsentItemBounds());
+            sources.publisher().getPublished(),
+            demand.threshold(),
+            sources.tiers().getAbsentItemBounds());
     if (!sources.publisher().isCertain() || !basis.cut().equals(proven.set().cut())) {
       return false;
     }

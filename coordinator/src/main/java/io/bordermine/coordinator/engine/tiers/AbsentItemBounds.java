@@ -58,7 +58,8 @@ public final class AbsentItemBounds {
         upperBounds -> {
           reading = false;
           boundsBySite.put(site, new Bounds(contribution.state().position(), upperBounds));
- updateSites(sites); },
+          updateSites(sites);
+        },
         _ -> reading = false);
   }
 

@@ -144,7 +144,10 @@ public final class TierManager {
   /** Returns whether {@code demand}, for which no tier is warm, will probably be refused. */
   public boolean expectsRefusal(Demand demand) {
     return TierPolicy.expectsRefusal(
-        views, demand, observer.createView(history, restrictedCurves.getCurves()), context.settings());
+        views,
+        demand,
+        observer.createView(history, restrictedCurves.getCurves()),
+        context.settings());
   }
 
   /** Returns whether {@code tier} is worth a refresh for each commit while analysts are active. */
@@ -365,7 +368,9 @@ public final class TierManager {
             context.runtime().random().nextLong() | 1,
             TierState.BUILDING,
             support,
-            countedAhead, 0), counts);
+            countedAhead,
+            0),
+        counts);
     updateAbsentItemBounds();
   }
 
