@@ -1,5 +1,7 @@
 package io.bordermine.client;
 
+import java.util.List;
+
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.bordermine.core.Validation;
 import java.io.IOException;
@@ -18,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Makes one attempt at a request: credentials, redirects and error responses. */
 final class HttpTransport implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  private static final int MAX_REDIRECTS = 3;
+  private static final Duration LEADER_CHECK_TIMEOUT = Duration.ofMillis(500);
+private static final int MAX_REDIRECTS = 3;
   private static final int MAX_ERROR_BYTES = 1 << 20;
 
   private final HttpClient httpClient;
   private final @Nullable String token;
+ private final List<URI> coordinatorUrls;
 
   HttpTransport(ClientSettings settings) {
     HttpClient.Builder builder =
@@ -34,6 +38,7 @@ final class HttpTransport implements AutoCloseable {
     }
     httpClient = builder.build();
     token = settings.token();
+ coordinatorUrls = settings.queryUrls();
   }
 
   /**
@@ -54,8 +59,9 @@ final class HttpTransport implements AutoCloseable {
     URI url = nodeUrl.resolve(request.target());
     for (int redirectCount = 0; redirectCount <= MAX_REDIRECTS; redirectCount++) {
       silentNode.failIfAvoided(url);
+ String authority = url.getAuthority();
       try (MonitoredExchange exchange =
-          new MonitoredExchange(httpClient, buildRequest(url, request), idleTimeout)) {
+          new MonitoredExchange(httpClient, buildRequest(url, request), idleTimeout, () -> hasSuccessor(authority))) {
         HttpResponse<InputStream> response = exchange.awaitResponse();
         if (response.statusCode() / 100 == 2) {
           onSuccess.accept(url.resolve("/"));
@@ -76,7 +82,22 @@ final class HttpTransport implements AutoCloseable {
     throw new IOException("more than " + MAX_REDIRECTS + " redirects");
   }
 
-  @Override
+  /** Returns whether {@code authority} is a coordinator, and a peer knows of another leader. */
+  private boolean hasSuccessor(String authority) throws InterruptedException {
+    List<URI> peers = coordinatorUrls.stream().filter(url -> !url.getAuthority().equals(authority)).toList();
+    if (peers.isEmpty() || peers.size() == coordinatorUrls.size()) {
+      return false;
+    }
+    try {
+      HttpRequest request = buildRequest(peers.getFirst().resolve("/v1/status"), new ApiRequest("HEAD", "", null));
+      HttpResponse<Void> response = httpClient.send(HttpRequest.newBuilder(request, (_, _) -> true).timeout(LEADER_CHECK_TIMEOUT).build(), HttpResponse.BodyHandlers.discarding());
+      return response.statusCode() == 200 || response.headers().firstValue("Location").filter(location -> !location.contains("//" + authority + "/")).isPresent();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+@Override
   public void close() {
     httpClient.shutdownNow();
   }

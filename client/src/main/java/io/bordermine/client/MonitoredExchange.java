@@ -1,5 +1,8 @@
 package io.bordermine.client;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,17 +23,26 @@ import java.util.concurrent.Future;
  */
 final class MonitoredExchange implements AutoCloseable {
   private static final int MAX_MONITORED_BODY_BYTES = 1 << 18;
-  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
-  private final HttpClient httpClient;
+  private static final Duration SUCCESSOR_CHECK_INTERVAL = Duration.ofMillis(200);
+
+private final HttpClient httpClient;
+ private final SuccessorCheck successorCheck;
   private final Future<HttpResponse<InputStream>> response;
   private final Thread watchdog;
   private volatile long waitStartNanos = System.nanoTime();
   private volatile boolean waiting = true;
   private volatile boolean timedOut;
 
-  MonitoredExchange(HttpClient httpClient, HttpRequest request, Duration idleTimeout) {
+  /** Asks the server's peers whether they have replaced it as their leader. */
+  interface SuccessorCheck {
+    boolean hasSuccessor() throws InterruptedException;
+  }
+
+  MonitoredExchange(HttpClient httpClient, HttpRequest request, Duration idleTimeout, SuccessorCheck successorCheck) {
+    this.successorCheck = successorCheck;
     this.httpClient = httpClient;
     response = httpClient.sendAsync(request, BodyHandlers.ofInputStream());
     watchdog = Thread.startVirtualThread(() -> monitorServer(request, idleTimeout));
@@ -84,7 +96,7 @@ final class MonitoredExchange implements AutoCloseable {
         long idleNanos = System.nanoTime() - startNanos;
         timedOut =
             waiting
-                && idleNanos > HEALTH_CHECK_INTERVAL.toNanos() / 2
+                && idleNanos > HEALTH_CHECK_INTERVAL.toNanos()
                 && (idleNanos > idleTimeout.toNanos()
                     || (needsHealthCheck && !isResponding(request)))
                 && waiting
@@ -104,15 +116,21 @@ final class MonitoredExchange implements AutoCloseable {
         .isPresent()) {
       return true;
     }
+    var check = httpClient.sendAsync(HttpRequest.newBuilder(request.uri().resolve("/health/ready")).timeout(HEALTH_CHECK_TIMEOUT).build(), BodyHandlers.discarding());
     try {
-      httpClient.send(
-          HttpRequest.newBuilder(request.uri().resolve("/health/ready"))
-              .timeout(HEALTH_CHECK_TIMEOUT)
-              .build(),
-          BodyHandlers.discarding());
-      return true;
-    } catch (IOException e) {
+      do {
+        try {
+          check.get(SUCCESSOR_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+          return true;
+        } catch (TimeoutException e) {
+          // An election is faster than the timeout that a busy server needs.
+        }
+      } while (!successorCheck.hasSuccessor());
       return false;
+    } catch (ExecutionException e) {
+      return false;
+    } finally {
+      check.cancel(true);
     }
   }
 
