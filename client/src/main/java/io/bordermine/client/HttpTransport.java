@@ -1,7 +1,5 @@
 package io.bordermine.client;
 
-import java.util.List;
-
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.bordermine.core.Validation;
 import java.io.IOException;
@@ -14,6 +12,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class HttpTransport implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LEADER_CHECK_TIMEOUT = Duration.ofMillis(500);
-private static final int MAX_REDIRECTS = 3;
+  private static final int MAX_REDIRECTS = 3;
   private static final int MAX_ERROR_BYTES = 1 << 20;
 
   private final HttpClient httpClient;
   private final @Nullable String token;
- private final List<URI> coordinatorUrls;
+  private final List<URI> coordinatorUrls;
 
   HttpTransport(ClientSettings settings) {
     HttpClient.Builder builder =
@@ -38,7 +37,7 @@ private static final int MAX_REDIRECTS = 3;
     }
     httpClient = builder.build();
     token = settings.token();
- coordinatorUrls = settings.queryUrls();
+    coordinatorUrls = settings.queryUrls();
   }
 
   /**
@@ -59,9 +58,10 @@ private static final int MAX_REDIRECTS = 3;
     URI url = nodeUrl.resolve(request.target());
     for (int redirectCount = 0; redirectCount <= MAX_REDIRECTS; redirectCount++) {
       silentNode.failIfAvoided(url);
- String authority = url.getAuthority();
+      String authority = url.getAuthority();
       try (MonitoredExchange exchange =
-          new MonitoredExchange(httpClient, buildRequest(url, request), idleTimeout, () -> hasSuccessor(authority))) {
+          new MonitoredExchange(
+              httpClient, buildRequest(url, request), idleTimeout, () -> hasSuccessor(authority))) {
         HttpResponse<InputStream> response = exchange.awaitResponse();
         if (response.statusCode() / 100 == 2) {
           onSuccess.accept(url.resolve("/"));
@@ -84,20 +84,30 @@ private static final int MAX_REDIRECTS = 3;
 
   /** Returns whether {@code authority} is a coordinator, and a peer knows of another leader. */
   private boolean hasSuccessor(String authority) throws InterruptedException {
-    List<URI> peers = coordinatorUrls.stream().filter(url -> !url.getAuthority().equals(authority)).toList();
+    List<URI> peers =
+        coordinatorUrls.stream().filter(url -> !url.getAuthority().equals(authority)).toList();
     if (peers.isEmpty() || peers.size() == coordinatorUrls.size()) {
       return false;
     }
     try {
-      HttpRequest request = buildRequest(peers.getFirst().resolve("/v1/status"), new ApiRequest("HEAD", "", null));
-      HttpResponse<Void> response = httpClient.send(HttpRequest.newBuilder(request, (_, _) -> true).timeout(LEADER_CHECK_TIMEOUT).build(), HttpResponse.BodyHandlers.discarding());
-      return response.statusCode() == 200 || response.headers().firstValue("Location").filter(location -> !location.contains("//" + authority + "/")).isPresent();
+      HttpRequest request =
+          buildRequest(peers.getFirst().resolve("/v1/status"), new ApiRequest("HEAD", "", null));
+      HttpResponse<Void> response =
+          httpClient.send(
+              HttpRequest.newBuilder(request, (_, _) -> true).timeout(LEADER_CHECK_TIMEOUT).build(),
+              HttpResponse.BodyHandlers.discarding());
+      return response.statusCode() == 200
+          || response
+              .headers()
+              .firstValue("Location")
+              .filter(location -> !location.contains("//" + authority + "/"))
+              .isPresent();
     } catch (IOException e) {
       return false;
     }
   }
 
-@Override
+  @Override
   public void close() {
     httpClient.shutdownNow();
   }

@@ -1,8 +1,5 @@
 package io.bordermine.client;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +13,8 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * One HTTP exchange that fails when its server stops responding. A cold query and a paused or
@@ -28,8 +27,8 @@ final class MonitoredExchange implements AutoCloseable {
 
   private static final Duration SUCCESSOR_CHECK_INTERVAL = Duration.ofMillis(200);
 
-private final HttpClient httpClient;
- private final SuccessorCheck successorCheck;
+  private final HttpClient httpClient;
+  private final SuccessorCheck successorCheck;
   private final Future<HttpResponse<InputStream>> response;
   private final Thread watchdog;
   private volatile long waitStartNanos = System.nanoTime();
@@ -41,7 +40,11 @@ private final HttpClient httpClient;
     boolean hasSuccessor() throws InterruptedException;
   }
 
-  MonitoredExchange(HttpClient httpClient, HttpRequest request, Duration idleTimeout, SuccessorCheck successorCheck) {
+  MonitoredExchange(
+      HttpClient httpClient,
+      HttpRequest request,
+      Duration idleTimeout,
+      SuccessorCheck successorCheck) {
     this.successorCheck = successorCheck;
     this.httpClient = httpClient;
     response = httpClient.sendAsync(request, BodyHandlers.ofInputStream());
@@ -116,7 +119,12 @@ private final HttpClient httpClient;
         .isPresent()) {
       return true;
     }
-    var check = httpClient.sendAsync(HttpRequest.newBuilder(request.uri().resolve("/health/ready")).timeout(HEALTH_CHECK_TIMEOUT).build(), BodyHandlers.discarding());
+    var check =
+        httpClient.sendAsync(
+            HttpRequest.newBuilder(request.uri().resolve("/health/ready"))
+                .timeout(HEALTH_CHECK_TIMEOUT)
+                .build(),
+            BodyHandlers.discarding());
     try {
       do {
         try {

@@ -178,17 +178,28 @@ final class BordermineClientTest {
   @Test
   void leavesAPausedNodeOnceItsPeerLeads() throws IOException {
     try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-        BordermineClient client = createClient(URI.create("http://127.0.0.1:" + paused.getLocalPort()),
-            startServer(exchange -> {
-              exchange.getResponseHeaders().add("Location", "http://127.0.0.1:" + paused.getLocalPort() + "/v1/status");
-              exchange.sendResponseHeaders(307, -1);
-            }, exchange -> exchange.sendResponseHeaders(200, -1), createReply(200, "{}")))) {
+        BordermineClient client =
+            createClient(
+                URI.create("http://127.0.0.1:" + paused.getLocalPort()),
+                startServer(
+                    exchange -> {
+                      exchange
+                          .getResponseHeaders()
+                          .add(
+                              "Location",
+                              "http://127.0.0.1:" + paused.getLocalPort() + "/v1/status");
+                      exchange.sendResponseHeaders(307, -1);
+                    },
+                    exchange -> exchange.sendResponseHeaders(200, -1),
+                    createReply(200, "{}")))) {
       client.callCoordinator(ApiRequest.createGet("/v1/catalog"));
     }
-    assertEquals(List.of("/v1/status", "/v1/status", "/v1/catalog"), requests.stream().map(request -> request.substring(0, request.indexOf(' '))).toList());
+    assertEquals(
+        List.of("/v1/status", "/v1/status", "/v1/catalog"),
+        requests.stream().map(request -> request.substring(0, request.indexOf(' '))).toList());
   }
 
-@Test
+  @Test
   void watchResumesAndConvertsSnapshotToChange() throws IOException {
     String snapshot =
         "{\"status\":\"snapshot\",\"resumeToken\":\"%s\",\"added\":[{\"items\":[\"tea\"]},{\"items\":[\"%s\"]}],\"removed\":[]}\n";

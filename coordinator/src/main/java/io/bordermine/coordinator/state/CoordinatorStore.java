@@ -39,6 +39,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private final EventLoop loop;
   private final RandomGenerator random;
   private final StateLog log;
+
   private final ValueReplicator attachmentReplicator;
   private final ValueFiles attachmentFiles;
   private final DocumentService documents;
@@ -64,9 +65,9 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     this.initialSites = List.copyOf(initialSites);
     Predicate<String> shouldCopyFrom =
         peerId -> log.getLeaderId().filter(List.of(id, peerId)::contains).isPresent();
-    deleteOldCheckpoints(runtime.disk());
-    attachmentFiles = new ValueFiles(runtime.disk(), "attachment", 0);
-    attachmentReplicator = new ValueReplicator(runtime, id, attachmentFiles, peers, shouldCopyFrom);
+    deleteCheckpointFiles(runtime.disk());
+    attachmentFiles = new ValueFiles(runtime.disk(), "attachment");
+    attachmentReplicator = new ValueReplicator(runtime, attachmentFiles, peers, shouldCopyFrom);
     documents =
         new DocumentService(
             runtime,
@@ -79,10 +80,10 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     log.start(new RoleHandler());
   }
 
-  /** Releases 0.1.0 and 0.2.0 kept their tiers here. Those are counted again. */
-  private static void deleteOldCheckpoints(Disk disk) throws IOException {
+  /** Releases 0.1.0 and 0.2.0 kept the tiers in these files. The tiers are counted again. */
+  private static void deleteCheckpointFiles(Disk disk) throws IOException {
     for (String name : disk.listFiles()) {
-      if (name.startsWith("checkpoint")) {
+      if (name.equals("checkpoint") || name.startsWith("checkpoint-")) {
         disk.delete(name);
       }
     }
@@ -193,6 +194,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
 
   @Override
   public void close() {
+
     attachmentReplicator.close();
     log.close();
   }

@@ -33,7 +33,6 @@ final class ValueFiles {
   /** The bits of a version below its term. A new leader thus overrides values that it lacks. */
   private static final int COUNTER_BITS = 36;
 
-  private final int maxUnsyncedBytes;
   private final Disk disk;
   private final String prefix;
 
@@ -48,13 +47,9 @@ final class ValueFiles {
 
   private record Entry(ValueHeader header, long changeNumber, long byteCount) {}
 
-  /**
-   * Indexes the files of {@code disk} whose names start with {@code prefix} and a hyphen.
-   *
-   * @param maxUnsyncedBytes the file of a new key is not synced if it has at most this size
-   */
-  ValueFiles(Disk disk, String prefix, int maxUnsyncedBytes) throws IOException {
-    this.maxUnsyncedBytes = maxUnsyncedBytes;
+  /** Indexes the files of {@code disk} whose names start with {@code prefix} and a hyphen. */
+  ValueFiles(Disk disk, String prefix) throws IOException {
+
     this.disk = disk;
     this.prefix = prefix;
     for (String name : disk.listFiles()) {
@@ -114,10 +109,6 @@ final class ValueFiles {
         .sum();
   }
 
-  synchronized long getChangeCount() {
-    return changeCount;
-  }
-
   /** Returns how many values were found corrupt. A peer's older changes may replace them. */
   synchronized long getDiscardCount() {
     return discardCount;
@@ -168,25 +159,19 @@ final class ValueFiles {
           syncedOffset = offset;
         }
       } while (chunk.length == CHUNK_BYTES);
-      boolean durable = offset > maxUnsyncedBytes || containsKey(header.getKey());
-      if (durable) {
-        file.sync();
-      }
-      installFile(temporaryName, header, offset, durable);
+      file.sync();
+      installFile(temporaryName, header, offset);
     } finally {
       disk.delete(temporaryName);
     }
   }
 
-  private synchronized void installFile(
-      String temporaryName, ValueHeader header, long byteCount, boolean durable)
+  private synchronized void installFile(String temporaryName, ValueHeader header, long byteCount)
       throws IOException {
     if (isNewer(header)) {
       disk.rename(temporaryName, getFileName(header.getKey()));
-      if (durable) {
-        // Peers take a listed attachment for a durable one.
-        disk.syncDirectory();
-      }
+      // Peers take a listed attachment for a durable one.
+      disk.syncDirectory();
       recordChange(header, byteCount);
     }
   }

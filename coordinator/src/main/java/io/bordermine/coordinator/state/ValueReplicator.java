@@ -27,7 +27,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +45,6 @@ final class ValueReplicator implements PeerValues, AutoCloseable {
   /** Shorter than the detection of a dead leader, so that its successor does not wait for it. */
   private static final Duration MAX_SILENCE = Duration.ofSeconds(1);
 
-  private final String localId;
   private final Disk disk;
   private final ValueFiles files;
   private final ValueServer server;
@@ -58,11 +56,10 @@ final class ValueReplicator implements PeerValues, AutoCloseable {
   /** {@code shouldCopyFrom} says whether the peer with an id leads, or this coordinator does. */
   ValueReplicator(
       NodeRuntime runtime,
-      String localId,
       ValueFiles files,
       List<NodeEndpoint> peers,
       Predicate<String> shouldCopyFrom) {
-    this.localId = localId;
+
     this.disk = runtime.disk();
     this.files = files;
     server = new ValueServer(files);
@@ -89,17 +86,6 @@ final class ValueReplicator implements PeerValues, AutoCloseable {
     }
     resources.add(scheduler::close);
     resources.add(server::close);
-  }
-
-  /** Returns the keys that this coordinator or a responsive peer has, in ascending order. */
-  List<String> listKeys() {
-    Stream<String> peerKeys =
-        sources.stream()
-            .flatMap(source -> source.headers.keySet().stream().filter(source::canSupply));
-    return Stream.concat(peerKeys.toList().stream(), files.listKeys().stream())
-        .distinct()
-        .sorted()
-        .toList();
   }
 
   @Override
@@ -134,15 +120,6 @@ final class ValueReplicator implements PeerValues, AutoCloseable {
     return sources.stream()
         .allMatch(
             source -> source.listed && source.isResponsive() && source.findValue(key).isEmpty());
-  }
-
-  /**
-   * Returns whether each responsive peer has copied {@code changeCount} changes. Does not block.
-   */
-  boolean havePeersCopied(long changeCount) {
-    return sources.stream()
-        .filter(Source::isResponsive)
-        .allMatch(source -> server.getCopiedChangeCount(source.id) >= changeCount);
   }
 
   @Override
@@ -192,17 +169,14 @@ final class ValueReplicator implements PeerValues, AutoCloseable {
     }
 
     private void receiveChanges() throws IOException {
-      cursor.setSender(localId);
+
       ValueChanges changes =
           callPeer(PeerRequest.newBuilder().setValueChanges(cursor)).getValueChanges();
       if (changes.getProcessId() != cursor.getProcessId()) {
         listed = false;
         headers.clear();
       }
-      cursor
-          .setProcessId(changes.getProcessId())
-          .setKnownChangeCount(changes.getChangeCount())
-          .setCopied(false);
+      cursor.setProcessId(changes.getProcessId()).setKnownChangeCount(changes.getChangeCount());
       for (ValueHeader header : changes.getHeadersList()) {
         headers.put(header.getKey(), header);
         uncheckedKeys.add(header.getKey());
@@ -246,7 +220,6 @@ final class ValueReplicator implements PeerValues, AutoCloseable {
                       .toList());
         }
       }
-      cursor.setCopied(newer.stream().noneMatch(files::isNewer));
     }
 
     /** Downloads the values of a prefix of {@code keys}, and returns its length. */

@@ -12,10 +12,8 @@ import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Answers the requests of the peers' {@link ValueReplicator}s. Thread-safe. */
 final class ValueServer implements PeerChannel.RequestHandler, AutoCloseable {
@@ -25,7 +23,6 @@ final class ValueServer implements PeerChannel.RequestHandler, AutoCloseable {
   /** How long a request for changes waits for one. */
   private static final Duration MAX_WAIT = Duration.ofMillis(200);
 
-  private final Map<String, Long> copiedChangeCounts = new ConcurrentHashMap<>();
   private final ValueFiles files;
   private final SecureRandom random = new SecureRandom();
   private final long processId = random.nextLong();
@@ -44,17 +41,10 @@ final class ValueServer implements PeerChannel.RequestHandler, AutoCloseable {
     }
     ValueChangesRequest cursor = request.getValueChanges();
     long knownChangeCount = cursor.getProcessId() == processId ? cursor.getKnownChangeCount() : 0;
-    if (cursor.getCopied()) {
-      copiedChangeCounts.put(cursor.getSender(), knownChangeCount);
-    }
+
     files.awaitChange(knownChangeCount, MAX_WAIT);
     return PeerReply.newBuilder()
         .setValueChanges(files.listChanges(knownChangeCount).setProcessId(processId));
-  }
-
-  /** Returns how many of the local changes {@code peerId} has copied. Does not block. */
-  long getCopiedChangeCount(String peerId) {
-    return copiedChangeCounts.getOrDefault(peerId, 0L);
   }
 
   private synchronized ValueChunks.Builder readChunks(ValueChunkRequest request)

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -171,21 +172,15 @@ class DocumentStoreTest {
     }
   }
 
-  private static Document saveResult(Member leader, String name, byte[] attachment) {
-    return leader
-        .getStore()
-        .getDocuments()
-        .saveDocument(name, createBytes(9), new ByteArrayInputStream(attachment))
-        .join();
-  }
-
   @Test
   void readyCoordinatorHasEveryAttachment() throws Exception {
     try (var group = new RaftGroupFixture(directory, 3, new LinkLimit(0, 50))) {
       group.waitUntilReady();
       Member leader = group.waitForLeader();
       for (int index = 0; index < 12; index++) {
-        saveResult(leader, "result-" + index, createBytes(2 * ValueFiles.CHUNK_BYTES));
+        StoreFixtures.saveResult(
+                leader.getStore(), "result-" + index, createBytes(2 * ValueFiles.CHUNK_BYTES))
+            .join();
       }
       Member follower = group.getOthers(leader).getFirst();
       follower.stop();
@@ -202,7 +197,7 @@ class DocumentStoreTest {
       group.waitUntilReady();
       Member leader = group.waitForLeader();
       byte[] attachment = createBytes(3 * ValueFiles.CHUNK_BYTES);
-      Document saved = saveResult(leader, "result", attachment);
+      Document saved = StoreFixtures.saveResult(leader.getStore(), "result", attachment).join();
       waitUntil(
           () -> group.members.stream().allMatch(member -> member.countFiles("attachment-") == 1));
       try (var files = Files.newDirectoryStream(leader.dataDirectory, "attachment-*")) {
@@ -267,5 +262,38 @@ class DocumentStoreTest {
     fixture.waitFor(documents.deleteDocument("a"));
     fixture.simulation.runFor(Duration.ofSeconds(1));
     assertEquals("c", saveResult.apply("c").name());
+  }
+
+  @Test
+  void returningFollowerCatchesUpAndOneIntactDiskRestoresTheOthers() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      Member follower = group.getOthers(leader).getFirst();
+      byte[] attachment = createBytes(ValueFiles.CHUNK_BYTES + 1);
+      StoreFixtures.saveResult(leader.getStore(), "deleted", attachment).join();
+      waitUntil(() -> follower.countFiles("attachment-") == 1);
+      follower.stop();
+      List<String> names = IntStream.range(0, 30).mapToObj(index -> "result-" + index).toList();
+      leader.getStore().getDocuments().deleteDocument("deleted").join();
+      names.forEach(name -> StoreFixtures.saveResult(leader.getStore(), name, attachment).join());
+      follower.start();
+      waitUntil(() -> follower.isReady() && follower.countFiles("attachment-") == names.size());
+
+      for (Member member : group.getOthers(follower)) {
+        member.stop();
+        member.wipeDisk();
+      }
+      for (Member member : group.getOthers(follower)) {
+        member.start();
+      }
+      group.waitUntilReady();
+      for (Member member : group.members) {
+        assertEquals(names.size(), member.countFiles("attachment-"));
+        names.forEach(name ->
+            assertArrayEquals(
+                attachment, StoreFixtures.readResult(member.getStore(), name).join()));
+      }
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.state;
 
 import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -37,15 +38,40 @@ class ReplicatedStoreTest {
   }
 
   @Test
+  void followersCopyLargeAttachmentWhileCutsArePublished() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      byte[] attachment = new byte[100 << 20];
+      new Random(1).nextBytes(attachment);
+      Member leader = group.waitForLeader();
+      var save = StoreFixtures.saveResult(leader.getStore(), "result", attachment);
+      for (Member follower : group.getOthers(leader)) {
+        waitUntil(() -> {
+          assertDoesNotThrow(group::publishNextCut);
+          return follower.countFiles("attachment-") == 1
+              && follower.getStore().getDocuments().findDocument("result").isPresent();
+        });
+        assertArrayEquals(
+            attachment, StoreFixtures.readResult(follower.getStore(), "result").join());
+      }
+      save.join();
+    }
+  }
+
+  @Test
   void isolatedLeaderConfirmsNothingAndItsSuccessorHasAllState() throws Exception {
     try (var group = new RaftGroupFixture(directory, 3)) {
       group.waitUntilReady();
       byte[] catalog = new byte[DocumentStore.MAX_DOCUMENT_BYTES];
+      byte[] attachment = new byte[2 * Frames.CHUNK_BYTES + 1];
       new Random(1).nextBytes(catalog);
+      new Random(2).nextBytes(attachment);
       Member leader = group.waitForLeader();
       StoreFixtures.saveCatalog(leader.getStore(), catalog).join();
+      StoreFixtures.saveResult(leader.getStore(), "result", attachment).join();
       Cut cut = group.publishNextCut();
       for (Member follower : group.getOthers(leader)) {
+        waitUntil(() -> follower.countFiles("attachment-") == 1);
         waitUntil(() -> follower.getStore().getState().getPublishedCut().equals(cut));
       }
 
@@ -57,6 +83,7 @@ class ReplicatedStoreTest {
       assertFalse(state.possiblyStale());
       CoordinatorStore successor = group.waitForLeader().getStore();
       assertArrayEquals(catalog, StoreFixtures.getCatalog(successor));
+      assertArrayEquals(attachment, StoreFixtures.readResult(successor, "result").join());
       leader.isolated = false;
       waitUntil(() -> leader.getStore().getLeaderId().equals(successor.getLeaderId()));
     }

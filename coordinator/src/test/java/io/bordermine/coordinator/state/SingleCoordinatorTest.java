@@ -13,6 +13,8 @@ import io.bordermine.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -107,23 +109,56 @@ class SingleCoordinatorTest {
     for (long seed = 0; seed < 300; seed++) {
       SingleStoreFixture fixture = new SingleStoreFixture(seed, 1);
       fixture.simulation.waitFor(StoreFixtures.saveCatalog(fixture.store, content), TIMEOUT);
+      fixture.simulation.waitFor(
+          StoreFixtures.saveResult(fixture.store, "result", content), TIMEOUT);
       fixture.publishCut(createCut(1, 1));
       fixture.node.getDisk().corruptRandomFile();
       fixture.restartStore();
       assertArrayEquals(content, StoreFixtures.getCatalog(fixture.store));
       assertTrue(Set.of(createCut(1, 0), createCut(1, 1)).contains(fixture.getState().published()));
+      assertArrayEquals(
+          content,
+          fixture.waitFor(
+              StoreFixtures.readResult(fixture.store, "result").exceptionally(_ -> content)));
     }
   }
 
   @Test
-  void checkpointsOfEarlierReleasesAreDeleted() throws IOException {
-    SingleStoreFixture fixture = new SingleStoreFixture(1, 1);
+  void corruptionOfAnyByteMakesAnAttachmentUnavailable() throws IOException {
+    var fixture = new SingleStoreFixture(1, 1);
+    SimulatedDisk disk = fixture.node.getDisk();
+    fixture.waitFor(StoreFixtures.saveResult(fixture.store, "result", new byte[3]));
+    SimulatedDisk.Snapshot intact = disk.takeSnapshot();
+    Map.Entry<String, byte[]> file =
+        intact.files().entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith("attachment-"))
+            .findAny()
+            .orElseThrow();
+    for (int offset = 0; offset < file.getValue().length; offset++) {
+      fixture.node.crash();
+      disk.restoreSnapshot(intact);
+      disk.corruptFile(file.getKey(), offset);
+      fixture.restartStore();
+      String failure =
+          assertThrows(
+                  CompletionException.class,
+                  () -> fixture.waitFor(StoreFixtures.readResult(fixture.store, "result")))
+              .toString();
+      assertTrue(failure.contains("restore it from a backup"), failure);
+      assertEquals(Optional.empty(), fixture.store.findProblem());
+    }
+  }
+
+  @Test
+  void deletesTheCheckpointsOfEarlierReleases() throws IOException {
+    var fixture = new SingleStoreFixture(1, 1);
     Disk disk = fixture.node.getDisk().mount();
-    List<String> names = List.of("checkpoint", "checkpoint-1");
-    for (String name : names) {
+    for (String name : List.of("checkpoint", "checkpoint-1")) {
       disk.open(name).close();
     }
     fixture.restartStore();
-    assertTrue(disk.listFiles().stream().noneMatch(names::contains));
+    assertEquals(
+        List.of(),
+        disk.listFiles().stream().filter(name -> name.startsWith("checkpoint")).toList());
   }
 }

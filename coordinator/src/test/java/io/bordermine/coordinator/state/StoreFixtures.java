@@ -7,6 +7,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
+import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,27 @@ final class StoreFixtures {
         .findDocument(DocumentStore.CATALOG_NAME)
         .map(document -> document.content().toByteArray())
         .orElse(new byte[0]);
+  }
+
+  static CompletableFuture<DocumentStore.Document> saveResult(
+      CoordinatorStore store, String name, byte[] attachment) {
+    return store
+        .getDocuments()
+        .saveDocument(name, new byte[1], new ByteArrayInputStream(attachment));
+  }
+
+  static CompletableFuture<byte[]> readResult(CoordinatorStore store, String name) {
+    DocumentStore documents = store.getDocuments();
+    return documents
+        .openAttachment(documents.findDocument(name).orElseThrow())
+        .thenCompose(input ->
+            Tasks.supplyAsync(
+                Runnable::run,
+                () -> {
+                  try (input) {
+                    return input.readAllBytes();
+                  }
+                }));
   }
 
   static NodeEndpoint createEndpoint(String id) {

@@ -152,7 +152,8 @@ final class RaftModelNode implements StateLog {
       }
     }
     if (isLeader() || leaderId.equals(channel.peerId)) {
-      ValueCopyModel.pullValues(channel, store, CoordinatorStore::getAttachmentFiles, 1);
+
+      AttachmentCopyModel.pullValues(channel, store, runtime.loop());
     }
     if (isLeader()) {
       sendEntries(channel);

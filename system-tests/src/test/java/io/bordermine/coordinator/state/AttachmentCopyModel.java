@@ -1,45 +1,42 @@
 package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.state.wire.ValueHeader;
+import io.bordermine.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Function;
 
-/** Merges the value files of two {@link RaftModelNode}s, as the threads of a real store do. */
-final class ValueCopyModel {
+/** Merges the attachments of two {@link RaftModelNode}s, as the threads of a real store do. */
+final class AttachmentCopyModel {
 
-  private ValueCopyModel() {}
+  /** Makes catching up slow, so that a leader change or the loss of a disk often interrupts it. */
+  private static final int MAX_VALUES_PER_TRANSFER = 1;
+
+  private AttachmentCopyModel() {}
 
   private record Value(ValueHeader header, Queue<byte[]> chunks) {}
 
-  /** A small {@code maxValueCount} lets a leader change interrupt a series of transfers. */
-  static void pullValues(
-      RaftModelChannel channel,
-      CoordinatorStore store,
-      Function<CoordinatorStore, ValueFiles> getFiles,
-      int maxValueCount) {
-    ValueFiles target = getFiles.apply(store);
+  static void pullValues(RaftModelChannel channel, CoordinatorStore store, EventLoop loop) {
+    ValueFiles target = store.getAttachmentFiles();
     Tasks.addCallbacks(
-        channel.sendRequest(
-            peer -> readNewerValues(getFiles.apply(peer.store), target, maxValueCount)),
-        store.getLoop(),
+        channel.sendRequest(peer -> readNewerValues(peer.store.getAttachmentFiles(), target)),
+        loop,
         values -> writeValues(values, target),
         _ -> {});
   }
 
-  private static List<Value> readNewerValues(
-      ValueFiles source, ValueFiles target, int maxValueCount) throws IOException {
+  private static List<Value> readNewerValues(ValueFiles source, ValueFiles target)
+      throws IOException {
     List<ValueHeader> headers =
         source.listChanges(0).getHeadersList().stream()
             .filter(header ->
                 target.isNewer(header)
                     && (!header.getDeleted() || target.containsKey(header.getKey())))
             .sorted(Comparator.comparingLong(ValueHeader::getVersion))
-            .limit(maxValueCount)
+            .limit(MAX_VALUES_PER_TRANSFER)
             .toList();
     List<Value> values = new ArrayList<>();
     for (ValueHeader header : headers) {
