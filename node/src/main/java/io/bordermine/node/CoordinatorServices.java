@@ -6,7 +6,7 @@ import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
-import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;

@@ -1,7 +1,7 @@
 package io.bordermine.node;
 
 import io.bordermine.coordinator.state.CoordinatorStore;
-import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Disk;

@@ -4,7 +4,7 @@ import io.bordermine.client.ResultParser;
 import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.QueryApi;
 import io.bordermine.coordinator.results.DeliveryWarmUp;
-import io.bordermine.coordinator.state.InMemoryDocumentStore;
+import io.bordermine.coordinator.state.documents.InMemoryDocumentStore;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;

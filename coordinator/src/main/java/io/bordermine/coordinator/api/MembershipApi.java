@@ -3,7 +3,7 @@ package io.bordermine.coordinator.api;
 import static io.bordermine.core.Validation.checkIdentifier;
 
 import io.bordermine.coordinator.state.MembershipService;
-import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.Validation;

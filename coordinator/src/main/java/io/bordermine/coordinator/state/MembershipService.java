@@ -2,6 +2,12 @@ package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.membership.MembershipEditor;
+import io.bordermine.coordinator.state.membership.SiteObservation;
+import io.bordermine.coordinator.state.membership.SiteReports;
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;

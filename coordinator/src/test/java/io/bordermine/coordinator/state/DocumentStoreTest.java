@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.DocumentStore.Document;
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import io.bordermine.coordinator.state.documents.ValueFiles;
 import io.bordermine.runtime.transport.LinkLimit;
 import io.bordermine.simulation.SimulatedDisk;
 import java.io.ByteArrayInputStream;

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import io.bordermine.coordinator.state.raft.RaftThreadGroup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

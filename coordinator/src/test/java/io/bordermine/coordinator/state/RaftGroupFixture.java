@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.ClusterStateStore.LeaderState;
+import io.bordermine.coordinator.state.raft.RaftSettings;
 import io.bordermine.core.Cut;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Address;

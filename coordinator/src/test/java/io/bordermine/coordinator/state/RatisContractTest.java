@@ -6,6 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.raft.RaftNode;
+import io.bordermine.coordinator.state.raft.RaftSettings;
+import io.bordermine.coordinator.state.raft.RaftStateMachine;
+import io.bordermine.coordinator.state.raft.RaftTransport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.ClusterStateStore.LeaderState;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import io.bordermine.coordinator.state.io.Frames;
+import io.bordermine.coordinator.state.raft.RaftSettings;
 import io.bordermine.core.Cut;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.ClusterStateStore.LeaderState;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.core.Cut;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedDisk;

@@ -2,6 +2,8 @@ package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyStatus;

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.state.log.LocalStateLog;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.simulation.SimulatedDisk;
 import java.io.IOException;

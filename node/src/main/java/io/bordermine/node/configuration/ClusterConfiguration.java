@@ -3,7 +3,7 @@ package io.bordermine.node.configuration;
 import static io.bordermine.core.Validation.checkArgument;
 import static io.bordermine.core.Validation.checkUnique;
 
-import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.core.Validation;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.security.Loopback;

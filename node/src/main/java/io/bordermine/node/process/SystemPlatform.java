@@ -1,8 +1,8 @@
 package io.bordermine.node.process;
 
 import io.bordermine.coordinator.state.CoordinatorStore;
-import io.bordermine.coordinator.state.RaftSettings;
-import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.coordinator.state.raft.RaftSettings;
 import io.bordermine.node.Platform;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.coordinator.state.documents.ValueFiles;
+import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.wire.ValueHeader;
 import io.bordermine.runtime.EventLoop;
 import java.io.IOException;

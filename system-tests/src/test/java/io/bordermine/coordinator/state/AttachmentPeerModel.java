@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.coordinator.state.documents.PeerValues;
 import java.util.concurrent.CompletableFuture;
 
 /** Knows the attachments of the running peers without a message. Only the polls copy them. */

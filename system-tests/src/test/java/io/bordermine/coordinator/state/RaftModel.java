@@ -2,6 +2,9 @@ package io.bordermine.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.coordinator.state.log.LogPositions;
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.NodeEndpoint;
@@ -40,13 +43,13 @@ public final class RaftModel {
 
     RaftEntry createSuccessor(StateChange change) {
       RaftPosition next =
-          RecoveryGate.createPosition(0, change.getTerm(), position.getLastEntryIndex() + 1);
+          LogPositions.createPosition(0, change.getTerm(), position.getLastEntryIndex() + 1);
       return new RaftEntry(
           next, state.applyChange(change), change.getVerified() ? next : lastVerified);
     }
 
     boolean isAfter(RaftEntry other) {
-      return RecoveryGate.LAST_ENTRY_ORDER.compare(position, other.position) > 0;
+      return LogPositions.LAST_ENTRY_ORDER.compare(position, other.position) > 0;
     }
 
     RaftPosition getPositionInTerm(long term) {

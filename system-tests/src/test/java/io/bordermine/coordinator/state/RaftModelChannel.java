@@ -2,6 +2,7 @@ package io.bordermine.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;

@@ -5,6 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.RaftModel.DurableState;
 import io.bordermine.coordinator.state.RaftModel.RaftEntry;
+import io.bordermine.coordinator.state.io.Frames;
+import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.log.DiskWitness;
+import io.bordermine.coordinator.state.log.StateLog;
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.coordinator.state.raft.LeadershipPolicy;
+import io.bordermine.coordinator.state.raft.RaftNode;
+import io.bordermine.coordinator.state.raft.RaftTransport;
+import io.bordermine.coordinator.state.raft.RecoveryGate;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.PeerStatusRequest;

@@ -8,7 +8,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.RaftModel;
-import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;
 import io.bordermine.node.NodeContext;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.RaftModel;
-import io.bordermine.coordinator.state.SiteNodes;
+import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.Platform;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.wire.NodeEndpoint;

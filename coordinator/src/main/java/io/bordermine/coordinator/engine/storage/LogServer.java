@@ -1,6 +1,6 @@
 package io.bordermine.coordinator.engine.storage;
 
-import io.bordermine.coordinator.state.Tasks;
+import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.protocol.wire.LogRequest;
 import io.bordermine.protocol.wire.LogSegment;

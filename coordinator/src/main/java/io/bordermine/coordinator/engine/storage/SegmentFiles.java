@@ -2,7 +2,7 @@ package io.bordermine.coordinator.engine.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.bordermine.coordinator.state.Frames;
+import io.bordermine.coordinator.state.io.Frames;
 import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.protocol.wire.LogSegment;
 import io.bordermine.runtime.Disk;

@@ -1,0 +1,285 @@
+package io.bordermine.coordinator.state.leadership;
+
+import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.log.StateLog;
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.LogProof;
+import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One uninterrupted period of leadership. It keeps one log entry in flight, so each change is
+ * computed from the state that it will apply to, and publications that arrive meanwhile share the
+ * next entry. Confined to the event loop.
+ */
+public final class LeaderTerm {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long ANY_MEMBERSHIP_VERSION = -1;
+
+  private final EventLoop loop;
+  private final StateLog log;
+  private final long term;
+  private final long leadershipId;
+  private final CutCertainty certainty;
+  private final Runnable onStateChange;
+  private final Queue<Command> commands = new ArrayDeque<>();
+  private final List<Publication> publications = new ArrayList<>();
+  private List<CompletableFuture<Void>> inFlight = List.of();
+  private boolean loggingLeadership;
+  private volatile boolean leadershipAnnounced;
+  private boolean ended;
+
+  private record Command(
+      Function<ClusterState, StateChange.Builder> createChange, CompletableFuture<Void> result) {}
+
+  private record Publication(long membershipVersion, Cut cut, CompletableFuture<Void> result) {}
+
+  /**
+   * {@code onStateChange} runs when {@link #getLeaderState} changes other than by a publication.
+   */
+  public LeaderTerm(
+      EventLoop loop,
+      StateLog log,
+      long term,
+      long leadershipId,
+      LogProof proof,
+      Runnable onStateChange) {
+    this.loop = loop;
+    this.log = log;
+    this.term = term;
+    this.leadershipId = leadershipId;
+    this.onStateChange = onStateChange;
+    certainty = new CutCertainty(proof, log.getState().getLeaderships());
+    leadershipAnnounced = proof == LogProof.POSSIBLY_STALE;
+  }
+
+  /** Adds the id of this leadership to {@code assignment}. Any thread may call it. */
+  public SiteAssignment describeLeadership(SiteAssignment assignment) {
+    return assignment.toBuilder()
+        .setLeadershipId(leadershipId)
+        .setRememberLeadership(leadershipAnnounced)
+        .build();
+  }
+
+  /** Logs a first entry, with which the followers catch up. */
+  public void start() {
+    if (certainty.getProof() == LogProof.WITNESSED) {
+      submitCommand(_ -> StateChange.newBuilder(), new CompletableFuture<>());
+    }
+    logLeadership();
+  }
+
+  /** Logs the id of this leadership, unless that would overwrite echoes that are still needed. */
+  void logLeadership() {
+    if (loggingLeadership
+        || ended
+        || certainty.getProof() == LogProof.WITNESSED
+        || !log.getState().isInitialized()) {
+      return;
+    }
+    loggingLeadership = true;
+    leadershipAnnounced |= certainty.getProof() == LogProof.POSSIBLY_STALE;
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    submitCommand(_ -> StateChange.newBuilder().addLeadershipIds(leadershipId), result);
+    Tasks.addCallbacks(
+        result,
+        loop,
+        _ -> leadershipAnnounced = true,
+        _ ->
+            loop.schedule(
+                RETRY_DELAY,
+                () -> {
+                  loggingLeadership = false;
+                  logLeadership();
+                }));
+  }
+
+  /** Uses the last heartbeats of the reachable copies to rule out a lost publication. */
+  public void recordEvidence(List<CopyStatus> reports, Set<String> foundingSites) {
+    ClusterState state = log.getState();
+    LogProof previous = certainty.getProof();
+    certainty.recordEchoes(state, reports);
+    announceProofChange(previous);
+    List<String> uncertainFounders =
+        foundingSites.stream().filter(state.getUncertainSites()::contains).sorted().toList();
+    if (!uncertainFounders.isEmpty()
+        && commands.isEmpty()
+        && FirstStart.isProven(state, foundingSites, leadershipId, reports)) {
+      submitCommand(
+          _ -> StateChange.newBuilder().addAllConfirmedSites(uncertainFounders),
+          new CompletableFuture<>());
+    }
+  }
+
+  private void announceProofChange(LogProof previous) {
+    if (previous == LogProof.WITNESSED && certainty.getProof() != previous) {
+      logLeadership();
+      onStateChange.run();
+    }
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public ClusterStateStore.LeaderState getLeaderState() {
+    ClusterState state = log.getState();
+    return new ClusterStateStore.LeaderState(
+        term,
+        state.getMembership(),
+        state.getPublishedCut(),
+        certainty.listUncertainMembers(state),
+        certainty.isProvenByEchoes());
+  }
+
+  /** Completes when this coordinator has led at some time after the call. */
+  public void confirmLeadership(CompletableFuture<Void> result) {
+    if (ended) {
+      failRequest(result, describeEnd());
+    } else {
+      publishCut(ANY_MEMBERSHIP_VERSION, Cut.EMPTY, result);
+    }
+  }
+
+  public void publishCut(long membershipVersion, Cut cut, CompletableFuture<Void> result) {
+    publications.add(new Publication(membershipVersion, cut, result));
+    appendNextChange();
+  }
+
+  public void submitCommand(
+      Function<ClusterState, StateChange.Builder> createChange, CompletableFuture<Void> result) {
+    if (ended) {
+      failRequest(result, describeEnd());
+      return;
+    }
+    commands.add(new Command(createChange, result));
+    appendNextChange();
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  public void end() {
+    ended = true;
+    String message = describeEnd();
+    inFlight.forEach(result -> failRequest(result, message));
+    commands.forEach(command -> failRequest(command.result, message));
+    publications.forEach(publication -> failRequest(publication.result, message));
+  }
+
+  private String describeEnd() {
+    return "this coordinator's leadership in term " + term + " has ended";
+  }
+
+  public static void failRequest(CompletableFuture<Void> result, String message) {
+    result.completeExceptionally(new BordermineException(ErrorCode.UNAVAILABLE, message));
+  }
+
+  private void appendNextChange() {
+    while (inFlight.isEmpty() && !commands.isEmpty()) {
+      Command command = commands.remove();
+      try {
+        appendChange(command.createChange.apply(log.getState()), List.of(command.result), false);
+      } catch (BordermineException e) {
+        command.result.completeExceptionally(e);
+      }
+    }
+    if (inFlight.isEmpty()) {
+      appendPublications();
+    }
+  }
+
+  private void appendPublications() {
+    ClusterState state = log.getState();
+    long version = state.getMembership().version();
+    List<Cut> cuts = new ArrayList<>();
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (Publication publication : publications) {
+      if (publication.membershipVersion == version
+          || publication.membershipVersion == ANY_MEMBERSHIP_VERSION) {
+        cuts.add(publication.cut);
+        results.add(publication.result);
+      } else {
+        failRequest(
+            publication.result,
+            "the cut has membership version %d, but the current version is %d"
+                .formatted(publication.membershipVersion, version));
+      }
+    }
+    publications.clear();
+    if (!cuts.isEmpty()) {
+      StateChange.Builder change = state.createPublication(cuts);
+      if (!certainty.isCertain(state)) {
+        // Only a stored position confirms a site, and a cut may name only some sites.
+        cuts.stream()
+            .flatMap(cut -> cut.positions().keySet().stream())
+            .distinct()
+            .filter(site -> certainty.isUncertain(state, site))
+            .forEach(change::addConfirmedSites);
+      }
+      appendChange(change, results, true);
+    }
+  }
+
+  private void appendChange(
+      StateChange.Builder builder, List<CompletableFuture<Void>> results, boolean publication) {
+    certainty.describeDoubt(log.getState(), builder);
+    inFlight = results;
+    StateChange change = builder.setTerm(term).setVerified(true).build();
+    Tasks.addCallbacks(
+        log.appendChange(change),
+        loop,
+        _ -> finishAppend(() -> confirmChange(change, results, publication)),
+        error ->
+            finishAppend(() -> {
+              String message = "the coordinator state cannot be written: " + error.getMessage();
+              LOGGER.warn("Term {}: {}", term, message);
+              results.forEach(result -> failRequest(result, message));
+            }));
+  }
+
+  private void finishAppend(Runnable completeRequests) {
+    if (!ended) {
+      completeRequests.run();
+      inFlight = List.of();
+      appendNextChange();
+    }
+  }
+
+  private void confirmChange(
+      StateChange change, List<CompletableFuture<Void>> results, boolean publication) {
+    LogProof previous = certainty.getProof();
+    certainty.recordChange(log.getState(), change, publication);
+    announceProofChange(previous);
+    if (change.getEventsCount() > 0) {
+      logLeadership();
+    }
+    for (MembershipEvent event : change.getEventsList()) {
+      LOGGER.info("Membership version {}: {}", event.getVersion(), event.getDescription());
+    }
+    if ((!publication && change.getConfirmedSitesCount() > 0) || change.getEventsCount() > 0) {
+      onStateChange.run();
+    }
+    results.forEach(result -> result.complete(null));
+  }
+}

@@ -1,0 +1,39 @@
+package io.bordermine.coordinator.state.log;
+
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.LogProof;
+import io.bordermine.coordinator.state.wire.StateChange;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A durable log of state changes with at most one leader in each term. Thread-safe. */
+public interface StateLog {
+  /** Starts to report leadership on the event loop. */
+  void start(RoleListener listener);
+
+  /** Returns the result of all changes that this coordinator has applied. */
+  ClusterState getState();
+
+  /**
+   * Completes when {@code change} is durable and applied, which confirms leadership in its term.
+   * The caller waits for completion before the next call in that term.
+   */
+  CompletableFuture<Void> appendChange(StateChange change);
+
+  /** Records how many sites this coordinator reaches. A leader yields to one that reaches more. */
+  default void setReachableSiteCount(int siteCount) {}
+
+  Optional<String> getLeaderId();
+
+  /** Returns why this coordinator has not caught up; empty once it has. */
+  Optional<String> findProblem();
+
+  void close();
+
+  /** Receives changes of leadership. */
+  interface RoleListener {
+    void onLeading(long term, LogProof proof);
+
+    void onFollowing();
+  }
+}

@@ -1,0 +1,187 @@
+package io.bordermine.coordinator.state.membership;
+
+import static io.bordermine.core.Validation.checkArgument;
+
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.SiteRecord;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Validates membership changes against {@code state} and turns them into log entries. A change that
+ * has already been made gives an empty entry, so that a client can repeat a request.
+ */
+public record MembershipEditor(ClusterState state, long timeMillis) {
+  /**
+   * Returns the next change that the membership needs to include all configured sites and nodes.
+   */
+  public Optional<StateChange.Builder> findConfigurationChange(List<SiteNodes> configured) {
+    List<SiteNodes> unknown = state.listUnknownSites(configured);
+    return unknown.isEmpty()
+        ? configured.stream().flatMap(nodes -> findSiteChange(nodes).stream()).findFirst()
+        : Optional.of(addConfiguredSites(unknown));
+  }
+
+  private Optional<StateChange.Builder> findSiteChange(SiteNodes configured) {
+    Optional<SiteRecord> record = state.findSite(configured.site());
+    if (record.isEmpty()) {
+      return state
+          .findRetirement(configured.site())
+          .map(retirement ->
+              addRetiredSite(configured, retirement, "added again from the configuration"));
+    }
+    List<String> knownIds = SiteNodes.fromRecord(record.get()).listNodeIds();
+    List<NodeEndpoint> spares =
+        configured.listNodes().stream().filter(node -> !knownIds.contains(node.getId())).toList();
+    return spares.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            updateSite(
+                "replace",
+                "added spares from the configuration",
+                record.get().toBuilder().addAllSpares(spares).build()));
+  }
+
+  private StateChange.Builder addConfiguredSites(List<SiteNodes> sites) {
+    return StateChange.newBuilder()
+        .addEvents(
+            state.isInitialized()
+                ? createEvent(
+                    "add",
+                    "",
+                    "added "
+                        + sites.stream().map(SiteNodes::site).toList()
+                        + " from the configuration")
+                : createEvent("create", "", "created the cluster with " + sites.size() + " sites"))
+        .addAllSites(sites.stream().map(site -> site.toRecord(getNextVersion(), 0)).toList());
+  }
+
+  public StateChange.Builder addSite(SiteNodes nodes) {
+    String site = nodes.site();
+    List<String> ids = nodes.listNodeIds();
+    checkArgument(
+        Set.copyOf(ids).size() == ids.size(), "the node ids " + ids + " are not distinct");
+    Optional<SiteNodes> existing = state.findSite(site).map(SiteNodes::fromRecord);
+    if (existing.isPresent()) {
+      checkArgument(
+          Set.copyOf(existing.get().listNodes()).equals(Set.copyOf(nodes.listNodes())),
+          "site " + site + " is already a member, with other nodes");
+      return StateChange.newBuilder();
+    }
+    Optional<MembershipEvent> retirement = state.findRetirement(site);
+    if (retirement.isEmpty()) {
+      return updateSite("add", "added", nodes.toRecord(getNextVersion(), 0));
+    }
+    SiteAssignment retired = retirement.get().getRetiredAssignment();
+    List<String> copyIds = List.of(retired.getPrimary().getId(), retired.getReplica().getId());
+    checkArgument(
+        ids.containsAll(copyIds),
+        "site %s was retired with its copies on nodes %s; include both, or use a new site id"
+            .formatted(site, copyIds));
+    return addRetiredSite(nodes, retirement.get(), "added again");
+  }
+
+  /** Any other assignment could let an outdated or empty node overwrite the retired site's data. */
+  private StateChange.Builder addRetiredSite(
+      SiteNodes nodes, MembershipEvent retirement, String summary) {
+    SiteAssignment retired = retirement.getRetiredAssignment();
+    SiteRecord record =
+        nodes
+            .assignCopies(retired.getPrimary(), retired.getReplica())
+            .toRecord(getNextVersion(), retired.getEpoch())
+            .toBuilder()
+            .setAssignment(retired)
+            .build();
+    StateChange.Builder change = updateSite("add", summary, record);
+    if (!retirement.hasRetiredPosition()) {
+      return change.addUncertainSites(nodes.site());
+    }
+    int siteIndex = -1 - Collections.binarySearch(state.getMembership().getSites(), nodes.site());
+    return change.addSiteIndexes(siteIndex).addPositions(retirement.getRetiredPosition());
+  }
+
+  public StateChange.Builder retireSite(String site) {
+    if (state.findSite(site).isEmpty() && state.findRetirement(site).isPresent()) {
+      return StateChange.newBuilder();
+    }
+    SiteAssignment assignment = state.getSite(site).getAssignment();
+    checkArgument(state.getSites().size() > 1, "site " + site + " is the last member");
+    return StateChange.newBuilder()
+        .addEvents(
+            createEvent(
+                    "retire",
+                    site,
+                    site + ": retired at published sequence " + getPublishedSequence(site))
+                .setRetiredAssignment(assignment)
+                .setRetiredPosition(Positions.encode(state.getPublishedCut().getPosition(site))))
+        .addRetiredSites(site);
+  }
+
+  public StateChange.Builder restoreSite(SiteRecord current) {
+    requireUnchanged(current);
+    String site = current.getAssignment().getSite();
+    long epoch = current.getAssignment().getEpoch() + 1;
+    SiteRecord.Builder next =
+        SiteNodes.fromRecord(current).toRecord(getNextVersion(), epoch).toBuilder();
+    next.getAssignmentBuilder().setAcceptedLossEpoch(epoch);
+    return updateSite(
+        "restore",
+        "restored as a new member, discarding published sequence " + getPublishedSequence(site),
+        next.build());
+  }
+
+  public StateChange.Builder reassignSite(SiteObservation.Reassignment change) {
+    requireUnchanged(change.observed());
+    return updateSite("replace", change.reason(), change.next());
+  }
+
+  private void requireUnchanged(SiteRecord observed) {
+    String site = observed.getAssignment().getSite();
+    if (!state.getSite(site).equals(observed)) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "the nodes of site " + site + " changed concurrently");
+    }
+  }
+
+  private long getPublishedSequence(String site) {
+    return state.getPublishedCut().getPosition(site).sequence();
+  }
+
+  private long getNextVersion() {
+    return state.getMembership().version() + 1;
+  }
+
+  private StateChange.Builder updateSite(String type, String summary, SiteRecord record) {
+    SiteAssignment assignment = record.getAssignment();
+    String description =
+        "%s: %s (epoch %d, primary %s, replica %s)"
+            .formatted(
+                assignment.getSite(),
+                summary,
+                assignment.getEpoch(),
+                assignment.getPrimary().getId(),
+                assignment.getReplica().getId());
+    return StateChange.newBuilder()
+        .addEvents(createEvent(type, assignment.getSite(), description))
+        .addSites(record);
+  }
+
+  private MembershipEvent.Builder createEvent(String type, String site, String description) {
+    return MembershipEvent.newBuilder()
+        .setVersion(getNextVersion())
+        .setTimeMillis(timeMillis)
+        .setType(type)
+        .setSite(site)
+        .setDescription(description);
+  }
+}

@@ -1,0 +1,317 @@
+package io.bordermine.coordinator.state.membership;
+
+import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.coordinator.state.wire.SiteRecord;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.Validation;
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.CopyHealth;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteAssignment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the nodes of one site report, and which reassignment that permits.
+ *
+ * <p>A replacement takes two epochs. The first is <em>frozen</em>: the copies stop replicating. A
+ * survivor that still serves in it holds every acknowledged operation, and no more can follow. The
+ * second makes it the primary of a new replica, with its sequence as the minimum for both.
+ *
+ * @param latest the highest position that this coordinator knows to be committed
+ */
+public record SiteObservation(
+    SiteRecord record, SiteReports reports, boolean epochVerified, SitePosition latest) {
+  /** A change of a site from {@code observed} to {@code next}, with its log line. */
+  public record Reassignment(SiteRecord observed, SiteRecord next, String reason) {}
+
+  public Optional<Reassignment> planAutomaticChange() {
+    if (isRecordOutdated()) {
+      return planAdoption();
+    }
+    if (!epochVerified) {
+      return Optional.empty();
+    }
+    return planEndOfFreeze().or(this::planReplacementOfFailedCopy).or(this::planRollback);
+  }
+
+  /** Returns whether the site is frozen and an automatic change is about to end that. */
+  public boolean isReplacementInProgress() {
+    return epochVerified
+        && record.hasPending()
+        && reports.isLive(record.getPending().getAssignment().getPrimary());
+  }
+
+  /** Returns whether an automatic change is likely within seconds. */
+  public boolean expectsChange() {
+    return isReplacementInProgress() || createDetector().suspectsFailure();
+  }
+
+  /** Plans an operator's replacement of {@code nodeId}; empty if it has already been made. */
+  public Optional<Reassignment> planReplacement(String nodeId, @Nullable NodeEndpoint requested) {
+    SiteNodes nodes = getNodes();
+    Optional<NodeEndpoint> peer = nodes.findPeer(nodeId);
+    boolean known = requested != null && nodes.listNodes().contains(requested);
+    boolean sameId = requested != null && requested.getId().equals(nodeId);
+    if (known && (sameId || (peer.isEmpty() && !nodes.spares().contains(requested)))) {
+      return Optional.empty();
+    }
+    Validation.checkArgument(
+        nodes.findNode(nodeId).isPresent(), "site " + nodes.site() + " has no node " + nodeId);
+    if (requested == null && peer.isEmpty()) {
+      return Optional.empty();
+    }
+    NodeEndpoint replacement =
+        requested != null
+            ? requested
+            : findLiveSpare()
+                .orElseThrow(() ->
+                    Validation.createError(
+                        "site " + nodes.site() + " has no running spare; name a replacement"));
+    String summary =
+        "node " + nodeId + " by " + replacement.getId() + " at " + replacement.getUrl();
+    boolean isSpare = peer.isPresent() && nodes.spares().contains(replacement);
+    Validation.checkArgument(
+        sameId || isSpare || nodes.findNode(replacement.getId()).isEmpty(),
+        "site " + nodes.site() + " already has a node " + replacement.getId());
+    SiteNodes changed = isSpare ? nodes : nodes.substituteNode(nodeId, replacement);
+    if (sameId || peer.isEmpty()) {
+      requireConfirmedEpoch(peer.map(List::of).orElse(listCopies()));
+      // No role changes, so the node recovers as after any restart.
+      return createReassignment(createNextEpoch(changed), "replaced " + summary);
+    }
+    SiteNodes target = changed.assignCopies(peer.get(), replacement);
+    if (reports.isIntact(peer.get())) {
+      return planFreeze(target, "replacing " + summary);
+    }
+    requireLostCopy(nodes.findNode(nodeId).orElseThrow(), peer.get());
+    // No freeze is needed, because a survivor that has not reconciled acknowledges nothing.
+    SiteRecord.Builder next = createNextEpoch(target);
+    if (!epochVerified) {
+      // The verification of the epoch would wait for the lost node even as a spare.
+      next.clearSpares()
+          .addAllSpares(
+              target.spares().stream().filter(node -> !node.getId().equals(nodeId)).toList());
+    }
+    if (latest.sequence() > record.getAssignment().getMinSequence()) {
+      setMinRecord(next, latest);
+    }
+    next.getAssignmentBuilder().setAcceptedLossEpoch(getEpoch() + 1);
+    return createReassignment(next, "replaced lost " + summary);
+  }
+
+  /**
+   * Throws unless an operator may declare the copy on {@code lost} lost while {@code survivor} does
+   * not serve. Nothing can prove that a restarted survivor's disk is current, so this is never
+   * automatic; see journal/copy-replacement.md.
+   */
+  private void requireLostCopy(NodeEndpoint lost, NodeEndpoint survivor) {
+    long knownSequence =
+        reports.nodes().stream()
+            .filter(status -> status.epoch() == getEpoch())
+            .mapToLong(status -> Math.max(status.sequence(), status.report().getStoredSequence()))
+            .reduce(latest.sequence(), Math::max);
+    String cause;
+    if (!reports.hasCurrentReport(survivor, _ -> true) || isRecordOutdated()) {
+      cause = "is not running at epoch " + getEpoch();
+    } else if (reports.hasCurrentReport(survivor, CopyStatus::getCorrupt)) {
+      cause = "has corrupt batches";
+    } else if (!epochVerified && !record.getSparesList().stream().allMatch(reports::isLive)) {
+      cause = "cannot rule out a later epoch unless all spares run";
+    } else if (!reports.hasCurrentReport(
+        survivor,
+        report ->
+            report.hasStoredSequence()
+                && !report.getIncomplete()
+                && report.getLoggedSequence() >= knownSequence)) {
+      cause = "has an empty, old or damaged disk";
+    } else if (reports.getSilenceMillis(lost) < SiteReports.LIVE_SILENCE_MILLIS) {
+      cause =
+          "has restarted, and the two may yet reconcile; if they do not, stop the node and repeat the command after 5 s";
+    } else {
+      return;
+    }
+    throw new BordermineException(
+        ErrorCode.REPLICA_UNAVAILABLE,
+        ("node %s may hold the only complete copy, because node %s %s. Start both nodes,"
+                + " with an empty data directory where a disk is lost")
+            .formatted(lost.getId(), survivor.getId(), cause),
+        List.of(getNodes().site()));
+  }
+
+  /** An epoch that continued an outdated record could let a former copy overwrite the log. */
+  public void requireConfirmedEpoch(List<NodeEndpoint> nodes) {
+    if (isRecordOutdated()
+        || !nodes.stream().allMatch(node -> reports.hasCurrentReport(node, _ -> true))) {
+      throw new BordermineException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "nodes %s must be running at epoch %d"
+              .formatted(nodes.stream().map(NodeEndpoint::getId).toList(), getEpoch()),
+          List.of(getNodes().site()));
+    }
+  }
+
+  /**
+   * Throws unless each spare's last report shows that it holds no more than the copies. A silent
+   * spare may be paused, so its last report counts.
+   */
+  public void requireNoLongerLog() {
+    long sequence =
+        listCopies().stream()
+            .mapToLong(node -> reports.findReport(node).orElseThrow().getLoggedSequence())
+            .min()
+            .orElseThrow();
+    for (NodeEndpoint spare : record.getSparesList()) {
+      Optional<CopyStatus> report =
+          reports.findReport(spare).filter(status -> status.getHealth() != CopyHealth.STARTING);
+      if (report.isEmpty() || report.get().getStoredSequence() > sequence) {
+        throw new BordermineException(
+            ErrorCode.REPLICA_UNAVAILABLE,
+            ("the copies end at sequence %d, but spare %s %s. Start it, so that they fetch its"
+                    + " records; to give those up, start it with an empty data directory or replace it")
+                .formatted(
+                    sequence,
+                    spare.getId(),
+                    report
+                        .map(status -> "holds sequence " + status.getStoredSequence())
+                        .orElse("has not reported its log")),
+            List.of(getNodes().site()));
+      }
+    }
+  }
+
+  private boolean isRecordOutdated() {
+    return reports.nodes().stream().anyMatch(report -> report.epoch() > getEpoch());
+  }
+
+  /** A single coordinator forgets replacements when it loses its disk, but the site does not. */
+  private Optional<Reassignment> planAdoption() {
+    return reports.nodes().stream()
+        .map(node -> node.report().getNewerAssignment())
+        .filter(newer -> newer.getSite().equals(getNodes().site()) && newer.getEpoch() > getEpoch())
+        .max(Comparator.comparingLong(SiteAssignment::getEpoch))
+        .flatMap(newer ->
+            createReassignment(
+                createNextEpoch(getNodes().assignCopies(newer.getPrimary(), newer.getReplica()))
+                    .setAssignment(newer),
+                "adopted the assignment that the site reports"));
+  }
+
+  private Optional<Reassignment> planReplacementOfFailedCopy() {
+    return createDetector()
+        .findFailure()
+        .flatMap(failure ->
+            planFreeze(
+                getNodes().assignCopies(failure.survivor(), failure.spare()),
+                "automatically replacing " + failure.description()));
+  }
+
+  private Optional<Reassignment> planFreeze(SiteNodes target, String reason) {
+    SiteRecord.Builder next = createNextEpoch(getNodes()).setPending(createNextEpoch(target));
+    next.getAssignmentBuilder().setFrozen(true);
+    return createReassignment(next, reason);
+  }
+
+  private Optional<Reassignment> planEndOfFreeze() {
+    if (!record.getAssignment().getFrozen()) {
+      return Optional.empty();
+    }
+    SiteNodes nodes = getNodes();
+    SiteNodes target = SiteNodes.fromRecord(record.getPending());
+    NodeEndpoint survivor = target.primary();
+    if (record.hasPending() && reports.isIntact(survivor)) {
+      CopyStatus report = reports.findReport(survivor).orElseThrow();
+      SitePosition committed = Positions.decode(report.getCommitted());
+      SiteRecord.Builder next = createNextEpoch(target);
+      // A replica may have served a record that its primary does not know to be committed.
+      setMinRecord(
+          next,
+          latest.sequence() <= report.getLoggedSequence()
+              ? SitePosition.max(committed, latest)
+              : committed);
+      return createReassignment(next, "assigned the replacement");
+    }
+    // The survivor has restarted or is corrupt, or a coordinator's disk lost the pending change.
+    List<NodeEndpoint> awaited = record.hasPending() ? List.of(survivor) : listCopies();
+    return awaited.stream().allMatch(node -> reports.hasCurrentReport(node, _ -> true))
+        ? createReassignment(createNextEpoch(nodes), "cancelled the replacement")
+        : Optional.empty();
+  }
+
+  private static void setMinRecord(SiteRecord.Builder next, SitePosition position) {
+    next.getAssignmentBuilder()
+        .setMinSequence(position.sequence())
+        .setMinChainHash(position.chainHash());
+  }
+
+  /**
+   * Copies that reach each other fetch what they lack from a spare. Otherwise that spare becomes
+   * the primary. Its report may predate a wipe, so it displaces only an empty log.
+   */
+  private Optional<Reassignment> planRollback() {
+    SiteAssignment assignment = record.getAssignment();
+    if (!reports.hasCurrentReport(
+            assignment.getPrimary(),
+            report ->
+                report.getHealth() == CopyHealth.PEER_UNREACHABLE
+                    && report.getLoggedSequence() == 0)
+        || !listCopies().stream()
+            .allMatch(node -> reports.hasCurrentReport(node, CopyStatus::getIncomplete))) {
+      return Optional.empty();
+    }
+    // No copy serves, so a report that a spare follows one is outdated, and may predate its wipe.
+    return record.getSparesList().stream()
+        .filter(node ->
+            reports.hasCurrentReport(
+                node, report -> !report.getIncomplete() && report.getFollowedNode().isEmpty()))
+        .findFirst()
+        .flatMap(node ->
+            createReassignment(
+                createNextEpoch(getNodes().assignCopies(node, assignment.getReplica())),
+                "returned to the replaced node, because both copies lack sequence "
+                    + assignment.getMinSequence()));
+  }
+
+  private SiteRecord.Builder createNextEpoch(SiteNodes nodes) {
+    SiteRecord.Builder next = nodes.toRecord(record.getJoinedVersion(), getEpoch() + 1).toBuilder();
+    SiteAssignment current = record.getAssignment();
+    next.getAssignmentBuilder()
+        .setMinSequence(current.getMinSequence())
+        .setMinChainHash(current.getMinChainHash())
+        .setAcceptedLossEpoch(current.getAcceptedLossEpoch());
+    return next;
+  }
+
+  private Optional<Reassignment> createReassignment(SiteRecord.Builder next, String reason) {
+    return Optional.of(new Reassignment(record, next.build(), reason));
+  }
+
+  private long getEpoch() {
+    return record.getAssignment().getEpoch();
+  }
+
+  private SiteNodes getNodes() {
+    return SiteNodes.fromRecord(record);
+  }
+
+  public List<NodeEndpoint> listCopies() {
+    return List.of(record.getAssignment().getPrimary(), record.getAssignment().getReplica());
+  }
+
+  private Optional<NodeEndpoint> findLiveSpare() {
+    return Stream.concat(
+            createDetector().listUsableSpares().stream(), record.getSparesList().stream())
+        .filter(reports::isLive)
+        .findFirst();
+  }
+
+  private FailureDetector createDetector() {
+    return new FailureDetector(getNodes(), reports);
+  }
+}

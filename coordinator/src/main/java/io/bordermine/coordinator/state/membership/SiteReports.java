@@ -1,0 +1,54 @@
+package io.bordermine.coordinator.state.membership;
+
+import io.bordermine.coordinator.EngineStatus.NodeStatus;
+import io.bordermine.protocol.wire.CopyHealth;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The last heartbeats of one site's nodes.
+ *
+ * @param epoch the site's epoch in the membership
+ * @param leadershipMillis how long this coordinator has led, which is the silence of a node that it
+ *     has never heard
+ */
+public record SiteReports(long epoch, List<NodeStatus> nodes, long leadershipMillis) {
+  static final long LIVE_SILENCE_MILLIS = 5_000;
+
+  long getSilenceMillis(NodeEndpoint node) {
+    return findStatus(node).map(NodeStatus::silenceMillis).orElse(leadershipMillis);
+  }
+
+  boolean isLive(NodeEndpoint node) {
+    return findStatus(node).isPresent() && getSilenceMillis(node) < LIVE_SILENCE_MILLIS;
+  }
+
+  /** Returns whether {@code node} serves in the current epoch and has no corrupt batch. */
+  boolean isIntact(NodeEndpoint node) {
+    return hasCurrentReport(node, report -> !report.getCorrupt())
+        && findStatus(node).orElseThrow().serving();
+  }
+
+  boolean hasHealth(NodeEndpoint node, CopyHealth... healths) {
+    return hasCurrentReport(node, report -> List.of(healths).contains(report.getHealth()));
+  }
+
+  boolean hasCurrentReport(NodeEndpoint node, Predicate<CopyStatus> condition) {
+    return isLive(node)
+        && findReport(node)
+            .filter(report -> report.getEpoch() == epoch)
+            .filter(condition)
+            .isPresent();
+  }
+
+  Optional<CopyStatus> findReport(NodeEndpoint node) {
+    return findStatus(node).map(NodeStatus::report);
+  }
+
+  private Optional<NodeStatus> findStatus(NodeEndpoint node) {
+    return nodes.stream().filter(status -> status.node().equals(node.getId())).findFirst();
+  }
+}

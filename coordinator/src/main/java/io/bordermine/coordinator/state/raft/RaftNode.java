@@ -1,0 +1,372 @@
+package io.bordermine.coordinator.state.raft;
+
+import io.bordermine.coordinator.state.io.PeerChannel;
+import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.log.DiskWitness;
+import io.bordermine.coordinator.state.log.LogPositions;
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.LogProof;
+import io.bordermine.coordinator.state.wire.PeerReply;
+import io.bordermine.coordinator.state.wire.PeerRequest;
+import io.bordermine.coordinator.state.wire.PeerStatus;
+import io.bordermine.coordinator.state.wire.PeerStatusRequest;
+import io.bordermine.coordinator.state.wire.RaftPosition;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.runtime.Disk;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.system.FileDisk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** One run of a Ratis server behind its recovery gate. After a failure a new instance recovers. */
+public final class RaftNode implements Closeable {
+  /** At one check a second, this exceeds two election timeouts. */
+  private static final int MAX_CHECKS_WITHOUT_VOTE_REQUEST = 3;
+
+  /** The leader refuses entries while it transfers leadership. */
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+
+  private final RaftSettings settings;
+  private final LeadershipPolicy policy;
+  private final RecoveryGate gate;
+  private final RaftTransport transport;
+  private final RaftStateMachine stateMachine;
+  private final RaftThreadGroup threads;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final DiskWitness witness;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private final AtomicBoolean catchUpEntryInFlight = new AtomicBoolean();
+  private final AtomicInteger checksWithoutVoteRequest = new AtomicInteger();
+
+  /** A term in which {@code node} leads and has applied all earlier entries. */
+  record Leadership(RaftNode node, long term) {}
+
+  RaftNode(NodeRuntime runtime, RaftSettings settings, @Nullable Disk memory, Runnable onRoleChange)
+      throws IOException {
+    this.settings = settings;
+    policy = new LeadershipPolicy(settings.id());
+    gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
+    transport = new RaftTransport(runtime, settings.peers(), gate);
+    threads = new RaftThreadGroup(settings.id());
+    stateMachine = new RaftStateMachine(onRoleChange);
+    Path logDirectory = settings.getLogDirectory();
+    // The stored copy of the group has no checksum, and the group never changes.
+    Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
+    // Ratis empties this file when a write of it fails. The gate makes a lost term harmless.
+    Path termFile = logDirectory.resolve("raft-meta");
+    if (Files.exists(termFile) && !isTermFileValid(termFile)) {
+      writeTerm(termFile, 0);
+    }
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(settings.id()))
+            .setGroup(settings.createGroup())
+            .setProperties(settings.createProperties())
+            .setParameters(NodeRpcType.createParameters(transport))
+            .setStateMachine(stateMachine)
+            .setThreadGroup(threads)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(RaftSettings.GROUP_ID);
+      long startIndex = division.getRaftLog().getStartIndex();
+      if (startIndex > getSnapshotEntry().getIndex() + 1) {
+        throw new IOException(
+            "the log starts at index " + startIndex + " after snapshot " + getSnapshotEntry());
+      }
+      witness =
+          new DiskWitness(runtime.disk(), memory, new SecureRandom().nextLong(), readPosition());
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    if (getLastEntry().getIndex() < getSnapshotEntry().getIndex()) {
+      // Ratis cannot append to such a log. The next instance starts from the snapshot alone.
+      server.close();
+      deleteLogSegments(logDirectory);
+    } else if (division.getInfo().getCurrentTerm() < getLastEntry().getTerm()) {
+      // No candidate could pass the fence from such a term. The next instance has its log's term.
+      long term = getLastEntry().getTerm();
+      server.close();
+      writeTerm(termFile, term);
+    }
+  }
+
+  /** An unreadable term must not cost the log, which has checksums of its own. */
+  public static boolean isTermFileValid(Path termFile) throws IOException {
+    return Files.readString(termFile, StandardCharsets.ISO_8859_1)
+        .matches("(#[ -~]*\n)*term=[0-9]{1,9}\nvotedFor=[\\w-]*\n");
+  }
+
+  public static void writeTerm(Path termFile, long term) throws IOException {
+    FileDisk.replaceFile(termFile, "term=" + term + "\nvotedFor=\n");
+  }
+
+  private static void deleteLogSegments(Path logDirectory) throws IOException {
+    try (var segments = Files.newDirectoryStream(logDirectory, "log_*")) {
+      for (Path segment : segments) {
+        Files.delete(segment);
+      }
+    }
+  }
+
+  ClusterState getState() {
+    return stateMachine.getState();
+  }
+
+  /** Ratis stops after a disk error and after a process pause of a minute. */
+  boolean hasFailed() {
+    return stateMachine.hasLogFailed()
+        || threads.hasFailed()
+        || checksWithoutVoteRequest.get() > MAX_CHECKS_WITHOUT_VOTE_REQUEST
+        || !division.getInfo().isAlive();
+  }
+
+  /**
+   * Lets {@link #hasFailed} cover a candidate that could not persist its term, whose next election
+   * Ratis never starts. Must be called once a second.
+   */
+  void checkElection() {
+    boolean stalled = !transport.takeVoteActivity() && division.getInfo().isCandidate();
+    checksWithoutVoteRequest.updateAndGet(count -> stalled ? count + 1 : 0);
+  }
+
+  void setReachableSiteCount(int siteCount) {
+    policy.setReachableSiteCount(siteCount);
+  }
+
+  Optional<Leadership> findLeadership() {
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    return info.isLeaderReady() && info.getCurrentTerm() == term && !hasFailed()
+        ? Optional.of(new Leadership(this, term))
+        : Optional.empty();
+  }
+
+  LogProof getLeaderProof(long term) {
+    return stateMachine.getLastVerifiedEntry().getTerm() == term
+        ? LogProof.COMPLETE
+        : DiskWitness.combineProofs(getProof(), transport.getVoterProof(term));
+  }
+
+  Optional<String> getLeaderId() {
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .map(RaftPeerId::toString)
+        .filter(leaderId -> !leaderId.equals(settings.id()) || division.getInfo().isLeaderReady());
+  }
+
+  Optional<String> findProblem() {
+    if (gate.isRecovering()) {
+      List<String> missing =
+          settings.getPeerIds().stream()
+              .filter(peerId -> gate.findStatus(peerId).isEmpty())
+              .toList();
+      return Optional.of("this coordinator has restarted and waits for coordinators " + missing);
+    }
+    if (getLeaderId().isEmpty()) {
+      return Optional.of("the coordinators have no leader");
+    }
+    return isCaughtUp() && !gate.isAwaitingPromise()
+        ? Optional.empty()
+        : Optional.of("this coordinator is catching up");
+  }
+
+  CompletableFuture<Void> appendChange(StateChange change) throws IOException {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setCallId(nextCallId.incrementAndGet())
+            .setServerId(server.getId())
+            .setGroupId(RaftSettings.GROUP_ID)
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(change.toByteArray())))
+            .build();
+    return server
+        .submitClientRequestAsync(request)
+        .thenCompose(reply ->
+            Tasks.runAsync(
+                Runnable::run,
+                () -> {
+                  if (!reply.isSuccess()
+                      || !reply
+                          .getMessage()
+                          .getContent()
+                          .equals(RaftStateMachine.APPLIED.getContent())) {
+                    throw new IOException(
+                        "the entry was not committed in term " + change.getTerm(),
+                        reply.getException());
+                  }
+                  updateWitness();
+                }));
+  }
+
+  private void updateWitness() throws IOException {
+    if (getProof() != LogProof.POSSIBLY_STALE) {
+      witness.recordProgress(readPosition());
+    }
+  }
+
+  PeerReply.Builder handleRequest(PeerRequest request) throws IOException {
+    if (request.hasStatus()) {
+      return PeerReply.newBuilder().setStatus(answerPoll(request.getStatus()));
+    }
+    PeerReply.Builder reply =
+        PeerReply.newBuilder()
+            .setProof(getProof())
+            .setPayload(transport.handleRequest(server, request));
+    updateWitness();
+    return reply;
+  }
+
+  private PeerStatus.Builder answerPoll(PeerStatusRequest request) throws IOException {
+    String leaderId = getLeaderId().orElse("");
+    if (leaderId.equals(request.getSender())
+        && request.getLeaderTerm() == division.getInfo().getCurrentTerm()) {
+      transport.recordLeaderContact(server, leaderId, request.getLeaderTerm());
+    }
+    return policy.describeStatus(
+        gate.answerStatusRequest(request, this::readPosition)
+            .setLeader(leaderId)
+            .setCaughtUp(isCaughtUp()),
+        System.nanoTime());
+  }
+
+  /** Asks {@code peerId} for its status and acts on the result. */
+  void pollPeer(String peerId, PeerChannel channel) throws IOException {
+    PeerStatusRequest.Builder request = gate.createStatusRequest(peerId).toBuilder();
+    // A new leader may need long to send an earlier entry before it is ready.
+    long term = division.getInfo().getCurrentTerm();
+    request.setLeaderTerm(division.getInfo().isLeader() ? term : 0);
+    PeerStatus status;
+    try {
+      status = channel.call(PeerRequest.newBuilder().setStatus(request)).getStatus();
+    } catch (IOException e) {
+      gate.recordFailure(peerId, !(e instanceof SocketTimeoutException));
+      return;
+    }
+    RaftPosition position = readPosition();
+    gate.recordStatus(peerId, status, position);
+    long nowNanos = System.nanoTime();
+    policy.recordStatus(peerId, status, nowNanos);
+    if (status.getLeader().equals(settings.id())
+        && status.getPosition().getTerm() == position.getTerm()) {
+      transport.recordFollowerContact(peerId);
+      if (!status.getCaughtUp()) {
+        appendCatchUpEntry();
+      } else if (policy.takeTransferDecision(peerId)) {
+        transferLeadership(peerId);
+      }
+    }
+    Optional<String> leaderId = getLeaderId();
+    if (leaderId.isPresent()
+        && policy.shouldStartElection(leaderId.get(), position, peerId, status, nowNanos)) {
+      startElection(leaderId.get());
+    }
+  }
+
+  private void transferLeadership(String peerId) throws IOException {
+    LoggerFactory.getLogger(RaftNode.class)
+        .warn("Transferring leadership to {}, which reaches more sites", peerId);
+    var _ =
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                RaftSettings.GROUP_ID,
+                nextCallId.incrementAndGet(),
+                RaftPeerId.valueOf(peerId),
+                TRANSFER_TIMEOUT.toMillis()));
+  }
+
+  /**
+   * A restarted follower has caught up once it applies an entry above its fence. Ratis also needs a
+   * new entry to notice that a follower's log has become shorter.
+   */
+  private void appendCatchUpEntry() throws IOException {
+    Optional<Leadership> leadership = findLeadership();
+    if (leadership.isPresent() && catchUpEntryInFlight.compareAndSet(false, true)) {
+      long term = leadership.get().term;
+      var _ =
+          appendChange(
+                  StateChange.newBuilder()
+                      .setTerm(term)
+                      .setVerified(getLeaderProof(term) == LogProof.COMPLETE)
+                      .build())
+              .whenComplete((_, _) -> catchUpEntryInFlight.set(false));
+    }
+  }
+
+  /** Skips the election timeout, by the request that a leader sends to transfer leadership. */
+  private void startElection(String leaderId) throws IOException {
+    server.startLeaderElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(RaftTransport.createRequestHeader(leaderId))
+            .setLeaderLastEntry(getLastEntry().toProto())
+            .build());
+  }
+
+  /**
+   * Only a verified entry lets this coordinator vouch for the log after the loss of another disk.
+   */
+  private boolean isCaughtUp() {
+    return getProof() == LogProof.COMPLETE;
+  }
+
+  private LogProof getProof() {
+    return witness.getProof(gate.isAboveFence(toPosition(0, stateMachine.getLastVerifiedEntry())));
+  }
+
+  private RaftPosition readPosition() {
+    return toPosition(division.getInfo().getCurrentTerm(), getLastEntry());
+  }
+
+  private TermIndex getLastEntry() {
+    return Objects.requireNonNullElseGet(
+        division.getRaftLog().getLastEntryTermIndex(), this::getSnapshotEntry);
+  }
+
+  private TermIndex getSnapshotEntry() {
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    return snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+  }
+
+  private static RaftPosition toPosition(long term, TermIndex lastEntry) {
+    return LogPositions.createPosition(term, lastEntry.getTerm(), lastEntry.getIndex());
+  }
+
+  @Override
+  public void close() throws IOException {
+    transport.close();
+    server.close();
+  }
+}

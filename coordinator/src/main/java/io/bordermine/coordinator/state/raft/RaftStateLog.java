@@ -1,0 +1,215 @@
+package io.bordermine.coordinator.state.raft;
+
+import io.bordermine.coordinator.state.io.Frames;
+import io.bordermine.coordinator.state.io.PeerChannel;
+import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.log.StateLog;
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.LogProof;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Disk;
+import io.bordermine.runtime.NodeRuntime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state log of three coordinators. It polls the peers and restarts Ratis after a failure. */
+public final class RaftStateLog implements StateLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftStateLog.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final long MIN_FREE_BYTES = 16 << 20;
+  private static final int WRITE_PROBE_BYTES = 4 << 20;
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().name("raft-", 0).daemon().factory();
+
+  private final NodeRuntime runtime;
+  private final RaftSettings settings;
+  private final @Nullable Disk memory;
+  private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(3, THREADS);
+  private final List<Cancellable> resources = new ArrayList<>();
+  private volatile Optional<RaftNode> node = Optional.empty();
+  private volatile String failure = "the Raft server is starting";
+  private volatile @Nullable RoleListener listener;
+  private Optional<RaftNode.Leadership> reportedLeadership = Optional.empty();
+
+  public RaftStateLog(NodeRuntime runtime, RaftSettings settings, @Nullable Disk memory)
+      throws IOException {
+    this.runtime = runtime;
+    this.settings = settings;
+    this.memory = memory;
+    ensureNodeRunning();
+  }
+
+  @Override
+  public void start(RoleListener listener) {
+    this.listener = listener;
+    resources.add(
+        PeerChannel.serveRequests(
+            runtime,
+            PeerChannel.RAFT_SERVICE,
+            Executors.newCachedThreadPool(THREADS),
+            request -> getNode().handleRequest(request)));
+    for (NodeEndpoint peer : settings.peers()) {
+      PeerChannel channel = new PeerChannel(runtime, peer, PeerChannel.RAFT_SERVICE, POLL_TIMEOUT);
+      resources.add(channel::close);
+      Tasks.repeatTask(
+          scheduler,
+          "poll " + peer.getId(),
+          POLL_INTERVAL,
+          () -> getNode().pollPeer(peer.getId(), channel));
+    }
+    Tasks.repeatTask(
+        scheduler, "run the Raft server", MAINTENANCE_INTERVAL, this::ensureNodeRunning);
+  }
+
+  private void ensureNodeRunning() throws IOException {
+    node.ifPresent(RaftNode::checkElection);
+    if (node.filter(RaftNode::hasFailed).isPresent()) {
+      stopNode("the Raft server has failed and is restarting");
+    }
+    if (node.isEmpty()) {
+      startNode();
+    }
+    reportRole();
+  }
+
+  private void startNode() throws IOException {
+    Path directory = Files.createDirectories(settings.directory());
+    if (!checkWritable(directory)) {
+      return;
+    }
+    try {
+      node = Optional.of(new RaftNode(runtime, settings, memory, this::reportRole));
+    } catch (IOException | RuntimeException e) {
+      if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+          .anyMatch(cause ->
+              cause instanceof Frames.UnsupportedFormatException
+                  || cause instanceof AccessDeniedException)) {
+        throw e;
+      }
+      if (!checkWritable(directory)) {
+        return;
+      }
+      Path target = directory.resolveSibling(directory.getFileName() + ".corrupt");
+      LOGGER.error(
+          "Cannot read {}; moving it to {} and recovering from the peers", directory, target, e);
+      FileUtils.deleteFully(target);
+      Files.move(directory, target);
+    }
+  }
+
+  /** Distinguishes a full disk from a corrupt one. Free space does not reflect a quota. */
+  private boolean checkWritable(Path directory) throws IOException {
+    if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES) {
+      failure = "the disk of " + directory + " has fewer than " + MIN_FREE_BYTES + " free bytes";
+      return false;
+    }
+    try {
+      Files.delete(
+          Files.write(directory.resolveSibling("write-probe.tmp"), new byte[WRITE_PROBE_BYTES]));
+      return true;
+    } catch (IOException e) {
+      failure = "the disk of " + directory + " is not writable: " + e.getMessage();
+      return false;
+    }
+  }
+
+  private void stopNode(String reason) throws IOException {
+    Optional<RaftNode> stopped = node;
+    failure = reason;
+    node = Optional.empty();
+    reportRole();
+    if (stopped.isPresent()) {
+      stopped.get().close();
+    }
+  }
+
+  private void reportRole() {
+    runtime
+        .loop()
+        .execute(() -> {
+          RoleListener recipient = listener;
+          Optional<RaftNode.Leadership> leadership = node.flatMap(RaftNode::findLeadership);
+          if (recipient == null || leadership.equals(reportedLeadership)) {
+            return;
+          }
+          reportedLeadership.ifPresent(ended -> {
+            LOGGER.info("Leadership of {} in term {} has ended", settings.id(), ended.term());
+            recipient.onFollowing();
+          });
+          reportedLeadership = leadership;
+          leadership.ifPresent(current -> {
+            LogProof proof = current.node().getLeaderProof(current.term());
+            LOGGER.info("{} leads in term {} (log: {})", settings.id(), current.term(), proof);
+            recipient.onLeading(current.term(), proof);
+          });
+        });
+  }
+
+  private RaftNode getNode() throws IOException {
+    return node.filter(current -> !current.hasFailed()).orElseThrow(() -> new IOException(failure));
+  }
+
+  @Override
+  public ClusterState getState() {
+    return node.map(RaftNode::getState).orElse(ClusterState.EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<Void> appendChange(StateChange change) {
+    try {
+      return getNode().appendChange(change);
+    } catch (IOException | RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void setReachableSiteCount(int siteCount) {
+    node.ifPresent(current -> current.setReachableSiteCount(siteCount));
+  }
+
+  @Override
+  public Optional<String> getLeaderId() {
+    return node.flatMap(RaftNode::getLeaderId);
+  }
+
+  @Override
+  public Optional<String> findProblem() {
+    return node.map(RaftNode::findProblem).orElse(Optional.of(failure));
+  }
+
+  @Override
+  public void close() {
+    // An interrupt would close the file channels of a starting server, which looks like corruption.
+    scheduler.shutdown();
+    resources.forEach(Cancellable::cancel);
+    try {
+      scheduler.close();
+      stopNode("the coordinator has stopped");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

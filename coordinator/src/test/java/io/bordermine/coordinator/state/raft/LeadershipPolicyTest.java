@@ -1,0 +1,61 @@
+package io.bordermine.coordinator.state.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.state.log.LogPositions;
+import io.bordermine.coordinator.state.wire.PeerStatus;
+import io.bordermine.coordinator.state.wire.RaftPosition;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LeadershipPolicyTest {
+  private static final long POLL_NANOS = 100_000_000;
+  private static final RaftPosition POSITION = RaftPosition.getDefaultInstance();
+  private static final PeerStatus SUSPECTING =
+      PeerStatus.newBuilder().setLeader("c").setLeaderSilent(true).build();
+
+  private final LeadershipPolicy policy = new LeadershipPolicy("a");
+
+  private boolean pollFollower(PeerStatus status, int pollNumber) {
+    policy.recordStatus("b", status, pollNumber * POLL_NANOS);
+    return policy.shouldStartElection("c", POSITION, "b", status, pollNumber * POLL_NANOS);
+  }
+
+  @Test
+  void electionStartsWhenBothFollowersFindTheLeaderSilent() {
+    policy.recordStatus("c", PeerStatus.getDefaultInstance(), 0);
+    IntStream.rangeClosed(1, 11).forEach(poll -> assertFalse(pollFollower(SUSPECTING, poll)));
+    assertTrue(pollFollower(SUSPECTING, 12));
+    assertFalse(pollFollower(SUSPECTING.toBuilder().setLeaderSilent(false).build(), 13));
+    assertFalse(
+        pollFollower(
+            SUSPECTING.toBuilder().setPosition(LogPositions.createPosition(1, 1, 1)).build(), 14));
+  }
+
+  @Test
+  void localPauseIsNotTakenForTheLeadersSilence() {
+    policy.recordStatus("c", PeerStatus.getDefaultInstance(), 0);
+    assertFalse(pollFollower(SUSPECTING, 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 40", "500, 40", "599, 1200", "600, -1"})
+  void transferDelayFollowsTheShareOfUnreachableSites(int reachableSiteCount, int expectedPoll) {
+    policy.setReachableSiteCount(reachableSiteCount);
+    var status =
+        PeerStatus.newBuilder().setLeader("a").setCaughtUp(true).setReachableSiteCount(600).build();
+    int transferPoll =
+        IntStream.range(0, 2000)
+            .filter(poll -> {
+              policy.recordStatus("b", status, poll * POLL_NANOS);
+              return policy.takeTransferDecision("b");
+            })
+            .findFirst()
+            .orElse(-1);
+    assertEquals(expectedPoll, transferPoll);
+  }
+}
