@@ -34,13 +34,24 @@ public final class PlanCounter {
   public PlanCounts count(List<Segment> segments, CandidateSink sink, ScanContext context) {
     Scan scan = new Scan(segments, dictionary, context);
     PlanCounts counts = countScope(scan, new ScanScope.Complete(plan, _ -> true), sink);
+    counts.untrackedItems().addAll(listUntrackedItems(scan));
+    return counts;
+  }
+
+  /** Returns the counts of the items that the plan lacks, by dictionary code. */
+  public CountList countUntrackedItems(List<Segment> segments, ScanContext context) {
+    return listUntrackedItems(new Scan(segments, dictionary, context));
+  }
+
+  private CountList listUntrackedItems(Scan scan) {
+    CountList counts = new CountList();
     int[] itemCounts = scan.countItems();
     for (int code : codes) {
       itemCounts[code] = 0;
     }
     for (int code = 1; code < itemCounts.length; code++) {
       if (itemCounts[code] != 0) {
-        counts.untrackedItems().add(code, itemCounts[code]);
+        counts.add(code, itemCounts[code]);
       }
     }
     return counts;

@@ -146,6 +146,11 @@ public final class Plan {
         && findAddedExpansions(other).isEmpty();
   }
 
+  /** Returns whether {@code version} is this plan or one that it was built from. */
+  public boolean isBuiltFrom(long version) {
+    return Arrays.stream(versions).anyMatch(earlier -> earlier == version);
+  }
+
   public PlanOutline createOutline() {
     return new PlanOutline(
         getVersion(),

@@ -1,5 +1,7 @@
 package io.bordermine.site.border;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
@@ -62,6 +64,23 @@ final class BorderCounts {
 
   void visitExplicitRow(int parent, CountVisitor visitor) {
     explicit.visitRow(parent, visitor);
+  }
+
+  void listExplicitItems(int parent, IntArrayList items) {
+    explicit.visitRow(parent, (item, _) -> items.add((int) item));
+  }
+
+  /** Returns the explicit candidates with counts of 0. */
+  CandidateTable copyExplicitKeys() {
+    return explicit.copyKeys();
+  }
+
+  /**
+   * Subtracts {@code decreases} from the explicit counts, and appends the keys that it lacks to
+   * {@code missingKeys}. Returns the change.
+   */
+  Report subtractExplicitCounts(CandidateTable decreases, LongArrayList missingKeys) {
+    return Report.ofExcesses(explicit.subtractCounts(decreases, quota, missingKeys));
   }
 
   /** Returns the count of a candidate, or {@link CandidateTable#ABSENT} if it has only a bound. */

@@ -28,6 +28,11 @@ public final class BorderService {
   /** Commits and listings of the active plans within this delay share one maintenance pass. */
   private static final Duration MAINTENANCE_DELAY = Duration.ofMillis(500);
 
+  /** A day's batches may expire in several commits, but its forecast serves only all of them. */
+  private static final Duration BULK_EXPIRY_DELAY = Duration.ofMillis(100);
+
+  private static final int MIN_BULK_EXPIRY_BASKETS = 10_000;
+
   private final NodeRuntime runtime;
   private final Settings settings;
   private final CommittedLog log;
@@ -132,12 +137,17 @@ public final class BorderService {
     if (closed) {
       return;
     }
+    long expiredBaskets = observedPosition.expiredBaskets();
     if (observeCommittedPosition() == null) {
       // Recovery may replace operations that a running task is about to read.
       requests.refuseAll(createUnavailableRefusal());
     }
     // A request may change the log's state, so it must not run inside this notification.
-    runtime.loop().execute(this::resumePolls);
+    if (observedPosition.expiredBaskets() - expiredBaskets > MIN_BULK_EXPIRY_BASKETS) {
+      runtime.loop().schedule(BULK_EXPIRY_DELAY, this::resumePolls);
+    } else {
+      runtime.loop().execute(this::resumePolls);
+    }
     scheduleMaintenance();
     if (!heartbeatScheduled) {
       heartbeatScheduled = true;

@@ -1,5 +1,7 @@
 package io.bordermine.site.border;
 
+import java.util.function.UnaryOperator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import java.io.DataInput;
@@ -108,6 +110,19 @@ final class CandidateTable {
     return differences.build();
   }
 
+  /**
+   * Subtracts the counts of {@code decreases}, and appends the keys that it lacks to {@code
+   * missingKeys}. Returns the change of the excesses under {@code quota}.
+   */
+  SparseVector subtractCounts(CandidateTable decreases, long quota, LongArrayList missingKeys) {
+    VectorBuilder changes = new VectorBuilder();
+    for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
+      blocks[blockIndex].subtractCounts(
+          blockIndex, decreases.getBlock(blockIndex), quota, changes, missingKeys);
+    }
+    return changes.build();
+  }
+
   void writeTo(DataOutput output) throws IOException {
     output.writeInt(blocks.length);
     for (Block block : blocks) {
@@ -129,11 +144,20 @@ final class CandidateTable {
   }
 
   CandidateTable copy() {
+    return copyBlocks(PackedInts::copy);
+  }
+
+  /** Returns a table with the same keys and counts of 0. */
+  CandidateTable copyKeys() {
+    return copyBlocks(counts -> new PackedInts(counts.size(), 0));
+  }
+
+  private CandidateTable copyBlocks(UnaryOperator<PackedInts> countCopier) {
     CandidateTable copy = new CandidateTable();
     for (int blockIndex = blocks.length - 1; blockIndex >= 0; blockIndex--) {
       Block block = blocks[blockIndex];
       if (block.size() > 0) {
-        copy.setBlock(blockIndex, new Block(block.offsets, block.items, block.counts.copy()));
+        copy.setBlock(blockIndex, new Block(block.offsets, block.items, countCopier.apply(block.counts)));
       }
     }
     return copy;
@@ -254,6 +278,33 @@ final class CandidateTable {
           differences.add(
               Plan.createKey(blockIndex * BLOCK_ROWS + row, Math.min(item, baseItem)),
               excess - baseExcess);
+        }
+      }
+    }
+
+    void subtractCounts(
+        int blockIndex, Block decreases, long quota, VectorBuilder changes, LongArrayList missing) {
+      for (int row = 0, offset = 0; offset < size(); row++) {
+        int other = decreases.offsets.get(row);
+        int otherEnd = decreases.offsets.get(row + 1);
+        for (int end = offsets.get(row + 1); offset < end; offset++) {
+          int item = items.get(offset);
+          long key = Plan.createKey(blockIndex * BLOCK_ROWS + row, item);
+          while (other < otherEnd && decreases.items.get(other) < item) {
+            other++;
+          }
+          int count = counts.get(offset);
+          if (other < otherEnd && decreases.items.get(other) == item) {
+            // A candidate that has become tracked keeps its entry, with a count of 0.
+            int remainder = Math.max(0, count - decreases.counts.get(other++));
+            counts.set(offset, remainder);
+            if (count > quota) {
+              changes.add(
+                  key, Plan.computeExcess(remainder, quota) - Plan.computeExcess(count, quota));
+            }
+          } else if (count > 0) {
+            missing.add(key);
+          }
         }
       }
     }

@@ -11,8 +11,8 @@ record CopyContext(
     Window window,
     MemoryBudget budget,
     BorderMetrics metrics) {
-  Job createBackgroundJob() {
-    return shared.createJob(runtime, site, WorkClass.BACKGROUND);
+  Job createJob(WorkClass workClass) {
+    return shared.createJob(runtime, site, workClass);
   }
 
   BorderTuning getTuning() {

@@ -58,6 +58,11 @@ final class CountUpdate {
     countSegments(removed, -1, context);
   }
 
+  /** Call it before {@link #applyBatches}, whose new explicit candidates it would count. */
+  void applyExpiry(ExpiryCounts expiry, List<Segment> segments, ScanContext context) {
+    expiry.subtractFrom(target, prepared, segments, changeListener, context);
+  }
+
   /** Takes all segments of the updated window that contain an itemset of the omitted rows. */
   void recountOmittedRows(List<Segment> segments, ScanContext context) {
 
@@ -75,10 +80,6 @@ final class CountUpdate {
       return;
     }
     int maxOmittedCount = computeMaxOmittedCount(Segment.countBaskets(segments));
-    if (sign < 0 && maxOmittedCount > 0) {
-      // An expiry raises no bound. Only a suspect would gain from a small decrease.
-      maxOmittedCount = (int) Math.max(maxOmittedCount, target.getQuota() / MARGIN_DIVISOR);
-    }
     Sink sink =
         new Sink(
             sign,
@@ -123,7 +124,7 @@ final class CountUpdate {
 
     @Override
     public void listExemptItems(int parent, IntArrayList items) {
-      source.visitExplicitRow(parent, (item, _) -> items.add((int) item));
+      source.listExplicitItems(parent, items);
     }
 
     @Override

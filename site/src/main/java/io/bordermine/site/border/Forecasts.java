@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.bordermine.core.Digests;
 import io.bordermine.core.plan.Plan;
@@ -41,22 +42,30 @@ final class Forecasts {
     this.copy = copy;
   }
 
-  Reply.Builder createForecast(PreparedPlan plan, SiteRange range, ScanContext context) {
+  /** Call it on the event loop. A slot without counts has no explicit candidates to prepare. */
+  CompletableFuture<Reply.Builder> createForecast(
+      PlanSlot slot, PreparedPlan plan, SiteRange range, Job job) {
+    return slot.forkCounts(job)
+        .exceptionally(_ -> new LocalCounts(plan, copy))
+        .thenCompose(fork ->
+            job.submitScan(
+                plan.plan().size(),
+                context -> {
+                  Reply.Builder reply = countOldestDate(fork, range, context);
+                  fork.release();
+                  return reply;
+                }));
+  }
+
+  private Reply.Builder countOldestDate(
+      LocalCounts localCounts, SiteRange range, ScanContext context) {
     Window window = copy.window();
     BatchSet batches = selectOldestDate(window.listBatches(range.getTo().getSequence()));
     long basketCount = countBaskets(batches.streamKeys());
     SparseVector vector = SparseVector.EMPTY;
     if (basketCount >= (long) MIN_SMALL_BATCHES * copy.getTuning().smallBatchBaskets()
         && basketCount <= Positions.decode(range.getTo()).getBasketCount() / MAX_SHARE_DIVISOR) {
-      TrackedCollector tracked = new TrackedCollector();
-      ScanSink sink = new ScanSink(() -> Integer.MAX_VALUE, tracked::addChunk, _ -> {});
-      vector =
-          window.readBatches(
-              batches,
-              plan.filter(),
-              context,
-              segments ->
-                  tracked.finishVector(plan.counter().count(segments, sink, context).tracked()));
+      vector = localCounts.prepareExpiry(batches, context);
     }
     ByteString counts = DenseDecrements.encode(SparseVector.EMPTY.subtract(vector));
     long id =

@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
@@ -53,6 +54,9 @@ final class LocalCounts {
 
   private ReportSum changes = new ReportSum();
 
+  /** Shared with the forks and the later versions of the tier. */
+  private AtomicReference<@Nullable ExpiryCounts> nextExpiry = new AtomicReference<>();
+
   /** Creates the counts of the empty log. */
   LocalCounts(PreparedPlan prepared, CopyContext copy) {
     this.copy = copy;
@@ -68,6 +72,7 @@ final class LocalCounts {
     fork.counts = counts.copy();
     fork.position = position;
     fork.peakQuota = peakQuota;
+    fork.nextExpiry = nextExpiry;
     return fork;
   }
 
@@ -128,7 +133,20 @@ final class LocalCounts {
   }
 
   long getByteSize() {
-    return counts.getByteSize();
+    ExpiryCounts expiry = nextExpiry.get();
+    return counts.getByteSize() + (expiry == null ? 0 : expiry.getByteSize());
+  }
+
+  /** Counts {@code batches} ahead of their expiry, and returns their tracked counts. */
+  SparseVector prepareExpiry(BatchSet batches, ScanContext context) {
+    ExpiryCounts expiry =
+        window.readBatches(
+            batches,
+            prepared.filter(),
+            context,
+            segments -> new ExpiryCounts(prepared, counts, batches, segments, context));
+    nextExpiry.set(expiry);
+    return expiry.getTrackedCounts();
   }
 
   /**
@@ -203,26 +221,34 @@ final class LocalCounts {
     if (position.sequence() == target.sequence()) {
       return counts.getImplicitBounds().getCommonBound() <= counts.getQuota();
     }
+    ExpiryCounts expiry = nextExpiry.get();
     return window
         .readDifference(
             position.sequence(),
             target.sequence(),
             prepared.filter(),
             context,
-            (added, removed) -> applyDifference(added, removed, target, context))
+            removed ->
+                expiry != null && expiry.isApplicable(getPlan(), counts, removed)
+                    ? expiry.batches
+                    : new BatchSet(),
+            baskets -> applyDifference(baskets, expiry, target, context))
         .orElse(false);
   }
 
   private boolean applyDifference(
-      List<Segment> added, List<Segment> removed, SitePosition target, ScanContext context) {
+      Window.Changes baskets,
+      @Nullable ExpiryCounts expiry,
+      SitePosition target,
+      ScanContext context) {
     long basketCount =
-        getBasketCount() + Segment.countBaskets(added) - Segment.countBaskets(removed);
+        getBasketCount() + Segment.countBaskets(baskets.added()) - baskets.countRemoved();
     long targetQuota = getPlan().getQuota(basketCount);
     if (counts.getImplicitBounds().getCommonBound() > targetQuota) {
       return false;
     }
     counts.getImplicitBounds().reserveCells(computeSketchSize(basketCount));
-    updateCounts(added, removed, target, targetQuota, context);
+    updateCounts(baskets, expiry, target, targetQuota, context);
     position = target;
     peakQuota = Math.max(peakQuota, targetQuota);
     return counts.getImplicitBounds().getCommonBound() <= targetQuota;
@@ -230,12 +256,13 @@ final class LocalCounts {
 
   /** An update must apply wholly, so one that is long or reads the window works on a copy. */
   private void updateCounts(
-      List<Segment> added,
-      List<Segment> removed,
+      Window.Changes baskets,
+      @Nullable ExpiryCounts expiry,
       SitePosition target,
       long targetQuota,
       ScanContext context) {
-    long basketCount = Segment.countBaskets(added) + Segment.countBaskets(removed);
+    List<Segment> added = baskets.added();
+    long basketCount = Segment.countBaskets(added) + baskets.countRemoved();
     // The higher quota applies in between, which minimizes temporary excesses and suspects.
     long interimQuota = Math.max(counts.getQuota(), targetQuota);
     BitSet surgeRows = Surge.findRows(prepared, counts, interimQuota, added, context);
@@ -256,7 +283,12 @@ final class LocalCounts {
             });
     consistent = !inPlace;
     change.add(updated.changeQuota(interimQuota));
-    update.applyBatches(added, removed, inPlace ? context.toSequential() : context);
+    ScanContext updateContext = inPlace ? context.toSequential() : context;
+    if (expiry != null && !baskets.separated().isEmpty()) {
+      update.applyExpiry(expiry, baskets.separated(), updateContext);
+      basketCount -= Segment.countBaskets(baskets.separated());
+    }
+    update.applyBatches(added, baskets.removed(), updateContext);
     if (!surgeRows.isEmpty()) {
       window.scanOccurrences(
           target.sequence(),
@@ -396,6 +428,9 @@ final class LocalCounts {
     peakQuota = Math.max(peakQuota, counts.getQuota());
     BitSet unknownIndexes = trackKnownItemsets(successor.plan());
     prepared = successor;
+    if (getPlan().getTierId() != base.getTierId()) {
+      nextExpiry = new AtomicReference<>();
+    }
     BitSet expansions = getPlan().findAddedExpansions(base);
     if (!unknownIndexes.isEmpty() || !expansions.isEmpty()) {
       ScanSink sink = prepareScan(counts, getBasketCount());

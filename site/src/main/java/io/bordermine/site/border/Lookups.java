@@ -136,7 +136,7 @@ final class Lookups {
   }
 
   private SharedScan queueScan(ScopeFilter filter, SitePosition position) {
-    Job job = copy.createBackgroundJob();
+    Job job = copy.createJob(WorkClass.BACKGROUND);
     return new SharedScan(
         job,
         new LinkedHashMap<>(),
@@ -174,9 +174,10 @@ final class Lookups {
                     target.sequence(),
                     lookup.filter,
                     context,
-                    (added, removed) -> {
-                      long[] sums = countSegments(added, lookup.itemsets, context);
-                      long[] decreases = countSegments(removed, lookup.itemsets, context);
+                    _ -> new BatchSet(),
+                    changes -> {
+                      long[] sums = countSegments(changes.added(), lookup.itemsets, context);
+                      long[] decreases = countSegments(changes.removed(), lookup.itemsets, context);
                       Arrays.setAll(
                           sums, index -> counts.values[index] + sums[index] - decreases[index]);
                       return sums;

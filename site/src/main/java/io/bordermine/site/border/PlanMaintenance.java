@@ -92,7 +92,7 @@ final class PlanMaintenance {
   private void updateWindow(long sequence) {
     if (windowUpdate.isDone() && sequence != cachedSequence) {
       cachedSequence = sequence;
-      Job job = copy.createBackgroundJob();
+      Job job = copy.createJob(WorkClass.BACKGROUND);
       // A batch that fails to load is read again by the scan that needs it.
       windowUpdate =
           job.submitUpdate(0, _ -> copy.window().evictExpired())
@@ -125,17 +125,17 @@ final class PlanMaintenance {
           && counts.hasLooseBounds()
           && (mayScan || (held && !counts.isRecountDue()))) {
         SitePosition target = held ? counts.getPosition() : committed;
-        startJob(job -> tightenBounds(target, job));
+        startJob(held ? WorkClass.BACKGROUND : WorkClass.STANDBY, job -> tightenBounds(target, job));
       } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {
         nextAdvanceNanos = now + tuning.standbyInterval().toNanos();
-        startJob(job ->
+        startJob(WorkClass.STANDBY, job ->
             counts == null
                 ? operations.ensureCounted(slot, committed, job)
                 : advanceCounts(committed, job));
       } else if (counts != null
           && checkpointWrite.isDone()
           && checkpoints.claimCheckpoint(counts, slot.usage.isActive())) {
-        startJob(this::writeCheckpoint);
+        startJob(WorkClass.BACKGROUND, this::writeCheckpoint);
       }
     }
 
@@ -144,8 +144,8 @@ final class PlanMaintenance {
       return registry.listSlots().stream().anyMatch(PlanSlot::isCounting);
     }
 
-    private void startJob(Function<Job, CompletableFuture<?>> operation) {
-      runningJob = copy.createBackgroundJob();
+    private void startJob(WorkClass workClass, Function<Job, CompletableFuture<?>> operation) {
+      runningJob = copy.createJob(workClass);
       var _ =
           operation
               .apply(runningJob)

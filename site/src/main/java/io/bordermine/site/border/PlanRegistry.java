@@ -174,7 +174,7 @@ final class PlanRegistry {
   /** Returns the slot's plan on the event loop. */
   CompletableFuture<PreparedPlan> decodePlan(PlanSlot slot, Plan base, List<ByteString> deltas) {
     // All copies in the process wait for this job, so no request may cancel or delay it.
-    Job job = copy.shared().createJob(copy.runtime(), copy.site(), WorkClass.WARM);
+    Job job = copy.createJob(WorkClass.WARM);
     // An itemset takes about one byte.
     long byteCount = deltas.stream().mapToLong(ByteString::size).sum();
     return slot.reference

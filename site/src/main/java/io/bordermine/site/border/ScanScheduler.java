@@ -128,7 +128,7 @@ final class ScanScheduler {
     if (!entry.task.started) {
       entry.task.started = true;
       listRunningTasks(entry.task).add(entry.task);
-      if (entry.workClass != WorkClass.BACKGROUND) {
+      if (entry.workClass.compareTo(WorkClass.BACKGROUND) < 0) {
         foregroundTasks.add(entry.task);
       }
     }

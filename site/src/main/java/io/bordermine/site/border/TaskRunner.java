@@ -62,9 +62,7 @@ final class TaskRunner {
                   registry
                       .fetchPlan(slot)
                       .thenCompose(plan ->
-                          job.submitScan(
-                              plan.plan().size(),
-                              context -> forecasts.createForecast(plan, range, context))));
+forecasts.createForecast(slot, plan, range, job)));
       case LOOKUP ->
           lookups
               .countItemsets(request.getLookup(), Positions.decode(range.getTo()), job)

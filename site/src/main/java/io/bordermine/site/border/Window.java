@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import java.util.function.UnaryOperator;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -36,6 +36,13 @@ final class Window {
 
   /** The batches that enter and leave the window between two sequences. */
   record Difference(BatchSet added, BatchSet removed) {}
+
+  /** The baskets of a difference. Both {@code removed} and {@code separated} leave the window. */
+  record Changes(List<Segment> added, List<Segment> removed, List<Segment> separated) {
+    long countRemoved() {
+      return Segment.countBaskets(removed) + Segment.countBaskets(separated);
+    }
+  }
 
   Window(CommittedLog log, ItemDictionary dictionary, BorderTuning tuning, BorderMetrics metrics) {
     this.log = log;
@@ -90,15 +97,20 @@ final class Window {
   /**
    * Applies {@code reader} to the baskets in scope that are added and to those that are removed.
    * Returns nothing if a batch has been reclaimed.
+   *
+   * @param separator selects those of the removed batches that are read separately
    */
   <T> Optional<T> readDifference(
       long fromSequence,
       long toSequence,
       ScopeFilter filter,
       ScanContext context,
-      BiFunction<List<Segment>, List<Segment>, T> reader) {
+      UnaryOperator<BatchSet> separator,
+      Function<Changes, T> reader) {
     try {
       Difference difference = computeDifference(fromSequence, toSequence);
+      BatchSet separate = separator.apply(difference.removed);
+      difference.removed.removeAll(separate);
       Long2LongMap addedRevisions = indexByInsert(difference.added);
       Long2LongMap removedRevisions = indexByInsert(difference.removed);
       return Optional.of(
@@ -113,7 +125,12 @@ final class Window {
                       addedRevisions,
                       filter,
                       context,
-                      removed -> reader.apply(added, removed))));
+                      removed ->
+                          readBatches(
+                              separate,
+                              filter,
+                              context,
+                              separated -> reader.apply(new Changes(added, removed, separated))))));
     } catch (RefusalException e) {
       if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
         throw e;

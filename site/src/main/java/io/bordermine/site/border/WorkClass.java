@@ -8,7 +8,9 @@ enum WorkClass {
   WARM,
   /** Cold and scoped queries, samples and lookups. */
   COLD,
-  BACKGROUND;
+  BACKGROUND,
+  /** The counts of a copy that has no requests. Growth ahead of the queries comes first. */
+  STANDBY;
 
   static WorkClass classifyRequest(Request request) {
     if (request.getBackground()) {
@@ -24,7 +26,7 @@ enum WorkClass {
     return switch (this) {
       case WARM -> sizeClass;
       case COLD -> 4 + sizeClass / 2;
-      case BACKGROUND -> 6 + sizeClass / 2;
+      case BACKGROUND, STANDBY -> 6 + sizeClass / 2;
     };
   }
 }

@@ -3,6 +3,9 @@ package io.bordermine.site.border;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.protocol.wire.ForecastTask;
+import java.util.function.Function;
+import java.util.Arrays;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.Plan;
@@ -47,11 +50,18 @@ class BorderPropertyTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void repliesEqualReference(long seed) {
-    Scenario scenario = new Scenario(seed);
+    Scenario scenario = new Scenario(seed, BorderTuning::drawRandom);
     for (int action = 0; action < 120; action++) {
       scenario.runRandomAction();
     }
     scenario.checkOutcomes();
+  }
+
+  /** Random actions rarely have tiers of one scope at one position, or an expiry of a forecast. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void repliesFromDeeperTiersAndForecastsEqualReference(long seed) {
+    new Scenario(seed, _ -> TestCoordinator.createTuning(Integer.MAX_VALUE, 1)).growTiersAroundAForecast();
   }
 
   private static final class Scenario {
@@ -66,13 +76,15 @@ class BorderPropertyTest {
     private final Map<Long, Consumer<Reply>> checks = new HashMap<>();
     private final Set<Long> pendingIds = new TreeSet<>();
 
-    Scenario(long seed) {
+    private boolean scoped = true;
+
+    Scenario(long seed, Function<SplittableRandom, BorderTuning> tuningFactory) {
       random = new SplittableRandom(seed);
       coordinator =
           new TestCoordinator(
               seed,
               chooseElement(List.of(0, 64, 256, 1024, 1 << 26)),
-              BorderTuning.drawRandom(random));
+              tuningFactory.apply(random));
       log = coordinator.log;
       itemNames = IntStream.range(0, random.nextInt(2, 16)).mapToObj(item -> "i" + item).toList();
       itemProbability = random.nextDouble(0.05, 0.6);
@@ -116,6 +128,48 @@ class BorderPropertyTest {
           random.nextInt(6) == 0
               ? Collections.nCopies(4 * size, createBasket())
               : Stream.generate(this::createBasket).limit(size).toList());
+    }
+
+    void growTiersAroundAForecast() {
+      log.listLiveBatches(log.getHead()).forEach(log::expireBatch);
+      long oldest =
+          log.insertBatch(Stream.generate(this::createBasket).limit(16).toList())
+              .sequence();
+      while (log.getHead().sequence() < 4 * InMemoryLog.SEQUENCES_PER_DAY) {
+        log.expireBatch(log.insertBatch(List.of(createBasket())).sequence());
+      }
+      log.insertBatch(
+          Stream.generate(this::createBasket).limit(20L * log.getHead().getBasketCount()).toList());
+      List<Plan> tiers = Arrays.asList(Plan.EMPTY, Plan.EMPTY);
+      scoped = false;
+      for (int round = 0; round < 8; round++) {
+        int tier = round % 2;
+        Step step = coordinator.extendPlan(tiers.get(tier), createDelta(tiers.get(tier)));
+        tiers.set(tier, step.plan());
+        SitePosition from = log.getHead();
+        if (random.nextBoolean()) {
+          insertBatch();
+        }
+        expectReport(
+            coordinator.createAdvance(step.base(), from, step.plan(), log.getHead()),
+            coordinator.computeAdvance(step.base(), from, step.plan(), log.getHead()));
+        checkOutcomes();
+        if (random.nextInt(3) == 0) {
+          sendRequest(
+              coordinator
+                  .createRequest(from, log.getHead())
+                  .setForecast(ForecastTask.newBuilder().setPlanVersion(step.plan().getVersion())),
+              _ -> {});
+        }
+      }
+      SitePosition from = log.getHead();
+      insertBatch();
+      SitePosition to = log.expireBatch(oldest);
+      for (Plan plan : tiers) {
+        expectReport(
+            coordinator.createRefresh(plan, from, to), coordinator.computeRefresh(plan, from, to));
+      }
+      checkOutcomes();
     }
 
     private Set<String> createBasket() {
@@ -172,7 +226,7 @@ class BorderPropertyTest {
     }
 
     private PlanScope createScope() {
-      if (random.nextBoolean()) {
+      if (!scoped || random.nextBoolean()) {
         return PlanScope.ALL;
       }
       Map<String, String> values = new HashMap<>();

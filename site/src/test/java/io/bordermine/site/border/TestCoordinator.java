@@ -93,6 +93,10 @@ final class TestCoordinator implements Connection.Handler {
 
   /** Returns the default thresholds, except that every window has checkpoints. */
   static BorderTuning createTuning(long maxExplicitCandidates) {
+    return createTuning(maxExplicitCandidates, BorderTuning.DEFAULT.smallBatchBaskets());
+  }
+
+  static BorderTuning createTuning(long maxExplicitCandidates, int smallBatchBaskets) {
     BorderTuning defaults = BorderTuning.DEFAULT;
     return new BorderTuning(
         0,
@@ -105,7 +109,7 @@ final class TestCoordinator implements Connection.Handler {
         defaults.standbyInterval(),
         defaults.timeSlice(),
         defaults.smallPlanItemsets(),
-        defaults.smallBatchBaskets());
+        smallBatchBaskets);
   }
 
   void restartSite() {

@@ -230,6 +230,36 @@ class TierLifecycleTest {
   }
 
   @Test
+  void expiryCountsOnlyWhatThePlanHasGainedSinceItsForecast() {
+    log.listLiveBatches(log.getHead()).forEach(log::expireBatch);
+    log.insertBatch(nCopies(2, Set.of("i0")));
+    log.insertBatch(nCopies(2, Set.of("i0")));
+    long oldest = log.insertBatch(nCopies(3000, Set.of("i0", "i1", "i2", "i3", "x"))).sequence();
+    log.insertBatch(nCopies(60_000, Set.of("i0", "i1", "i2", "x")));
+    assertAdvance(Plan.EMPTY, ORIGIN, items);
+    requestForecast();
+    coordinator.assertRefresh(
+        items, log.getHead(), log.insertBatch(nCopies(9000, Set.of("i2", "i3"))));
+    Plan grown =
+        coordinator.assertExpansion(
+            items,
+            new PlanDelta(
+                0.1,
+                List.of(),
+                new long[] {Plan.createKey(2, 0)},
+                new int[0],
+                TIER_ID,
+                0,
+                PlanScope.ALL));
+    long updatedCount = coordinator.getCounter("bordermine.border.updated.baskets");
+
+    SitePosition from = log.getHead();
+    log.listLiveBatches(from).stream().filter(key -> key <= oldest).forEach(log::expireBatch);
+    coordinator.assertRefresh(grown, from, log.getHead());
+    assertTrue(coordinator.getCounter("bordermine.border.updated.baskets") - updatedCount < 3000);
+  }
+
+  @Test
   void windowStartsAtTheBaseOfATruncatedLog() {
     SitePosition old = log.getHead();
     LongStream.rangeClosed(1, 50).forEach(log::expireBatch);
