@@ -1,13 +1,13 @@
 package io.bordermine.site.border;
 
-import java.util.function.UnaryOperator;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 
 /**
  * The exact counts of the explicit candidates, as compressed sparse rows of 3 or 4 bytes an entry.
@@ -157,7 +157,8 @@ final class CandidateTable {
     for (int blockIndex = blocks.length - 1; blockIndex >= 0; blockIndex--) {
       Block block = blocks[blockIndex];
       if (block.size() > 0) {
-        copy.setBlock(blockIndex, new Block(block.offsets, block.items, countCopier.apply(block.counts)));
+        copy.setBlock(
+            blockIndex, new Block(block.offsets, block.items, countCopier.apply(block.counts)));
       }
     }
     return copy;

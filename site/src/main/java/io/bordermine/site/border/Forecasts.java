@@ -1,6 +1,5 @@
 package io.bordermine.site.border;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.bordermine.core.Digests;
 import io.bordermine.core.plan.Plan;
@@ -15,6 +14,7 @@ import io.bordermine.protocol.wire.SiteRange;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

@@ -125,13 +125,16 @@ final class PlanMaintenance {
           && counts.hasLooseBounds()
           && (mayScan || (held && !counts.isRecountDue()))) {
         SitePosition target = held ? counts.getPosition() : committed;
-        startJob(held ? WorkClass.BACKGROUND : WorkClass.STANDBY, job -> tightenBounds(target, job));
+        startJob(
+            held ? WorkClass.BACKGROUND : WorkClass.STANDBY, job -> tightenBounds(target, job));
       } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {
         nextAdvanceNanos = now + tuning.standbyInterval().toNanos();
-        startJob(WorkClass.STANDBY, job ->
-            counts == null
-                ? operations.ensureCounted(slot, committed, job)
-                : advanceCounts(committed, job));
+        startJob(
+            WorkClass.STANDBY,
+            job ->
+                counts == null
+                    ? operations.ensureCounted(slot, committed, job)
+                    : advanceCounts(committed, job));
       } else if (counts != null
           && checkpointWrite.isDone()
           && checkpoints.claimCheckpoint(counts, slot.usage.isActive())) {

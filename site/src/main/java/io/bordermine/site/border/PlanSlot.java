@@ -93,7 +93,11 @@ final class PlanSlot {
   CompletableFuture<?> awaitCounts(
       Job waiter, Function<Job, CompletableFuture<LocalCounts>> builder) {
     if (state instanceof Uncounted && !waiter.isCancelled()) {
-      Job job = copy.createJob(waiter.getWorkClass() == WorkClass.STANDBY ? WorkClass.STANDBY : WorkClass.BACKGROUND);
+      Job job =
+          copy.createJob(
+              waiter.getWorkClass() == WorkClass.STANDBY
+                  ? WorkClass.STANDBY
+                  : WorkClass.BACKGROUND);
       changeState(
           new Counting(
               job,

@@ -61,8 +61,7 @@ final class TaskRunner {
               slot ->
                   registry
                       .fetchPlan(slot)
-                      .thenCompose(plan ->
-forecasts.createForecast(slot, plan, range, job)));
+                      .thenCompose(plan -> forecasts.createForecast(slot, plan, range, job)));
       case LOOKUP ->
           lookups
               .countItemsets(request.getLookup(), Positions.decode(range.getTo()), job)

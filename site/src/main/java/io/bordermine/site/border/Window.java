@@ -1,6 +1,5 @@
 package io.bordermine.site.border;
 
-import java.util.function.UnaryOperator;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 

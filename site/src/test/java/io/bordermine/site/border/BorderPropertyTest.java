@@ -3,9 +3,6 @@ package io.bordermine.site.border;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.protocol.wire.ForecastTask;
-import java.util.function.Function;
-import java.util.Arrays;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.Plan;
@@ -15,6 +12,7 @@ import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.ScopeCodec;
 import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.ForecastTask;
 import io.bordermine.protocol.wire.ItemNames;
 import io.bordermine.protocol.wire.LookupTask;
 import io.bordermine.protocol.wire.ProbeTask;
@@ -26,6 +24,7 @@ import io.bordermine.site.border.TestCoordinator.Step;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +34,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -61,7 +61,8 @@ class BorderPropertyTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void repliesFromDeeperTiersAndForecastsEqualReference(long seed) {
-    new Scenario(seed, _ -> TestCoordinator.createTuning(Integer.MAX_VALUE, 1)).growTiersAroundAForecast();
+    new Scenario(seed, _ -> TestCoordinator.createTuning(Integer.MAX_VALUE, 1))
+        .growTiersAroundAForecast();
   }
 
   private static final class Scenario {
@@ -82,9 +83,7 @@ class BorderPropertyTest {
       random = new SplittableRandom(seed);
       coordinator =
           new TestCoordinator(
-              seed,
-              chooseElement(List.of(0, 64, 256, 1024, 1 << 26)),
-              tuningFactory.apply(random));
+              seed, chooseElement(List.of(0, 64, 256, 1024, 1 << 26)), tuningFactory.apply(random));
       log = coordinator.log;
       itemNames = IntStream.range(0, random.nextInt(2, 16)).mapToObj(item -> "i" + item).toList();
       itemProbability = random.nextDouble(0.05, 0.6);
@@ -133,8 +132,7 @@ class BorderPropertyTest {
     void growTiersAroundAForecast() {
       log.listLiveBatches(log.getHead()).forEach(log::expireBatch);
       long oldest =
-          log.insertBatch(Stream.generate(this::createBasket).limit(16).toList())
-              .sequence();
+          log.insertBatch(Stream.generate(this::createBasket).limit(16).toList()).sequence();
       while (log.getHead().sequence() < 4 * InMemoryLog.SEQUENCES_PER_DAY) {
         log.expireBatch(log.insertBatch(List.of(createBasket())).sequence());
       }
