@@ -25,16 +25,22 @@ record PackingBudget(long maxHeapBytes) {
     }
     Set<long[]> bases = Collections.newSetFromMap(new IdentityHashMap<>());
     Set<Plan> versions = Collections.newSetFromMap(new IdentityHashMap<>());
-    versions.add(plan);
-    long byteCount = 0;
+    long unpackedBytes = 0;
     for (PackedSnapshot packed : retained) {
       bases.add(packed.base);
       versions.add(packed.plan);
-      byteCount += packed.getUnpackedBytes();
+      unpackedBytes += packed.getUnpackedBytes();
     }
     long[] base = PackedSnapshot.selectBase(snapshot, bases);
-    bases.add(base);
-    byteCount += bases.stream().mapToLong(column -> (long) Long.BYTES * column.length).sum();
+    boolean addsBase = bases.add(base);
+    boolean addsVersion = versions.add(plan);
+    // A snapshot that adds neither keeps nothing more reachable once it is packed.
+    long retainedBytes = addsBase || addsVersion ? estimateBytes(bases, versions) : 0;
+    return unpackedBytes + retainedBytes <= maxHeapBytes ? base : null;
+  }
+
+  private static long estimateBytes(Set<long[]> bases, Set<Plan> versions) {
+    long byteCount = bases.stream().mapToLong(column -> (long) Long.BYTES * column.length).sum();
     List<Plan> trees = new ArrayList<>();
     for (Plan version : versions) {
       boolean isShared = trees.stream().anyMatch(version::sharesNodesWith);
@@ -43,6 +49,6 @@ record PackingBudget(long maxHeapBytes) {
         trees.add(version);
       }
     }
-    return byteCount <= maxHeapBytes ? base : null;
+    return byteCount;
   }
 }

@@ -90,6 +90,19 @@ class ScopeResolutionTest extends SimulatedClusterTest {
   }
 
   @Test
+  void uncountedExpiryAtAnAbsentSiteHidesNothingThatTheOthersMakeFrequent() {
+    startCluster(2);
+    client.insertBatch(0, "880x milk / 120x jam");
+    String batchId = client.insertBatch(1, "900x milk");
+    client.queryCounts("5%");
+    runSeconds(125);
+    client.expireBatch(1, batchId);
+    publishCut();
+    stopSecondSite();
+    assertEquals(List.of("milk", "jam"), listItems(queryUntilConverged(TEN_PERCENT, QueryEngine.Scope.ALL)));
+  }
+
+  @Test
   void unlistedBoundExceedsMinCountIfAnItemsetAtMinCountMayBeMissing() {
     startCluster(2);
     client.insertBatch(0, "95x milk / 5x jam");

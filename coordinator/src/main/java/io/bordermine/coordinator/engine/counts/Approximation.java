@@ -67,6 +67,23 @@ public final class Approximation {
    */
   public static Approximation create(
       TierSnapshot snapshot, CutChanges widening, long minCount, float[] predictedSupports) {
+    return create(snapshot, widening, minCount, predictedSupports, new BitSet());
+  }
+
+  /**
+   * Also lists what was frequent before the uncounted expiries. They lower each bound and estimate,
+   * even of an itemset that the reachable sites make frequent by themselves.
+   */
+  public static Approximation createConverged(TierSnapshot snapshot, CutChanges widening, long minCount) {
+    BitSet counted = new BitSet();
+    for (int index = 1; widening.expired() > 0 && index < snapshot.getLayout().settled().size(); index++) {
+      counted.set(index, snapshot.lowerBounds[index] >= minCount);
+    }
+    return create(snapshot, widening, minCount, new float[0], counted);
+  }
+
+  private static Approximation create(
+      TierSnapshot snapshot, CutChanges widening, long minCount, float[] predictedSupports, BitSet retained) {
     Approximation shared = getSharedIntervals(snapshot, widening, predictedSupports);
     var result =
         new Approximation(
@@ -77,7 +94,7 @@ public final class Approximation {
             shared.widening,
             shared.maxCount,
             minCount);
-    result.listItemsets(shared.unlistedBound, new BitSet());
+    result.listItemsets(shared.unlistedBound, retained);
     return result;
   }
 
@@ -218,7 +235,8 @@ public final class Approximation {
   public Approximation intersect(Approximation previous) {
     if (previous.counts.equals(counts)
         && previous.widening.equals(widening)
-        && previous.minCount == minCount) {
+        && previous.minCount == minCount
+        && previous.listed.equals(listed)) {
       return previous;
     }
     if (refines(previous)) {
@@ -249,7 +267,8 @@ public final class Approximation {
             Math.min(getUpperBound(index), previous.unlistedBound));
       }
     }
-    result.listItemsets(Math.min(unlistedBound, previous.unlistedBound), retained);
+    retained.or(listed);
+ result.listItemsets(Math.min(unlistedBound, previous.unlistedBound), retained);
     return result;
   }
 

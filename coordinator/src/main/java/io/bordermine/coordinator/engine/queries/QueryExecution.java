@@ -399,8 +399,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         CompletableFuture.supplyAsync(
             () -> {
               Approximation current =
-                  Approximation.create(
-                      basis.snapshot(), basis.widening(), basis.getListedMinCount(), estimates);
+                  converged
+   ? Approximation.createConverged(basis.snapshot(), basis.widening(), basis.getListedMinCount())
+   : Approximation.create(basis.snapshot(), basis.widening(), basis.getListedMinCount(), estimates);
               return previous == null
                   ? current
                   : previous.refineSuccessor(basis.cut(), current, demand.space());
