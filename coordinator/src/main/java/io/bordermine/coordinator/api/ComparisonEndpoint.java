@@ -28,8 +28,8 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
   void handleComparison(Context context)
       throws IOException, InterruptedException, ExecutionException {
     var execution = new Execution(context, ComparisonRequest.readBody(context, services));
-    try {
-      execution.writeComparison(execution.storeComparison());
+    try (var _ = execution.stream) {
+ execution.writeComparison(execution.storeComparison());
     } catch (RuntimeException e) {
       execution.stream.writeError(ErrorResponses.toPublicError(e));
     }

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.api;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.export.OutputFormat;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An NDJSON response that is flushed line by line. */
-final class JsonLineStream {
+final class JsonLineStream implements AutoCloseable {
   /** Errors that keep their HTTP status if they occur before the first line. */
   private static final Set<ErrorCode> REFUSALS =
       Set.of(
@@ -40,7 +43,8 @@ final class JsonLineStream {
   private final @Nullable StageTimer stages;
 
   private Map<String, Object> heartbeat = ReplyFields.createLine("heartbeat");
-  private long lastLineNanos = System.nanoTime();
+  private boolean ended;
+ private volatile long lastLineNanos = System.nanoTime();
 
   /** A null {@code heartbeatInterval} disables heartbeats. */
   JsonLineStream(
@@ -52,9 +56,39 @@ final class JsonLineStream {
     context.contentType(OutputFormat.NDJSON.getContentType());
   }
 
-  /** Opens the stream of a request that ends with one answer. */
+  /**
+   * Opens the stream of a request that ends with one answer. Until it is closed, another thread
+   * sends the heartbeats that are due while the request computes.
+   */
   static JsonLineStream openForAnswer(Context context, boolean heartbeats, StageTimer stages) {
-    return new JsonLineStream(context, heartbeats ? ANSWER_HEARTBEAT_INTERVAL : null, stages);
+    var stream = new JsonLineStream(context, heartbeats ? ANSWER_HEARTBEAT_INTERVAL : null, stages);
+    if (heartbeats) {
+      Thread.startVirtualThread(stream::sendHeartbeats);
+    }
+    return stream;
+  }
+
+  private void sendHeartbeats() {
+    try {
+      do {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(getPollMillis() + 1));
+      } while (writeDueHeartbeat());
+    } catch (ClientConnection.DisconnectedException e) {
+      // The request's thread fails at its next write.
+    }
+  }
+
+  /** Returns false once the stream has ended. */
+  private synchronized boolean writeDueHeartbeat() {
+    if (!ended && getPollMillis() == 0) {
+      writeInterimLine(heartbeat, Map.of());
+    }
+    return !ended;
+  }
+
+  @Override
+  public synchronized void close() {
+    ended = true;
   }
 
   /** Returns the time after which {@link #keepAlive} is due. */
@@ -68,9 +102,7 @@ final class JsonLineStream {
   /** Throws if the client has disconnected, and writes a heartbeat if one is due. */
   void keepAlive() {
     connection.checkConnected();
-    if (getPollMillis() == 0) {
-      writeInterimLine(heartbeat, Map.of());
-    }
+    writeDueHeartbeat();
   }
 
   /** Names {@code unreachableSites} in each heartbeat. If they have changed, writes one now. */
@@ -96,6 +128,7 @@ final class JsonLineStream {
 
   /** Writes a line that says how long the request has waited in each stage. */
   void writeLastLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
+ close();
     Map<String, Object> line = new LinkedHashMap<>(fields);
     if (stages != null) {
       line.put("stageMillis", stages.describeStageMillis());
@@ -104,7 +137,7 @@ final class JsonLineStream {
   }
 
   /** Writes one object with {@code fields}, followed by one array of rows for each table. */
-  void writeLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
+  synchronized void writeLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
     byte[] object = JsonMapper.shared().writeValueAsBytes(fields);
     try {
       OutputStream output = connection.monitorOutput(context.res().getOutputStream());
@@ -129,6 +162,7 @@ final class JsonLineStream {
 
   /** Ends the stream with an error line, or rethrows a refusal that precedes the first line. */
   void writeError(BordermineException error) {
+ close();
     if (!context.res().isCommitted() && REFUSALS.contains(error.getCode())) {
       throw error;
     }

@@ -73,8 +73,8 @@ final class QueryEndpoint {
         QueryRequest.readParameters(
             parameters, services.scopes().readScope(context, parameters, "scope"));
     Execution execution = new Execution(context, request);
-    try {
-      services.results().checkCapacity(request.view());
+    try (var _ = execution.stream) {
+ services.results().checkCapacity(request.view());
       execution.runQuery();
     } catch (RuntimeException e) {
       BordermineException error = ErrorResponses.toPublicError(e);

@@ -1,6 +1,11 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.results.FutureCache;
+import java.util.function.ToLongFunction;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultView;
@@ -40,10 +45,7 @@ final class ResultWorkspace {
   /** A row group and the encoders' pages. */
   private static final long MAX_PARQUET_BUFFER_BYTES = 32 << 20;
 
-  /**
-   * Frames are useful only while their cut is current, and tables while an analyst explores them.
-   */
-  private static final Duration FRAME_IDLE_TIMEOUT = Duration.ofSeconds(5);
+  /** A table is useful while an analyst explores it. */
 
   private static final Duration TABLE_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -59,8 +61,8 @@ final class ResultWorkspace {
 
   private final ResourceLimit tableMemory;
   private final ResourceLimit ruleMemory;
-  private final FutureCache<Result, FrequentItemsets> tables;
-  private final FutureCache<OrderKey, SortedRows> orders;
+  private final Cache<Result, FrequentItemsets> tables;
+  private final Cache<OrderKey, SortedRows> orders;
   private final SharedNdjsonWriter ndjsonWriter;
   private final FairScheduler blockScheduler;
   private final FairScheduler analysisScheduler;
@@ -70,15 +72,14 @@ final class ResultWorkspace {
     tableMemory = new ResourceLimit(memoryBytes / 10 * 4, "bytes for filtered itemsets");
     ruleMemory = new ResourceLimit(memoryBytes / 10 * 3, "bytes for rules");
     tables =
-        new FutureCache<>(
-            memoryBytes / 12,
+        createCache(memoryBytes / 12,
             itemsets ->
                 estimateBytes(
                     itemsets.getTable().getRowCount(),
                     itemsets.getTable().bounds() == null,
                     BYTES_PER_ANALYZED_ROW));
     orders =
-        new FutureCache<>(
+        createCache(
             memoryBytes / 24, sorted -> (sorted.rows().length + 256L) * Integer.BYTES);
     ndjsonWriter = new SharedNdjsonWriter(memoryBytes / 24);
     int coreCount = Runtime.getRuntime().availableProcessors();
@@ -89,16 +90,21 @@ final class ResultWorkspace {
     analysisScheduler = new FairScheduler(Math.max(1, coreCount / 2), threads);
   }
 
+  private static <K, V> Cache<K, V> createCache(long capacityBytes, ToLongFunction<V> byteCounter) {
+    return Caffeine.newBuilder()
+        .maximumWeight(capacityBytes)
+        .weigher((K _, V value) -> Math.clamp(byteCounter.applyAsLong(value), 0, Integer.MAX_VALUE))
+        .expireAfterAccess(TABLE_IDLE_TIMEOUT)
+        .scheduler(Scheduler.systemScheduler())
+        .build();
+  }
+
   private static long estimateBytes(int rowCount, boolean exact, long bytesPerRow) {
     // The constant covers the objects around an empty table.
     return (rowCount + 16L) * (exact ? 1 : 2) * bytesPerRow;
   }
 
-  void evictUnused() {
-    ndjsonWriter.evictUnused(FRAME_IDLE_TIMEOUT);
-    tables.evictUnused(TABLE_IDLE_TIMEOUT);
-    orders.evictUnused(TABLE_IDLE_TIMEOUT);
-  }
+  
 
   Session openSession(ClientConnection connection) {
     return new Session(connection);
@@ -184,10 +190,10 @@ final class ResultWorkspace {
       var key =
           new OrderKey(
               result, request.filter(), request.sort(), request.catalog(), request.includeNames());
-      SortedRows sorted = orders.findValue(key);
+      SortedRows sorted = orders.getIfPresent(key);
       if (sorted == null) {
-        SortedRows computed = sortRows(result, request, Integer.MAX_VALUE, (rows, _) -> rows);
-        sorted = orders.getValue(key, () -> computed, Runnable::run).join();
+        sorted = sortRows(result, request, Integer.MAX_VALUE, (rows, _) -> rows);
+ orders.put(key, sorted);
       }
       reserveReply(2 * request.limit(), false);
       return sorted.readPage(result, request, (side, rows) -> side.rows().gatherRows(rows));
@@ -314,9 +320,7 @@ final class ResultWorkspace {
     }
 
     private FrequentItemsets readItemsets(Result result) {
-      return tables
-          .getValue(result.withView(ResultView.ALL), result::readItemsets, Runnable::run)
-          .join();
+      return tables.get(result.withView(ResultView.ALL), Result::readItemsets);
     }
 
     /** Accounts only for the {@code rowCount} rows that remain to be sent. */

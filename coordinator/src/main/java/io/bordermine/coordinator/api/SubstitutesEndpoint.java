@@ -30,8 +30,8 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
             context,
             SubstitutesRequest.readParameters(
                 parameters, services.scopes().readScope(context, parameters, "scope")));
-    try {
-      execution.writeSubstitutes(execution.storePairs(execution.queryItems()));
+    try (var _ = execution.stream) {
+ execution.writeSubstitutes(execution.storePairs(execution.queryItems()));
     } catch (RuntimeException e) {
       execution.stream.writeError(ErrorResponses.toPublicError(e));
     }

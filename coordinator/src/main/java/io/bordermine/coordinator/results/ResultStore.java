@@ -151,7 +151,9 @@ public final class ResultStore implements AutoCloseable {
     storages.add(createStorage());
     try {
       int rowCount = sorted.countRows(snapshot, listing.minEstimate());
-      startPacking(sorted, snapshot, rowCount, executor);
+      if (id != null) {
+ startPacking(sorted, snapshot, rowCount, executor);
+}
       sorted.retainRows(snapshot, listing.minEstimate(), executor);
       var rows =
           new ResultRows(

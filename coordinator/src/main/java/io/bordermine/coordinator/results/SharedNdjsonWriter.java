@@ -1,5 +1,9 @@
 package io.bordermine.coordinator.results;
 
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
@@ -25,15 +29,23 @@ public final class SharedNdjsonWriter {
 
   private static final int ESTIMATED_TEXT_BYTES_PER_ROW = 128;
 
-  private record Key(ResultRows block, boolean zstd) {}
+  /** A part is useful only while its cut is current. */
+ private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
-  private final FutureCache<Key, byte[]> parts;
+ private record Key(ResultRows block, boolean zstd) {}
+
+  private final AsyncCache<Key, byte[]> parts;
 
   /** As many as the executors have run tasks at once. */
   private final Queue<ZstdPartCompressor> idleCompressors = new ConcurrentLinkedQueue<>();
 
   public SharedNdjsonWriter(long cacheBytes) {
-    parts = new FutureCache<>(cacheBytes, part -> (long) part.length + ENTRY_OVERHEAD_BYTES);
+    parts = Caffeine.newBuilder()
+   .maximumWeight(cacheBytes)
+   .weigher((Key _, byte[] part) -> part.length + ENTRY_OVERHEAD_BYTES)
+   .expireAfterAccess(IDLE_TIMEOUT)
+   .scheduler(Scheduler.systemScheduler())
+   .buildAsync();
   }
 
   /** Estimates the heap that an uncompressed download holds while its client does not read. */
@@ -48,8 +60,7 @@ public final class SharedNdjsonWriter {
     IntFunction<CompletableFuture<byte[]>> starter =
         index -> {
           ResultRows block = rows.withBlocks(List.of(rows.blocks().get(index)));
-          return parts.getValue(
-              new Key(block, zstd), () -> encodePart(block.iterator().next(), zstd), executor);
+          return parts.get(new Key(block, zstd), (_, _) -> CompletableFuture.supplyAsync(() -> encodePart(block.iterator().next(), zstd), executor));
         };
     if (zstd) {
       ZstdPartCompressor.writeFrameStart(output);
@@ -62,9 +73,7 @@ public final class SharedNdjsonWriter {
     }
   }
 
-  public void evictUnused(Duration idleTimeout) {
-    parts.evictUnused(idleTimeout);
-  }
+  
 
   private byte[] encodePart(ItemsetTable table, boolean zstd) {
     // NDJSON has no support column, so the basket count is not used.

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.api;
 
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+
 import static io.bordermine.coordinator.api.ApiFixture.assertJson;
 import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
@@ -159,6 +162,22 @@ class ConvergedAnswerTest {
     }
     ApiFixture.waitUntil(() ->
         api.metrics.get("bordermine.query.stage").tag("stage", "counting").timer().count() == 2);
+  }
+
+  @Test
+  void heartbeatsContinueWhileTheRequestThreadIsBusy() throws Exception {
+    var heartbeatReceived = new CompletableFuture<Boolean>();
+    api.onSubmit =
+        listener -> {
+          heartbeatReceived.join();
+          listener.onAnswer(EXACT);
+        };
+    Iterator<JsonNode> lines = api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
+    assertEquals("heartbeat", lines.next().get("status").asString());
+    heartbeatReceived.complete(true);
+    List<String> statuses = new ArrayList<>();
+    lines.forEachRemaining(line -> statuses.add(line.get("status").asString()));
+    assertEquals("exact", statuses.getLast());
   }
 
   @Test
