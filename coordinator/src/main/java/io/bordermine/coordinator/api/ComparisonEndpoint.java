@@ -29,7 +29,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       throws IOException, InterruptedException, ExecutionException {
     var execution = new Execution(context, ComparisonRequest.readBody(context, services));
     try (var _ = execution.stream) {
- execution.writeComparison(execution.storeComparison());
+      execution.writeComparison(execution.storeComparison());
     } catch (RuntimeException e) {
       execution.stream.writeError(ErrorResponses.toPublicError(e));
     }

@@ -1,8 +1,5 @@
 package io.bordermine.coordinator.api;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.export.OutputFormat;
@@ -20,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -44,7 +43,7 @@ final class JsonLineStream implements AutoCloseable {
 
   private Map<String, Object> heartbeat = ReplyFields.createLine("heartbeat");
   private boolean ended;
- private volatile long lastLineNanos = System.nanoTime();
+  private volatile long lastLineNanos = System.nanoTime();
 
   /** A null {@code heartbeatInterval} disables heartbeats. */
   JsonLineStream(
@@ -128,7 +127,7 @@ final class JsonLineStream implements AutoCloseable {
 
   /** Writes a line that says how long the request has waited in each stage. */
   void writeLastLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
- close();
+    close();
     Map<String, Object> line = new LinkedHashMap<>(fields);
     if (stages != null) {
       line.put("stageMillis", stages.describeStageMillis());
@@ -137,7 +136,8 @@ final class JsonLineStream implements AutoCloseable {
   }
 
   /** Writes one object with {@code fields}, followed by one array of rows for each table. */
-  synchronized void writeLine(Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
+  synchronized void writeLine(
+      Map<String, Object> fields, Map<String, Iterable<ResultColumns>> tables) {
     byte[] object = JsonMapper.shared().writeValueAsBytes(fields);
     try {
       OutputStream output = connection.monitorOutput(context.res().getOutputStream());
@@ -162,7 +162,7 @@ final class JsonLineStream implements AutoCloseable {
 
   /** Ends the stream with an error line, or rethrows a refusal that precedes the first line. */
   void writeError(BordermineException error) {
- close();
+    close();
     if (!context.res().isCommitted() && REFUSALS.contains(error.getCode())) {
       throw error;
     }

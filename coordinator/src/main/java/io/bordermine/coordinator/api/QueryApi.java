@@ -86,10 +86,7 @@ public final class QueryApi implements AutoCloseable {
     metrics.gauge("bordermine.result.memory.bytes", results, ResultStore::getResidentBytes);
     var _ =
         reclaimer.scheduleWithFixedDelay(
-            results::reclaimMemory,
-            0,
-            RECLAIM_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+            results::reclaimMemory, 0, RECLAIM_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Sets what the status reports beside the engine's state. Must precede the registration. */

@@ -74,7 +74,7 @@ final class QueryEndpoint {
             parameters, services.scopes().readScope(context, parameters, "scope"));
     Execution execution = new Execution(context, request);
     try (var _ = execution.stream) {
- services.results().checkCapacity(request.view());
+      services.results().checkCapacity(request.view());
       execution.runQuery();
     } catch (RuntimeException e) {
       BordermineException error = ErrorResponses.toPublicError(e);

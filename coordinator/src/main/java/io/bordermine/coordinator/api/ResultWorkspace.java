@@ -1,11 +1,8 @@
 package io.bordermine.coordinator.api;
 
-import java.util.function.ToLongFunction;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
-
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultView;
@@ -32,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The cores and the heap memory with which requests store, filter and encode results. */
@@ -46,7 +44,6 @@ final class ResultWorkspace {
   private static final long MAX_PARQUET_BUFFER_BYTES = 32 << 20;
 
   /** A table is useful while an analyst explores it. */
-
   private static final Duration TABLE_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   /** A longer page is a download, which is not followed by the next. */
@@ -72,15 +69,14 @@ final class ResultWorkspace {
     tableMemory = new ResourceLimit(memoryBytes / 10 * 4, "bytes for filtered itemsets");
     ruleMemory = new ResourceLimit(memoryBytes / 10 * 3, "bytes for rules");
     tables =
-        createCache(memoryBytes / 12,
+        createCache(
+            memoryBytes / 12,
             itemsets ->
                 estimateBytes(
                     itemsets.getTable().getRowCount(),
                     itemsets.getTable().bounds() == null,
                     BYTES_PER_ANALYZED_ROW));
-    orders =
-        createCache(
-            memoryBytes / 24, sorted -> (sorted.rows().length + 256L) * Integer.BYTES);
+    orders = createCache(memoryBytes / 24, sorted -> (sorted.rows().length + 256L) * Integer.BYTES);
     ndjsonWriter = new SharedNdjsonWriter(memoryBytes / 24);
     int coreCount = Runtime.getRuntime().availableProcessors();
     Executor threads =
@@ -103,8 +99,6 @@ final class ResultWorkspace {
     // The constant covers the objects around an empty table.
     return (rowCount + 16L) * (exact ? 1 : 2) * bytesPerRow;
   }
-
-  
 
   Session openSession(ClientConnection connection) {
     return new Session(connection);
@@ -193,7 +187,7 @@ final class ResultWorkspace {
       SortedRows sorted = orders.getIfPresent(key);
       if (sorted == null) {
         sorted = sortRows(result, request, Integer.MAX_VALUE, (rows, _) -> rows);
- orders.put(key, sorted);
+        orders.put(key, sorted);
       }
       reserveReply(2 * request.limit(), false);
       return sorted.readPage(result, request, (side, rows) -> side.rows().gatherRows(rows));

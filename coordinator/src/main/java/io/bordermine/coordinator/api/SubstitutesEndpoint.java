@@ -31,7 +31,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
             SubstitutesRequest.readParameters(
                 parameters, services.scopes().readScope(context, parameters, "scope")));
     try (var _ = execution.stream) {
- execution.writeSubstitutes(execution.storePairs(execution.queryItems()));
+      execution.writeSubstitutes(execution.storePairs(execution.queryItems()));
     } catch (RuntimeException e) {
       execution.stream.writeError(ErrorResponses.toPublicError(e));
     }

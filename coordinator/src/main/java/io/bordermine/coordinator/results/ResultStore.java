@@ -152,8 +152,8 @@ public final class ResultStore implements AutoCloseable {
     try {
       int rowCount = sorted.countRows(snapshot, listing.minEstimate());
       if (id != null) {
- startPacking(sorted, snapshot, rowCount, executor);
-}
+        startPacking(sorted, snapshot, rowCount, executor);
+      }
       sorted.retainRows(snapshot, listing.minEstimate(), executor);
       var rows =
           new ResultRows(

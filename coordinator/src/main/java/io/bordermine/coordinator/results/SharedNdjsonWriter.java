@@ -3,7 +3,6 @@ package io.bordermine.coordinator.results;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
-
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
@@ -30,9 +29,9 @@ public final class SharedNdjsonWriter {
   private static final int ESTIMATED_TEXT_BYTES_PER_ROW = 128;
 
   /** A part is useful only while its cut is current. */
- private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
- private record Key(ResultRows block, boolean zstd) {}
+  private record Key(ResultRows block, boolean zstd) {}
 
   private final AsyncCache<Key, byte[]> parts;
 
@@ -40,12 +39,13 @@ public final class SharedNdjsonWriter {
   private final Queue<ZstdPartCompressor> idleCompressors = new ConcurrentLinkedQueue<>();
 
   public SharedNdjsonWriter(long cacheBytes) {
-    parts = Caffeine.newBuilder()
-   .maximumWeight(cacheBytes)
-   .weigher((Key _, byte[] part) -> part.length + ENTRY_OVERHEAD_BYTES)
-   .expireAfterAccess(IDLE_TIMEOUT)
-   .scheduler(Scheduler.systemScheduler())
-   .buildAsync();
+    parts =
+        Caffeine.newBuilder()
+            .maximumWeight(cacheBytes)
+            .weigher((Key _, byte[] part) -> part.length + ENTRY_OVERHEAD_BYTES)
+            .expireAfterAccess(IDLE_TIMEOUT)
+            .scheduler(Scheduler.systemScheduler())
+            .buildAsync();
   }
 
   /** Estimates the heap that an uncompressed download holds while its client does not read. */
@@ -60,7 +60,11 @@ public final class SharedNdjsonWriter {
     IntFunction<CompletableFuture<byte[]>> starter =
         index -> {
           ResultRows block = rows.withBlocks(List.of(rows.blocks().get(index)));
-          return parts.get(new Key(block, zstd), (_, _) -> CompletableFuture.supplyAsync(() -> encodePart(block.iterator().next(), zstd), executor));
+          return parts.get(
+              new Key(block, zstd),
+              (_, _) ->
+                  CompletableFuture.supplyAsync(
+                      () -> encodePart(block.iterator().next(), zstd), executor));
         };
     if (zstd) {
       ZstdPartCompressor.writeFrameStart(output);
@@ -72,8 +76,6 @@ public final class SharedNdjsonWriter {
       ZstdPartCompressor.writeFrameEnd(output);
     }
   }
-
-  
 
   private byte[] encodePart(ItemsetTable table, boolean zstd) {
     // NDJSON has no support column, so the basket count is not used.

@@ -1,8 +1,5 @@
 package io.bordermine.coordinator.api;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-
 import static io.bordermine.coordinator.api.ApiFixture.assertJson;
 import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
@@ -23,9 +20,11 @@ import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -172,7 +171,8 @@ class ConvergedAnswerTest {
           heartbeatReceived.join();
           listener.onAnswer(EXACT);
         };
-    Iterator<JsonNode> lines = api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
+    Iterator<JsonNode> lines =
+        api.openStream("/v1/queries", "{'minCount': 10, 'heartbeats': true}");
     assertEquals("heartbeat", lines.next().get("status").asString());
     heartbeatReceived.complete(true);
     List<String> statuses = new ArrayList<>();

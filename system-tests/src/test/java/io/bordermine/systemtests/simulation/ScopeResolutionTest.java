@@ -99,7 +99,8 @@ class ScopeResolutionTest extends SimulatedClusterTest {
     client.expireBatch(1, batchId);
     publishCut();
     stopSecondSite();
-    assertEquals(List.of("milk", "jam"), listItems(queryUntilConverged(TEN_PERCENT, QueryEngine.Scope.ALL)));
+    assertEquals(
+        List.of("milk", "jam"), listItems(queryUntilConverged(TEN_PERCENT, QueryEngine.Scope.ALL)));
   }
 
   @Test

@@ -74,16 +74,23 @@ public final class Approximation {
    * Also lists what was frequent before the uncounted expiries. They lower each bound and estimate,
    * even of an itemset that the reachable sites make frequent by themselves.
    */
-  public static Approximation createConverged(TierSnapshot snapshot, CutChanges widening, long minCount) {
+  public static Approximation createConverged(
+      TierSnapshot snapshot, CutChanges widening, long minCount) {
     BitSet counted = new BitSet();
-    for (int index = 1; widening.expired() > 0 && index < snapshot.getLayout().settled().size(); index++) {
+    for (int index = 1;
+        widening.expired() > 0 && index < snapshot.getLayout().settled().size();
+        index++) {
       counted.set(index, snapshot.lowerBounds[index] >= minCount);
     }
     return create(snapshot, widening, minCount, new float[0], counted);
   }
 
   private static Approximation create(
-      TierSnapshot snapshot, CutChanges widening, long minCount, float[] predictedSupports, BitSet retained) {
+      TierSnapshot snapshot,
+      CutChanges widening,
+      long minCount,
+      float[] predictedSupports,
+      BitSet retained) {
     Approximation shared = getSharedIntervals(snapshot, widening, predictedSupports);
     var result =
         new Approximation(
@@ -268,7 +275,7 @@ public final class Approximation {
       }
     }
     retained.or(listed);
- result.listItemsets(Math.min(unlistedBound, previous.unlistedBound), retained);
+    result.listItemsets(Math.min(unlistedBound, previous.unlistedBound), retained);
     return result;
   }
 

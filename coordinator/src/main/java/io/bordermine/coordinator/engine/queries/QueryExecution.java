@@ -400,8 +400,10 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             () -> {
               Approximation current =
                   converged
-   ? Approximation.createConverged(basis.snapshot(), basis.widening(), basis.getListedMinCount())
-   : Approximation.create(basis.snapshot(), basis.widening(), basis.getListedMinCount(), estimates);
+                      ? Approximation.createConverged(
+                          basis.snapshot(), basis.widening(), basis.getListedMinCount())
+                      : Approximation.create(
+                          basis.snapshot(), basis.widening(), basis.getListedMinCount(), estimates);
               return previous == null
                   ? current
                   : previous.refineSuccessor(basis.cut(), current, demand.space());
