@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.storage;
 
+import java.util.function.Predicate;
+import io.bordermine.runtime.Network;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.protocol.wire.LogRequest;
@@ -33,7 +35,12 @@ public final class LogReplicator {
   /** A copy that equalled the leader's this recently lacks only that leader's last moments. */
   private static final Duration MAX_CURRENT_AGE = Duration.ofSeconds(5);
 
-  private final NodeRuntime runtime;
+  /** A leader with a copy of up to this age fetches at most this much, about a second's worth. */
+  private static final Duration MAX_USABLE_AGE = Duration.ofMinutes(1);
+
+  private static final long MAX_TAKEOVER_BYTES = 64 << 20;
+
+  private final Network network;
   private final EventLoop loop;
   private final ReplyLog log;
   private final LogServer server;
@@ -52,7 +59,7 @@ public final class LogReplicator {
   private int mergeCount;
   private volatile boolean caughtUp;
 
-  /** The source's earlier segments. What precedes them is deleted once they have been copied. */
+  /** The source's earlier segments. What they lack is deleted once they have been copied. */
   private Segments deletionBasis = new Segments(List.of());
 
   /** Receives the changes of a follower's copy. */
@@ -70,13 +77,13 @@ public final class LogReplicator {
       String localId,
       List<NodeEndpoint> peers,
       Supplier<Optional<String>> leaderId) {
-    this.runtime = runtime;
+    this.network = runtime.network();
     this.loop = runtime.loop();
     this.log = log;
     this.localId = localId;
     this.peers = peers.stream().map(peer -> new LogPeer(runtime, peer)).toList();
     this.leaderId = leaderId;
-    server = new LogServer(loop, log);
+    server = new LogServer(runtime, log);
     caughtUp = peers.isEmpty();
   }
 
@@ -88,7 +95,7 @@ public final class LogReplicator {
     listener = changeListener;
     if (!peers.isEmpty()) {
       log.setListeners(server::answerWaitingCalls, this::repairRecord);
-      runtime.network().listen(LogPeer.SERVICE, loop, server::acceptConnection);
+      network.listen(LogPeer.SERVICE, loop, server::acceptConnection);
       checkLeader();
     }
   }
@@ -102,6 +109,10 @@ public final class LogReplicator {
 
   CompletableFuture<Void> flushRecords() {
     return server.flushRecords();
+  }
+
+  CompletableFuture<Void> awaitFollowers() {
+    return server.awaitFollowers();
   }
 
   List<LogPeer> listResponsiveFollowers() {
@@ -144,16 +155,17 @@ public final class LogReplicator {
       peers.stream()
           .filter(peer -> peer.getId().equals(id))
           .forEach(
-              peer -> loop.whenComplete(log.syncWrites(), _ -> followPeer(peer, started), _ -> {}));
+              peer -> loop.whenComplete(log.syncWrites(), _ -> followPeer(new Fetcher(peer, LogRequest.Kind.FOLLOW, started)), _ -> {}));
     }
   }
 
-  private void followPeer(LogPeer peer, long started) {
+  private void followPeer(Fetcher fetcher) {
+    long started = fetcher.started;
     if (started != generation) {
       return;
     }
     loop.whenComplete(
-        fetchRecords(peer, LogRequest.Kind.FOLLOW, started),
+        fetcher.fetchRecords(),
         isComplete -> {
           if (started != generation) {
             return;
@@ -169,22 +181,50 @@ public final class LogReplicator {
             listener.onRecords();
           }
           loop.schedule(
-              isComplete ? FETCH_INTERVAL : Duration.ZERO, () -> followPeer(peer, started));
+              isComplete ? FETCH_INTERVAL : Duration.ZERO, () -> followPeer(fetcher));
         },
-        _ -> loop.schedule(LEADER_CHECK_INTERVAL, () -> followPeer(peer, started)));
+        _ -> loop.schedule(LEADER_CHECK_INTERVAL, () -> followPeer(fetcher)));
   }
 
   private LogRequest.Builder createRequest(LogRequest.Kind kind) {
     return LogRequest.newBuilder().setKind(kind).setSender(localId);
   }
 
-  /** Copies the next bytes, and returns whether this copy then has all that {@code peer} had. */
-  private CompletableFuture<Boolean> fetchRecords(
-      LogPeer peer, LogRequest.Kind kind, long started) {
-    return peer.sendRequest(
-            createRequest(kind).addAllSegments(log.files.getSegments().list()), FETCH_TIMEOUT)
-        .thenCompose(reply ->
-            started == generation ? storeReply(reply) : CompletableFuture.completedFuture(false));
+  /** Fetches from one peer. While it lags, the next request overlaps the write of the last reply. */
+  private final class Fetcher {
+    final long started;
+    private final LogPeer peer;
+    private final LogRequest.Kind kind;
+    private @Nullable CompletableFuture<LogReply> nextReply;
+
+    Fetcher(LogPeer peer, LogRequest.Kind kind, long started) {
+      this.peer = peer;
+      this.kind = kind;
+      this.started = started;
+    }
+
+    private CompletableFuture<LogReply> sendRequest(Segments copied) {
+      return peer.sendRequest(createRequest(kind).addAllSegments(copied.list()), FETCH_TIMEOUT);
+    }
+
+    /** Copies the next bytes, and returns whether this copy then has all that the peer had. */
+    CompletableFuture<Boolean> fetchRecords() {
+      CompletableFuture<LogReply> received = nextReply == null ? sendRequest(log.files.getSegments()) : nextReply;
+      nextReply = null;
+      return received
+          .thenCompose(reply -> {
+            if (started != generation) {
+              return CompletableFuture.completedFuture(false);
+            }
+            Segments source = new Segments(reply.getSegmentsList());
+            long end = reply.getOffset() + reply.getContent().size();
+            if (!reply.getContent().isEmpty() && reply.getOffset() >= log.files.getSegments().getEnd() && end < source.getEnd()) {
+              nextReply = sendRequest(source.limitTo(end));
+            }
+            return storeReply(reply);
+          })
+          .whenComplete((_, failure) -> nextReply = failure == null ? nextReply : null);
+    }
   }
 
   private CompletableFuture<Boolean> storeReply(LogReply reply) {
@@ -195,15 +235,14 @@ public final class LogReplicator {
     }
     List<LogSegment> divergent = listDivergentSegments(own, source);
     boolean rewinds =
-        !divergent.isEmpty() || (!reply.getContent().isEmpty() && reply.getOffset() < own.getEnd());
+        !divergent.isEmpty() || (!reply.getContent().isEmpty() && reply.getOffset() != own.getEnd());
     if (rewinds) {
       current = false;
       deletionBasis = source;
       Optional.ofNullable(listener).ifPresent(Listener::onRewind);
     }
     // The records that replace those of a deleted segment must be here before it is deleted.
-    long deletionOffset =
-        own.getEnd() >= deletionBasis.getEnd() && !rewinds ? deletionBasis.getStart() : 0;
+    Segments basis = deletionBasis;
     if (own.getEnd() >= deletionBasis.getEnd()) {
       deletionBasis = source;
     }
@@ -212,9 +251,10 @@ public final class LogReplicator {
               for (LogSegment segment : divergent.reversed()) {
                 log.files.truncateSegment(segment, source.getCopiedEnd(segment));
               }
-              if (deletionOffset > own.getStart()) {
+              Predicate<LogSegment> isDeleted = segment -> segment.getEnd() <= basis.getEnd() && !basis.contains(segment) && !source.contains(segment);
+              if (own.getEnd() >= basis.getEnd() && own.list().stream().anyMatch(isDeleted)) {
                 log.files.syncFiles();
-                log.files.deleteBefore(Math.min(deletionOffset, source.getStart()));
+                log.files.deleteSegments(isDeleted);
               }
               writeContent(source, reply);
             })
@@ -233,13 +273,15 @@ public final class LogReplicator {
    * Returns the segments with bytes that {@code source} lacks, except those that it has deleted.
    */
   private static List<LogSegment> listDivergentSegments(Segments own, Segments source) {
-    boolean continuesOwn =
-        !source.list().isEmpty()
-            && (own.getCopiedEnd(source.list().getFirst()) > source.getStart()
-                || (own.getEnd() == source.getStart()
-                    && own.getLastEpoch() == source.list().getFirst().getEpoch()));
+    // Two copies have the same history up to a segment of both, or one that continues this copy.
+    long commonOffset =
+        source.list().stream()
+            .filter(segment -> own.contains(segment) || (own.getEnd() == segment.getStart() && own.getLastEpoch() == segment.getEpoch()))
+            .mapToLong(LogSegment::getStart)
+            .max()
+            .orElse(0);
     return own.list().stream()
-        .filter(segment -> !continuesOwn || segment.getStart() >= source.getStart())
+        .filter(segment -> segment.getStart() >= commonOffset || source.contains(segment))
         .filter(segment -> source.getCopiedEnd(segment) < segment.getEnd())
         .toList();
   }
@@ -299,18 +341,27 @@ public final class LogReplicator {
             .max(Map.Entry.comparingByValue(Segments.AGE_ORDER))
             .filter(
                 best -> Segments.AGE_ORDER.compare(best.getValue(), log.files.getSegments()) > 0)
+            .filter(best -> !isCheaperToAskSites(best.getValue()))
             .map(best -> fetchAllRecords(best.getKey(), started))
             .orElseGet(() -> CompletableFuture.completedFuture(null)));
   }
 
+  /** A burst, such as the replies of a new tier, must not delay the tiers that this copy has. */
+  private boolean isCheaperToAskSites(Segments best) {
+    return current
+        && loop.nanoTime() - lastCurrentNanos < MAX_USABLE_AGE.toNanos()
+        && best.getEnd() - log.files.getSegments().getEnd() > MAX_TAKEOVER_BYTES;
+  }
+
   private CompletableFuture<Void> fetchAllRecords(LogPeer peer, long started) {
+    Fetcher fetcher = new Fetcher(peer, LogRequest.Kind.FETCH, started);
     long failureCount = log.getWriteFailureCount();
     CompletableFuture<Void> result = new CompletableFuture<>();
     new Runnable() {
       @Override
       public void run() {
         loop.whenComplete(
-            fetchRecords(peer, LogRequest.Kind.FETCH, started),
+            fetcher.fetchRecords(),
             isComplete -> {
               if (isComplete || started != generation) {
                 result.complete(null);

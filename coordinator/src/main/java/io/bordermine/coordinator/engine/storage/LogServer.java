@@ -1,6 +1,8 @@
 package io.bordermine.coordinator.engine.storage;
 
 import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.runtime.NodeRuntime;
+import java.util.concurrent.Executor;
 import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.protocol.wire.LogRequest;
 import io.bordermine.protocol.wire.LogSegment;
@@ -21,20 +23,24 @@ final class LogServer {
 
   private static final Duration MAX_SILENCE = Duration.ofMillis(1500);
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_PACING_DELAY = Duration.ofSeconds(30);
   private static final int MAX_FETCH_BYTES = 8 << 20;
+  private static final int MAX_LAG_BYTES = 2 * MAX_FETCH_BYTES;
 
   private final EventLoop loop;
+  private final Executor diskExecutor;
   private final ReplyLog log;
   private final Map<String, Follower> followers = new HashMap<>();
   private final List<Call> waitingCalls = new ArrayList<>();
   private boolean leading;
 
-  private record Follower(Segments segments, long lastRequestNanos) {}
+  private record Follower(Segments segments, long lastRequestNanos, long lastProgressNanos) {}
 
   private record Call(Connection connection, LogRequest request) {}
 
-  LogServer(EventLoop loop, ReplyLog log) {
-    this.loop = loop;
+  LogServer(NodeRuntime runtime, ReplyLog log) {
+    this.loop = runtime.loop();
+    this.diskExecutor = runtime.diskExecutor();
     this.log = log;
   }
 
@@ -63,7 +69,10 @@ final class LogServer {
     }
     if (call.request().getKind() == LogRequest.Kind.FOLLOW) {
       Segments copy = new Segments(call.request().getSegmentsList());
-      followers.put(call.request().getSender(), new Follower(copy, loop.nanoTime()));
+      followers.compute(
+          call.request().getSender(),
+          (_, old) -> new Follower(copy, loop.nanoTime(),
+              old != null && old.segments().getEnd() == copy.getEnd() ? old.lastProgressNanos() : loop.nanoTime()));
       // The wait also covers a leader that is still fetching a peer's records.
       if (!leading || copy.equals(log.files.getSegments())) {
         waitingCalls.add(call);
@@ -134,7 +143,7 @@ final class LogServer {
     }
     reply.setOffset(range.get().getStart());
     var _ =
-        log.submitRead(
+        Tasks.supplyAsync(diskExecutor, 
                 () -> reply.setContent(log.files.readBytes(range.get())).build().toByteArray())
             .exceptionally(_ -> reply.setRefused(true).build().toByteArray())
             .thenAccept(call.connection()::sendBulk);
@@ -160,6 +169,17 @@ final class LogServer {
           Segments own = log.files.getSegments();
           return Tasks.waitUntil(loop, () -> haveFollowersCopied(own), FLUSH_TIMEOUT);
         })
+        .thenAccept(_ -> {});
+  }
+
+  /** A follower that makes no progress, as with a full disk, is not waited for. */
+  CompletableFuture<Void> awaitFollowers() {
+    return Tasks.waitUntil(
+            loop,
+            () -> followers.values().stream().allMatch(follower ->
+                log.getEndOffset() - follower.segments().getEnd() <= MAX_LAG_BYTES
+                    || loop.nanoTime() - follower.lastProgressNanos() > MAX_SILENCE.toNanos()),
+            MAX_PACING_DELAY)
         .thenAccept(_ -> {});
   }
 

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.storage;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -70,7 +72,10 @@ public final class ReplyLog {
   private long periodStartNanos;
   private long periodBytes;
   private long previousPeriodBytes;
-  private long contiguousStart;
+
+  /** From this offset on, only records that no vector refers to are missing. */
+  private long intactStart;
+
   private long writeFailureCount;
   private long lastFailureNanos;
   private boolean syncScheduled;
@@ -125,7 +130,7 @@ public final class ReplyLog {
         (Math.max(term, previousTerm + 1) << EPOCH_RANDOM_BITS)
             | runtime.random().nextInt(1 << EPOCH_RANDOM_BITS);
     endOffset = files.getSegments().getEnd();
-    contiguousStart = files.getSegments().getContiguousStart();
+    intactStart = files.getSegments().getContiguousStart();
     corruptOffsets.clear();
   }
 
@@ -158,7 +163,7 @@ public final class ReplyLog {
       previousPeriodBytes = periodBytes / periodCount;
       periodBytes = 0;
     }
-    long shareBytes = (endOffset - files.getSegments().getStart()) / SEGMENTS_PER_LOG;
+    long shareBytes = files.getSegments().countBytes() / SEGMENTS_PER_LOG;
     return Math.min(
         maxSegmentBytes,
         Math.max(
@@ -186,7 +191,7 @@ public final class ReplyLog {
               appends.forEach(append -> unwrittenPayloads.remove(append.chunk().offset()));
               unwrittenBytes -= batch.byteCount;
               if (failure != null) {
-                contiguousStart = Math.max(contiguousStart, appends.getLast().chunk().getEnd());
+                intactStart = Math.max(intactStart, appends.getLast().chunk().getEnd());
                 recordWriteFailure(failure);
               }
               onWrite.run();
@@ -238,12 +243,23 @@ public final class ReplyLog {
         .submitOperation(() -> Tasks.supplyAsync(Runnable::run, read));
   }
 
-  void deleteBefore(long offset) {
-    long firstKept =
-        files.getSegments().findNext(offset).map(segment -> segment.getStart()).orElse(offset);
-    contiguousStart = Math.max(contiguousStart, firstKept);
-    corruptOffsets.headSet(firstKept).clear();
-    var _ = submitWrite(() -> files.deleteBefore(firstKept));
+  /** Deletes the segments that end before {@code offset} and have no chunk of {@code vectors}. */
+  CompletableFuture<Void> deleteUnusedSegments(long offset, List<SiteVector> vectors) {
+    return submitWrite(() -> {
+          Segments segments = files.getSegments();
+          Set<Long> usedStarts = new HashSet<>();
+          for (SiteVector vector : vectors) {
+            vector.chunks().forEach(chunk -> segments.findContaining(chunk).ifPresent(segment -> usedStarts.add(segment.getStart())));
+          }
+          files.deleteSegments(segment -> segment.getEnd() <= offset && !usedStarts.contains(segment.getStart()));
+        })
+        .thenRunAsync(
+            () -> {
+              long start = files.getSegments().getStart();
+              intactStart = Math.max(intactStart, start);
+              corruptOffsets.headSet(start).clear();
+            },
+            runtime.loop());
   }
 
   long getEndOffset() {
@@ -264,7 +280,7 @@ public final class ReplyLog {
 
   /** Returns whether the leader has all of {@code vector}, as far as is known. */
   boolean isReadable(SiteVector vector) {
-    if (vector.oldestOffset() >= contiguousStart
+    if (vector.oldestOffset() >= intactStart
         && corruptOffsets.ceiling(vector.oldestOffset()) == null) {
       return true;
     }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.storage;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bordermine.coordinator.state.io.Frames;
@@ -115,12 +116,9 @@ final class SegmentFiles {
     }
   }
 
-  /** Deletes the segments that end at or before {@code offset}. */
-  void deleteBefore(long offset) throws IOException {
-    for (LogSegment segment : segments.list()) {
-      if (segment.getEnd() <= offset) {
-        setEnd(segment, segment.getStart());
-      }
+  void deleteSegments(Predicate<LogSegment> filter) throws IOException {
+    for (LogSegment segment : segments.list().stream().filter(filter).toList()) {
+      setEnd(segment, segment.getStart());
     }
   }
 

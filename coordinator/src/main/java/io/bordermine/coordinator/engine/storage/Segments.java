@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** The ascending, disjoint segments of one copy of the log. Failed writes leave gaps. */
+/** The ascending, disjoint segments of one copy of the log. Deletions and failed writes leave gaps. */
 record Segments(List<LogSegment> list) {
   /** As in Raft, the copy that a later leader has written is the more current one. */
   static final Comparator<Segments> AGE_ORDER =
@@ -39,12 +39,15 @@ record Segments(List<LogSegment> list) {
 
   /** Returns the first segment that ends after {@code offset}. */
   Optional<LogSegment> findNext(long offset) {
-    int found =
-        Collections.binarySearch(
-            list,
-            LogSegment.newBuilder().setEnd(offset).build(),
-            Comparator.comparingLong(LogSegment::getEnd));
-    int index = found < 0 ? -found - 1 : found + 1;
+    int index = 0;
+    for (int high = list.size(); index < high; ) {
+      int middle = (index + high) >>> 1;
+      if (list.get(middle).getEnd() > offset) {
+        high = middle;
+      } else {
+        index = middle + 1;
+      }
+    }
     return index < list.size() ? Optional.of(list.get(index)) : Optional.empty();
   }
 
@@ -60,6 +63,19 @@ record Segments(List<LogSegment> list) {
         .filter(own -> own.getStart() == other.getStart() && own.getEpoch() == other.getEpoch())
         .map(LogSegment::getEnd)
         .orElse(other.getStart());
+  }
+
+  /** Returns the segments of a copy that has all of these up to {@code offset}. */
+  Segments limitTo(long offset) {
+    return new Segments(
+        list.stream()
+            .filter(segment -> segment.getStart() < offset)
+            .map(segment -> segment.toBuilder().setEnd(Math.min(offset, segment.getEnd())).build())
+            .toList());
+  }
+
+  boolean contains(LogSegment other) {
+    return getCopiedEnd(other) > other.getStart();
   }
 
   /** Returns the first range, within one segment, that {@code copy} lacks. */

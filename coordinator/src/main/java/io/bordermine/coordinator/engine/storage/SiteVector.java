@@ -9,10 +9,10 @@ import java.util.List;
  * Records whose payloads add up to one value, such as a site's report in a tier.
  *
  * @param oldestOffset the least offset of {@code chunks}
- * @param maxChunkBytes the greatest length of {@code chunks}, which estimates that of their sum
+ * @param largestChunk the first of the longest chunks, whose length estimates that of their sum
  */
-public record SiteVector(List<Chunk> chunks, long oldestOffset, int maxChunkBytes) {
-  public static final SiteVector EMPTY = new SiteVector(List.of(), Long.MAX_VALUE, 0);
+public record SiteVector(List<Chunk> chunks, long oldestOffset, Chunk largestChunk) {
+  public static final SiteVector EMPTY = new SiteVector(List.of(), Long.MAX_VALUE, Chunk.UNKNOWN);
 
   /** The vector of a site whose replies are in a tier's sums, but are not stored. */
   public static final SiteVector UNKNOWN = of(List.of(Chunk.UNKNOWN));
@@ -21,7 +21,11 @@ public record SiteVector(List<Chunk> chunks, long oldestOffset, int maxChunkByte
     return new SiteVector(
         List.copyOf(chunks),
         chunks.stream().mapToLong(Chunk::offset).min().orElse(Long.MAX_VALUE),
-        chunks.stream().mapToInt(Chunk::length).max().orElse(0));
+        chunks.stream().reduce(Chunk.UNKNOWN, SiteVector::selectLarger));
+  }
+
+  private static Chunk selectLarger(Chunk first, Chunk second) {
+    return second.length() > first.length() ? second : first;
   }
 
   public static SiteVector decode(StoredChunks stored) {
@@ -62,7 +66,7 @@ public record SiteVector(List<Chunk> chunks, long oldestOffset, int maxChunkByte
     return new SiteVector(
         Collections.unmodifiableList(joined),
         Math.min(oldestOffset, suffix.oldestOffset),
-        Math.max(maxChunkBytes, suffix.maxChunkBytes));
+        selectLarger(largestChunk, suffix.largestChunk));
   }
 
   /** Returns this vector with {@code replacement} instead of {@code prefix}, if it begins so. */

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.storage;
 
+import java.util.IdentityHashMap;
+import java.util.stream.Stream;
 import com.google.protobuf.MessageLite;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -32,7 +34,7 @@ public final class VectorStore {
   private final EngineContext context;
   private final LogReplicator replicator;
   private final ReplyLog log;
-  private final NavigableMap<Long, Integer> readCountsByOffset = new TreeMap<>();
+  private final Map<SiteVector, Integer> readCounts = new IdentityHashMap<>();
   private final Set<String> unflushedSites = new HashSet<>();
   private final Map<Long, Backlog> backlogsByTier = new HashMap<>();
   private final Map<Long, Map<String, StoredForecast>> forecastsByTier = new HashMap<>();
@@ -243,21 +245,21 @@ public final class VectorStore {
 
   /** Keeps the records of {@code vector} until {@code read} ends, however long that is queued. */
   public void retainUntil(SiteVector vector, CompletableFuture<?> read) {
-    readCountsByOffset.merge(vector.oldestOffset(), 1, Integer::sum);
+    readCounts.merge(vector, 1, Integer::sum);
     var _ =
         read.whenCompleteAsync(
             (_, _) ->
-                readCountsByOffset.computeIfPresent(
-                    vector.oldestOffset(), (_, count) -> count > 1 ? count - 1 : null),
+                readCounts.computeIfPresent(
+                    vector, (_, count) -> count > 1 ? count - 1 : null),
             context.loop());
   }
 
-  /** Deletes the segments that precede both {@code offset} and all retained vectors. */
-  public void deleteBefore(long offset) {
-    if (!closed) {
-      log.deleteBefore(
-          readCountsByOffset.isEmpty() ? offset : Math.min(offset, readCountsByOffset.firstKey()));
-    }
+  /** Deletes the segments before {@code offset} that neither {@code used} nor a read refers to. */
+  public CompletableFuture<Void> deleteUnusedSegments(long offset, List<SiteVector> used) {
+    return closed
+        ? CompletableFuture.completedFuture(null)
+        : log.deleteUnusedSegments(
+            offset, Stream.concat(used.stream(), readCounts.keySet().stream()).toList());
   }
 
   public boolean isReadable(SiteVector vector) {
@@ -266,7 +268,7 @@ public final class VectorStore {
 
   /** Fails if the record is absent or corrupt. Any thread may call it. */
   public CompletableFuture<Reply> loadReply(Chunk chunk) {
-    return log.readPayload(chunk, Reply.parser(), context.runtime().workers());
+    return log.readPayload(chunk, Reply.parser(), Runnable::run);
   }
 
   /** Returns the sum of the replies of {@code vector}. Any thread may call it. */
@@ -283,6 +285,11 @@ public final class VectorStore {
   public int getMergeConcurrency() {
     return Math.max(1, context.runtime().parallelism() / 2)
         * Math.max(1, replicator.listResponsiveFollowers().size());
+  }
+
+  /** Completes when no follower lags, so that rewritten values do not delay the replies. */
+  public CompletableFuture<Void> awaitFollowers() {
+    return replicator.awaitFollowers();
   }
 
   /** Ends the term. Later records are dropped. */

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 
 /**
  * Bounds the reply log. In each round it writes the oldest live values again at the end, a vector
- * as the sum of its replies, and then deletes the segments before the oldest remaining one. A round
+ * as the sum of its replies, and then deletes the segments that are no longer used. A round
  * visits every vector, and starts only after as many replies or a share of the log's bytes.
  */
 final class LogCleaner {
@@ -48,12 +48,20 @@ final class LogCleaner {
   private long dueEndOffset;
   private long knownLossRevision;
   private long nextRoundNanos;
+  private boolean hasDeleted;
   private boolean running;
   private boolean closed;
 
-  /** A value in the log, and the task that writes it again. */
+  /**
+   * A value in the log, and the task that writes it again.
+   *
+   * @param offset where most of its bytes are
+   */
   private record LiveValue(
-      long oldestOffset, long byteCount, int chunkCount, Supplier<CompletableFuture<?>> rewriter) {}
+      SiteVector records, long offset, long byteCount, Supplier<CompletableFuture<?>> rewriter) {}
+
+  /** The log needs everything from {@code replayOffset} on, and before it only {@code vectors}. */
+  private record Usage(long replayOffset, List<SiteVector> vectors) {}
 
   LogCleaner(
       EngineContext context,
@@ -69,6 +77,7 @@ final class LogCleaner {
 
   /** Makes a round due, because many values may have become obsolete. */
   void requestRound() {
+    hasDeleted = false;
     dueEndOffset = 0;
   }
 
@@ -95,7 +104,7 @@ final class LogCleaner {
         || vectors.getLogBytes() <= computeMaxLogBytes()) {
       return Overload.NONE;
     }
-    return vectors.getLogBytes() > computeMaxLogBytes() + liveBytes / 4
+    return vectors.getLogBytes() > computeMaxLogBytes() + liveBytes / 2
         ? Overload.SEVERE
         : Overload.MODERATE;
   }
@@ -117,13 +126,13 @@ final class LogCleaner {
     long roundBytes = Math.max(vectors.computeSegmentBytes(), liveBytes / ROUNDS_PER_CYCLE);
     dueEndOffset = vectors.getEndOffset() + roundBytes;
     dueReplyCount = vectors.getReplyCount() + values.size() + context.tuning().maxChunkCount();
-    long oldestOffset = findOldestOffset(values);
+    Usage usage = describeUsage(values);
     var _ =
         Futures.runForEach(
                 selectValues(values, roundBytes),
                 vectors.getMergeConcurrency(),
-                value -> value.rewriter().get().handleAsync((_, _) -> true, context.loop()))
-            .thenComposeAsync(_ -> deleteSegments(oldestOffset, failureCount), context.loop())
+                value -> vectors.awaitFollowers().thenCompose(_ -> value.rewriter().get()).handleAsync((_, _) -> true, context.loop()))
+            .thenComposeAsync(_ -> deleteSegments(usage, failureCount), context.loop())
             .whenCompleteAsync(
                 (_, _) -> {
                   running = false;
@@ -139,13 +148,13 @@ final class LogCleaner {
       paidRefreshBytes = vectors.getRefreshBytes();
     }
     long owedBytes = computeOwedBytes();
-    boolean isTooLarge = vectors.getEndOffset() - findOldestOffset(values) > computeMaxLogBytes();
+    boolean isTooLarge = hasDeleted && logBytes > computeMaxLogBytes();
     long budget = isTooLarge ? 2 * roundBytes : Math.min(owedBytes, 2 * roundBytes);
-    values.sort(Comparator.comparingLong(LiveValue::oldestOffset));
+    values.sort(Comparator.comparingLong(LiveValue::offset));
     List<LiveValue> selected = new ArrayList<>();
     long selectedBytes = 0;
     for (LiveValue value : values) {
-      if (selectedBytes < budget || value.chunkCount() > context.tuning().maxChunkCount()) {
+      if (selectedBytes < budget || value.records().chunks().size() > context.tuning().maxChunkCount()) {
         selected.add(value);
         selectedBytes += value.byteCount();
       }
@@ -153,31 +162,34 @@ final class LogCleaner {
     // More than all live bytes are never owed, and merging long vectors earns no credit.
     owedBytes = Math.clamp(owedBytes - selectedBytes, -roundBytes, liveBytes - selectedBytes);
     paidRefreshBytes = vectors.getRefreshBytes() - owedBytes / REWRITE_RATIO;
-    if (isTooLarge || owedBytes >= roundBytes) {
-      requestRound();
+    if (logBytes > computeMaxLogBytes() || owedBytes >= roundBytes) {
+      dueEndOffset = 0;
     }
     return selected;
   }
 
-  private CompletableFuture<Void> deleteSegments(long previousOldestOffset, long failureCount) {
-    long oldestOffset = findOldestOffset(listLiveValues());
+  private CompletableFuture<Void> deleteSegments(Usage previous, long failureCount) {
+    Usage current = describeUsage(listLiveValues());
+    boolean isStuck = hasDeleted && dueEndOffset == 0 && current.equals(previous);
+    hasDeleted = true;
     return vectors
         .flushRecords()
-        .thenRunAsync(
-            () -> {
+        .thenComposeAsync(
+            _ -> {
               boolean hasFailed = vectors.getWriteFailureCount() > failureCount;
-              vectors.deleteBefore(hasFailed ? previousOldestOffset : oldestOffset);
-              if (hasFailed || (oldestOffset == previousOldestOffset && dueEndOffset == 0)) {
+              if (hasFailed || isStuck) {
                 nextRoundNanos = context.nanoTime() + FAILURE_BACKOFF.toNanos();
               }
+              Usage usage = hasFailed ? previous : current;
+              return vectors.deleteUnusedSegments(usage.replayOffset(), usage.vectors());
             },
             context.loop());
   }
 
-  private long findOldestOffset(List<LiveValue> values) {
-    return values.stream()
-        .mapToLong(LiveValue::oldestOffset)
-        .reduce(vectors.getEndOffset(), Math::min);
+  private Usage describeUsage(List<LiveValue> values) {
+    return new Usage(
+        writers.stream().mapToLong(CheckpointWriter::getOldestOffset).reduce(vectors.getEndOffset(), Math::min),
+        values.stream().map(LiveValue::records).toList());
   }
 
   private List<LiveValue> listLiveValues() {
@@ -185,7 +197,7 @@ final class LogCleaner {
     for (CheckpointWriter writer : writers) {
       Tier tier = writer.getTier();
       values.add(
-          new LiveValue(writer.getOldestOffset(), writer.countLiveBytes(), 1, writer::saveAgain));
+          new LiveValue(SiteVector.EMPTY, writer.getOldestOffset(), writer.countLiveBytes(), writer::saveAgain));
       tier.getCounts()
           .getContributions()
           .forEach((site, contribution) -> {
@@ -211,9 +223,9 @@ final class LogCleaner {
   private static LiveValue describeVector(
       Tier tier, SiteVector vector, Supplier<CompletableFuture<?>> rewriter) {
     return new LiveValue(
-        vector.oldestOffset(),
-        tier.isServing() ? vector.maxChunkBytes() : vector.countBytes(),
-        vector.chunks().size(),
+        vector,
+        vector.largestChunk().offset(),
+        tier.isServing() ? vector.largestChunk().length() : vector.countBytes(),
         rewriter);
   }
 

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * A tier's plan and sums, computed from the reply log on background workers. Operations must not
+ * A tier's plan and sums, computed from the reply log on the workers, which outrank merges. Operations must not
  * overlap, and a failed one leaves the sums undefined.
  */
 final class ReplayedSums {
@@ -79,7 +79,7 @@ final class ReplayedSums {
     this.runtime = runtime;
     this.log = log;
     this.sums = sums;
-    workers = runtime.backgroundWorkers();
+    workers = runtime.workers();
     versions.put(PlanVersion.EMPTY.id(), PlanVersion.EMPTY);
   }
 
@@ -252,8 +252,9 @@ final class ReplayedSums {
     return log.readPayload(chunk, Reply.parser(), workers).thenAcceptAsync(action, workers);
   }
 
+  /** One worker stays free for the other tiers. */
   private <T> CompletableFuture<Void> runInParallel(
       List<T> inputs, Function<T, CompletableFuture<?>> task) {
-    return Futures.runForEach(inputs, runtime.parallelism(), task);
+    return Futures.runForEach(inputs, Math.max(1, runtime.parallelism() - 1), task);
   }
 }

@@ -156,6 +156,16 @@ class ReplyLogTest {
   }
 
   @Test
+  void unusedSegmentIsDeletedBetweenUsedOnes() throws IOException {
+    Fixture fixture = new Fixture(1);
+    List<Chunk> chunks = fixture.appendRecords(1, 9);
+    SiteVector used = SiteVector.of(chunks.subList(0, 1));
+    fixture.simulation.waitFor(fixture.log.deleteUnusedSegments(chunks.get(7).offset(), List.of(used)), TIMEOUT);
+    assertEquals(List.of(1L, 2L, 3L, 7L, 8L, 9L), fixture.readNumbers());
+    assertTrue(fixture.log.isReadable(used));
+  }
+
+  @Test
   void retainedVectorOutlastsDeletionUntilItsReadEnds() throws IOException {
     Fixture fixture = new Fixture(1);
     VectorStore vectors =
@@ -171,14 +181,12 @@ class ReplyLogTest {
     fixture.syncWrites();
     CompletableFuture<Void> read = new CompletableFuture<>();
     vectors.retainUntil(vector, read);
-    vectors.deleteBefore(vectors.getEndOffset() - 1);
-    fixture.syncWrites();
+    fixture.simulation.waitFor(vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
     assertEquals(listNumbers(4, 9), fixture.readNumbers());
 
     read.complete(null);
     fixture.syncWrites();
-    vectors.deleteBefore(vectors.getEndOffset() - 1);
-    fixture.syncWrites();
+    fixture.simulation.waitFor(vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
     assertEquals(listNumbers(7, 9), fixture.readNumbers());
     assertFalse(vectors.isReadable(vector));
   }
