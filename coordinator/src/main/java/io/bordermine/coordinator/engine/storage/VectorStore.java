@@ -281,10 +281,8 @@ public final class VectorStore {
     return replicator.mergePrefix(vector);
   }
 
-  /** Returns how many merges leave half of the cores of each merging coordinator idle. */
-  public int getMergeConcurrency() {
-    return Math.max(1, context.runtime().parallelism() / 2)
-        * Math.max(1, replicator.listResponsiveFollowers().size());
+  public int countMergingCoordinators() {
+    return Math.max(1, replicator.listResponsiveFollowers().size());
   }
 
   /** Completes when no follower lags, so that rewritten values do not delay the replies. */

@@ -31,6 +31,12 @@ final class LogCleaner {
    */
   private static final double MAX_SIZE_RATIO = 1.4;
 
+  /** Above this multiple, merges run in parallel and refreshes that no query waits for pause. */
+  private static final double URGENT_SIZE_RATIO = 2;
+
+  /** Only above this multiple do queries wait for the cleaner. */
+  private static final double SEVERE_SIZE_RATIO = 4;
+
   private static final long MIN_SEGMENT_COUNT = 4;
 
   /** A round writes about this fraction of the live bytes, which are stored twice until it ends. */
@@ -99,18 +105,19 @@ final class LogCleaner {
 
   /** The garbage of an evicted tier is no reason to delay refreshes, so only their debt counts. */
   private Overload computeOverload() {
-    if (vectors.hasFailedRecently()
-        || computeOwedBytes() < liveBytes / 4
-        || vectors.getLogBytes() <= computeMaxLogBytes()) {
+    if (vectors.hasFailedRecently() || computeOwedBytes() < liveBytes / 4 || !exceedsRatio(URGENT_SIZE_RATIO)) {
       return Overload.NONE;
     }
-    return vectors.getLogBytes() > computeMaxLogBytes() + liveBytes / 2
-        ? Overload.SEVERE
-        : Overload.MODERATE;
+    return exceedsRatio(SEVERE_SIZE_RATIO) ? Overload.SEVERE : Overload.MODERATE;
   }
 
-  private long computeMaxLogBytes() {
-    return (long) (MAX_SIZE_RATIO * liveBytes) + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes();
+  private boolean exceedsRatio(double sizeRatio) {
+    return vectors.getLogBytes() > sizeRatio * liveBytes + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes();
+  }
+
+  /** One merge at a time on each follower leaves most of a 1 Gbit/s link to answers. */
+  private int selectConcurrency() {
+    return vectors.countMergingCoordinators() * (exceedsRatio(URGENT_SIZE_RATIO) ? Math.max(1, context.runtime().parallelism() / 2) : 1);
   }
 
   private long computeOwedBytes() {
@@ -130,7 +137,7 @@ final class LogCleaner {
     var _ =
         Futures.runForEach(
                 selectValues(values, roundBytes),
-                vectors.getMergeConcurrency(),
+                selectConcurrency(),
                 value -> vectors.awaitFollowers().thenCompose(_ -> value.rewriter().get()).handleAsync((_, _) -> true, context.loop()))
             .thenComposeAsync(_ -> deleteSegments(usage, failureCount), context.loop())
             .whenCompleteAsync(
@@ -148,7 +155,7 @@ final class LogCleaner {
       paidRefreshBytes = vectors.getRefreshBytes();
     }
     long owedBytes = computeOwedBytes();
-    boolean isTooLarge = hasDeleted && logBytes > computeMaxLogBytes();
+    boolean isTooLarge = hasDeleted && exceedsRatio(MAX_SIZE_RATIO);
     long budget = isTooLarge ? 2 * roundBytes : Math.min(owedBytes, 2 * roundBytes);
     values.sort(Comparator.comparingLong(LiveValue::offset));
     List<LiveValue> selected = new ArrayList<>();
@@ -162,7 +169,7 @@ final class LogCleaner {
     // More than all live bytes are never owed, and merging long vectors earns no credit.
     owedBytes = Math.clamp(owedBytes - selectedBytes, -roundBytes, liveBytes - selectedBytes);
     paidRefreshBytes = vectors.getRefreshBytes() - owedBytes / REWRITE_RATIO;
-    if (logBytes > computeMaxLogBytes() || owedBytes >= roundBytes) {
+    if (exceedsRatio(MAX_SIZE_RATIO) || owedBytes >= roundBytes) {
       dueEndOffset = 0;
     }
     return selected;
