@@ -34,7 +34,7 @@ public final class VectorStore {
   private final EngineContext context;
   private final LogReplicator replicator;
   private final ReplyLog log;
-  private final Map<SiteVector, Integer> readCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<SiteVector, Integer> readCounts = new IdentityHashMap<>();
   private final Set<String> unflushedSites = new HashSet<>();
   private final Map<Long, Backlog> backlogsByTier = new HashMap<>();
   private final Map<Long, Map<String, StoredForecast>> forecastsByTier = new HashMap<>();
