@@ -1,13 +1,12 @@
 package io.bordermine.coordinator.engine.storage;
 
-import java.util.function.Predicate;
-import io.bordermine.runtime.Network;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.protocol.wire.LogRequest;
 import io.bordermine.protocol.wire.LogSegment;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -154,8 +154,11 @@ public final class LogReplicator {
       long started = ++generation;
       peers.stream()
           .filter(peer -> peer.getId().equals(id))
-          .forEach(
-              peer -> loop.whenComplete(log.syncWrites(), _ -> followPeer(new Fetcher(peer, LogRequest.Kind.FOLLOW, started)), _ -> {}));
+          .forEach(peer ->
+              loop.whenComplete(
+                  log.syncWrites(),
+                  _ -> followPeer(new Fetcher(peer, LogRequest.Kind.FOLLOW, started)),
+                  _ -> {}));
     }
   }
 
@@ -180,8 +183,7 @@ public final class LogReplicator {
           if (current && listener != null) {
             listener.onRecords();
           }
-          loop.schedule(
-              isComplete ? FETCH_INTERVAL : Duration.ZERO, () -> followPeer(fetcher));
+          loop.schedule(isComplete ? FETCH_INTERVAL : Duration.ZERO, () -> followPeer(fetcher));
         },
         _ -> loop.schedule(LEADER_CHECK_INTERVAL, () -> followPeer(fetcher)));
   }
@@ -190,7 +192,9 @@ public final class LogReplicator {
     return LogRequest.newBuilder().setKind(kind).setSender(localId);
   }
 
-  /** Fetches from one peer. While it lags, the next request overlaps the write of the last reply. */
+  /**
+   * Fetches from one peer. While it lags, the next request overlaps the write of the last reply.
+   */
   private final class Fetcher {
     final long started;
     private final LogPeer peer;
@@ -209,7 +213,8 @@ public final class LogReplicator {
 
     /** Copies the next bytes, and returns whether this copy then has all that the peer had. */
     CompletableFuture<Boolean> fetchRecords() {
-      CompletableFuture<LogReply> received = nextReply == null ? sendRequest(log.files.getSegments()) : nextReply;
+      CompletableFuture<LogReply> received =
+          nextReply == null ? sendRequest(log.files.getSegments()) : nextReply;
       nextReply = null;
       return received
           .thenCompose(reply -> {
@@ -218,7 +223,9 @@ public final class LogReplicator {
             }
             Segments source = new Segments(reply.getSegmentsList());
             long end = reply.getOffset() + reply.getContent().size();
-            if (!reply.getContent().isEmpty() && reply.getOffset() >= log.files.getSegments().getEnd() && end < source.getEnd()) {
+            if (!reply.getContent().isEmpty()
+                && reply.getOffset() >= log.files.getSegments().getEnd()
+                && end < source.getEnd()) {
               nextReply = sendRequest(source.limitTo(end));
             }
             return storeReply(reply);
@@ -235,7 +242,8 @@ public final class LogReplicator {
     }
     List<LogSegment> divergent = listDivergentSegments(own, source);
     boolean rewinds =
-        !divergent.isEmpty() || (!reply.getContent().isEmpty() && reply.getOffset() != own.getEnd());
+        !divergent.isEmpty()
+            || (!reply.getContent().isEmpty() && reply.getOffset() != own.getEnd());
     if (rewinds) {
       current = false;
       deletionBasis = source;
@@ -251,7 +259,11 @@ public final class LogReplicator {
               for (LogSegment segment : divergent.reversed()) {
                 log.files.truncateSegment(segment, source.getCopiedEnd(segment));
               }
-              Predicate<LogSegment> isDeleted = segment -> segment.getEnd() <= basis.getEnd() && !basis.contains(segment) && !source.contains(segment);
+              Predicate<LogSegment> isDeleted =
+                  segment ->
+                      segment.getEnd() <= basis.getEnd()
+                          && !basis.contains(segment)
+                          && !source.contains(segment);
               if (own.getEnd() >= basis.getEnd() && own.list().stream().anyMatch(isDeleted)) {
                 log.files.syncFiles();
                 log.files.deleteSegments(isDeleted);
@@ -276,7 +288,10 @@ public final class LogReplicator {
     // Two copies have the same history up to a segment of both, or one that continues this copy.
     long commonOffset =
         source.list().stream()
-            .filter(segment -> own.contains(segment) || (own.getEnd() == segment.getStart() && own.getLastEpoch() == segment.getEpoch()))
+            .filter(segment ->
+                own.contains(segment)
+                    || (own.getEnd() == segment.getStart()
+                        && own.getLastEpoch() == segment.getEpoch()))
             .mapToLong(LogSegment::getStart)
             .max()
             .orElse(0);

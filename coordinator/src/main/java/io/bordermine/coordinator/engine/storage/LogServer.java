@@ -1,13 +1,12 @@
 package io.bordermine.coordinator.engine.storage;
 
 import io.bordermine.coordinator.state.io.Tasks;
-import io.bordermine.runtime.NodeRuntime;
-import java.util.concurrent.Executor;
 import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.protocol.wire.LogRequest;
 import io.bordermine.protocol.wire.LogSegment;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Serves this copy of the reply log to the other coordinators. Confined to the event loop. */
 final class LogServer {
@@ -71,8 +71,13 @@ final class LogServer {
       Segments copy = new Segments(call.request().getSegmentsList());
       followers.compute(
           call.request().getSender(),
-          (_, old) -> new Follower(copy, loop.nanoTime(),
-              old != null && old.segments().getEnd() == copy.getEnd() ? old.lastProgressNanos() : loop.nanoTime()));
+          (_, old) ->
+              new Follower(
+                  copy,
+                  loop.nanoTime(),
+                  old != null && old.segments().getEnd() == copy.getEnd()
+                      ? old.lastProgressNanos()
+                      : loop.nanoTime()));
       // The wait also covers a leader that is still fetching a peer's records.
       if (!leading || copy.equals(log.files.getSegments())) {
         waitingCalls.add(call);
@@ -143,7 +148,8 @@ final class LogServer {
     }
     reply.setOffset(range.get().getStart());
     var _ =
-        Tasks.supplyAsync(diskExecutor, 
+        Tasks.supplyAsync(
+                diskExecutor,
                 () -> reply.setContent(log.files.readBytes(range.get())).build().toByteArray())
             .exceptionally(_ -> reply.setRefused(true).build().toByteArray())
             .thenAccept(call.connection()::sendBulk);
@@ -176,9 +182,12 @@ final class LogServer {
   CompletableFuture<Void> awaitFollowers() {
     return Tasks.waitUntil(
             loop,
-            () -> followers.values().stream().allMatch(follower ->
-                log.getEndOffset() - follower.segments().getEnd() <= MAX_LAG_BYTES
-                    || loop.nanoTime() - follower.lastProgressNanos() > MAX_SILENCE.toNanos()),
+            () ->
+                followers.values().stream()
+                    .allMatch(follower ->
+                        log.getEndOffset() - follower.segments().getEnd() <= MAX_LAG_BYTES
+                            || loop.nanoTime() - follower.lastProgressNanos()
+                                > MAX_SILENCE.toNanos()),
             MAX_PACING_DELAY)
         .thenAccept(_ -> {});
   }

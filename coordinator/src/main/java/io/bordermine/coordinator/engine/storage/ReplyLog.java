@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.storage;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -19,10 +17,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -245,14 +245,21 @@ public final class ReplyLog {
 
   /** Deletes the segments that end before {@code offset} and have no chunk of {@code vectors}. */
   CompletableFuture<Void> deleteUnusedSegments(long offset, List<SiteVector> vectors) {
-    return submitWrite(() -> {
-          Segments segments = files.getSegments();
-          Set<Long> usedStarts = new HashSet<>();
-          for (SiteVector vector : vectors) {
-            vector.chunks().forEach(chunk -> segments.findContaining(chunk).ifPresent(segment -> usedStarts.add(segment.getStart())));
-          }
-          files.deleteSegments(segment -> segment.getEnd() <= offset && !usedStarts.contains(segment.getStart()));
-        })
+    return submitWrite(
+            () -> {
+              Segments segments = files.getSegments();
+              Set<Long> usedStarts = new HashSet<>();
+              for (SiteVector vector : vectors) {
+                vector
+                    .chunks()
+                    .forEach(chunk ->
+                        segments
+                            .findContaining(chunk)
+                            .ifPresent(segment -> usedStarts.add(segment.getStart())));
+              }
+              files.deleteSegments(segment ->
+                  segment.getEnd() <= offset && !usedStarts.contains(segment.getStart()));
+            })
         .thenRunAsync(
             () -> {
               long start = files.getSegments().getStart();

@@ -1,12 +1,13 @@
 package io.bordermine.coordinator.engine.storage;
 
 import io.bordermine.protocol.wire.LogSegment;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** The ascending, disjoint segments of one copy of the log. Deletions and failed writes leave gaps. */
+/**
+ * The ascending, disjoint segments of one copy of the log. Deletions and failed writes leave gaps.
+ */
 record Segments(List<LogSegment> list) {
   /** As in Raft, the copy that a later leader has written is the more current one. */
   static final Comparator<Segments> AGE_ORDER =

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.storage;
 
-import java.util.IdentityHashMap;
-import java.util.stream.Stream;
 import com.google.protobuf.MessageLite;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -14,15 +12,15 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** One leader's access to the reply log. Confined to the event loop, except for reads. */
 public final class VectorStore {
@@ -249,8 +247,7 @@ public final class VectorStore {
     var _ =
         read.whenCompleteAsync(
             (_, _) ->
-                readCounts.computeIfPresent(
-                    vector, (_, count) -> count > 1 ? count - 1 : null),
+                readCounts.computeIfPresent(vector, (_, count) -> count > 1 ? count - 1 : null),
             context.loop());
   }
 

@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * Bounds the reply log. In each round it writes the oldest live values again at the end, a vector
- * as the sum of its replies, and then deletes the segments that are no longer used. A round
- * visits every vector, and starts only after as many replies or a share of the log's bytes.
+ * as the sum of its replies, and then deletes the segments that are no longer used. A round visits
+ * every vector, and starts only after as many replies or a share of the log's bytes.
  */
 final class LogCleaner {
   /**
@@ -105,19 +105,23 @@ final class LogCleaner {
 
   /** The garbage of an evicted tier is no reason to delay refreshes, so only their debt counts. */
   private Overload computeOverload() {
-    if (vectors.hasFailedRecently() || computeOwedBytes() < liveBytes / 4 || !exceedsRatio(URGENT_SIZE_RATIO)) {
+    if (vectors.hasFailedRecently()
+        || computeOwedBytes() < liveBytes / 4
+        || !exceedsRatio(URGENT_SIZE_RATIO)) {
       return Overload.NONE;
     }
     return exceedsRatio(SEVERE_SIZE_RATIO) ? Overload.SEVERE : Overload.MODERATE;
   }
 
   private boolean exceedsRatio(double sizeRatio) {
-    return vectors.getLogBytes() > sizeRatio * liveBytes + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes();
+    return vectors.getLogBytes()
+        > sizeRatio * liveBytes + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes();
   }
 
   /** One merge at a time on each follower leaves most of a 1 Gbit/s link to answers. */
   private int selectConcurrency() {
-    return vectors.countMergingCoordinators() * (exceedsRatio(URGENT_SIZE_RATIO) ? Math.max(1, context.runtime().parallelism() / 2) : 1);
+    return vectors.countMergingCoordinators()
+        * (exceedsRatio(URGENT_SIZE_RATIO) ? Math.max(1, context.runtime().parallelism() / 2) : 1);
   }
 
   private long computeOwedBytes() {
@@ -138,7 +142,11 @@ final class LogCleaner {
         Futures.runForEach(
                 selectValues(values, roundBytes),
                 selectConcurrency(),
-                value -> vectors.awaitFollowers().thenCompose(_ -> value.rewriter().get()).handleAsync((_, _) -> true, context.loop()))
+                value ->
+                    vectors
+                        .awaitFollowers()
+                        .thenCompose(_ -> value.rewriter().get())
+                        .handleAsync((_, _) -> true, context.loop()))
             .thenComposeAsync(_ -> deleteSegments(usage, failureCount), context.loop())
             .whenCompleteAsync(
                 (_, _) -> {
@@ -161,7 +169,8 @@ final class LogCleaner {
     List<LiveValue> selected = new ArrayList<>();
     long selectedBytes = 0;
     for (LiveValue value : values) {
-      if (selectedBytes < budget || value.records().chunks().size() > context.tuning().maxChunkCount()) {
+      if (selectedBytes < budget
+          || value.records().chunks().size() > context.tuning().maxChunkCount()) {
         selected.add(value);
         selectedBytes += value.byteCount();
       }
@@ -195,7 +204,9 @@ final class LogCleaner {
 
   private Usage describeUsage(List<LiveValue> values) {
     return new Usage(
-        writers.stream().mapToLong(CheckpointWriter::getOldestOffset).reduce(vectors.getEndOffset(), Math::min),
+        writers.stream()
+            .mapToLong(CheckpointWriter::getOldestOffset)
+            .reduce(vectors.getEndOffset(), Math::min),
         values.stream().map(LiveValue::records).toList());
   }
 
@@ -204,7 +215,11 @@ final class LogCleaner {
     for (CheckpointWriter writer : writers) {
       Tier tier = writer.getTier();
       values.add(
-          new LiveValue(SiteVector.EMPTY, writer.getOldestOffset(), writer.countLiveBytes(), writer::saveAgain));
+          new LiveValue(
+              SiteVector.EMPTY,
+              writer.getOldestOffset(),
+              writer.countLiveBytes(),
+              writer::saveAgain));
       tier.getCounts()
           .getContributions()
           .forEach((site, contribution) -> {

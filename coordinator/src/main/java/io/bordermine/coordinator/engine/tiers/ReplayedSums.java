@@ -32,8 +32,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * A tier's plan and sums, computed from the reply log on the workers, which outrank merges. Operations must not
- * overlap, and a failed one leaves the sums undefined.
+ * A tier's plan and sums, computed from the reply log on the workers, which outrank merges.
+ * Operations must not overlap, and a failed one leaves the sums undefined.
  */
 final class ReplayedSums {
   /** A reply in transit is for one of this many last versions. */

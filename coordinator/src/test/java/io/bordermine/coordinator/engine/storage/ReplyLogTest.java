@@ -160,7 +160,8 @@ class ReplyLogTest {
     Fixture fixture = new Fixture(1);
     List<Chunk> chunks = fixture.appendRecords(1, 9);
     SiteVector used = SiteVector.of(chunks.subList(0, 1));
-    fixture.simulation.waitFor(fixture.log.deleteUnusedSegments(chunks.get(7).offset(), List.of(used)), TIMEOUT);
+    fixture.simulation.waitFor(
+        fixture.log.deleteUnusedSegments(chunks.get(7).offset(), List.of(used)), TIMEOUT);
     assertEquals(List.of(1L, 2L, 3L, 7L, 8L, 9L), fixture.readNumbers());
     assertTrue(fixture.log.isReadable(used));
   }
@@ -181,12 +182,14 @@ class ReplyLogTest {
     fixture.syncWrites();
     CompletableFuture<Void> read = new CompletableFuture<>();
     vectors.retainUntil(vector, read);
-    fixture.simulation.waitFor(vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
+    fixture.simulation.waitFor(
+        vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
     assertEquals(listNumbers(4, 9), fixture.readNumbers());
 
     read.complete(null);
     fixture.syncWrites();
-    fixture.simulation.waitFor(vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
+    fixture.simulation.waitFor(
+        vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
     assertEquals(listNumbers(7, 9), fixture.readNumbers());
     assertFalse(vectors.isReadable(vector));
   }
