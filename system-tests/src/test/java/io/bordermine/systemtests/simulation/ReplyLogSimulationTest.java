@@ -1,5 +1,11 @@
 package io.bordermine.systemtests.simulation;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import io.bordermine.core.Threshold;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -204,6 +210,39 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     cluster.simulation.runFor(Duration.ofMinutes(11));
     stopFirstSite();
     assertFirstSiteCanBeSubtracted();
+  }
+
+  /** Two records name the site: its reply and the manifest of the tier. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lowerThresholdConvergesAlthoughAnAbsentSitesRecordIsCorrupt(int recordIndex) {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT));
+    commitBatches(30);
+    stopFirstSite();
+    Coordinator leader = cluster.getLeader();
+    List<Runnable> corruptions = new ArrayList<>();
+    readSegments(leader)
+        .forEach((name, bytes) ->
+            Pattern.compile(cluster.sites.getFirst().id())
+                .matcher(new String(bytes, ISO_8859_1))
+                .results()
+                .forEach(match ->
+                    corruptions.add(() -> leader.machine.getDisk().corruptFile(name, match.start()))));
+    leader.machine.crash();
+    corruptions.get(recordIndex).run();
+    cluster.startIfStopped(leader.machine);
+    runSeconds(15);
+    long constructionCount = cluster.sumCounter("bordermine.tier.constructions");
+    var query =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            Threshold.parseSupport("1%"),
+            AllowLag.SLOW,
+            SimulatedCluster.TIMEOUT);
+    cluster.simulation.waitUntil(
+        () -> !query.answers.isEmpty() && query.answers.getLast().converged(),
+        Duration.ofSeconds(5));
+    assertTrue(cluster.sumCounter("bordermine.tier.constructions") - constructionCount <= 2);
   }
 
   private Coordinator findFollower() {

@@ -23,7 +23,10 @@ final class EvictionPolicy {
   /** Outlasts the repeat of a query after a change of leader. */
   private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(5);
 
-  /** A large tier that is at most this many times larger serves a query at a similar cost. */
+  /** Up to the large plan size divided by this, a tier's size hardly affects its queries. */
+  private static final int NEGLIGIBLE_SIZE_DIVISOR = 4;
+
+  /** A tier that is at most this many times larger serves a query at a similar cost. */
   private static final double SIMILAR_SIZE_RATIO = 2.5;
 
   /**
@@ -134,9 +137,7 @@ final class EvictionPolicy {
     return isBetter
         && other.complete()
         && other.absentSequenceSum() >= tier.absentSequenceSum()
-        && (other.size() <= tuning.largePlanSize()
-            || (tier.size() > tuning.largePlanSize()
-                && other.size() <= SIMILAR_SIZE_RATIO * tier.size()
+        && (other.size() <= tuning.largePlanSize() / NEGLIGIBLE_SIZE_DIVISOR || (other.size() <= SIMILAR_SIZE_RATIO * tier.size()
                 && other.support() * TierView.MAX_SIMILAR_SUPPORT_RATIO >= tier.support()));
   }
 
