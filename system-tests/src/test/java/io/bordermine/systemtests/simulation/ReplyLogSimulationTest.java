@@ -1,11 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import io.bordermine.core.Threshold;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -13,16 +8,21 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The size of the reply log, and what it preserves while coordinators fail. */
 class ReplyLogSimulationTest extends SimulatedClusterTest {
@@ -227,7 +227,8 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
                 .matcher(new String(bytes, ISO_8859_1))
                 .results()
                 .forEach(match ->
-                    corruptions.add(() -> leader.machine.getDisk().corruptFile(name, match.start()))));
+                    corruptions.add(
+                        () -> leader.machine.getDisk().corruptFile(name, match.start()))));
     leader.machine.crash();
     corruptions.get(recordIndex).run();
     cluster.startIfStopped(leader.machine);

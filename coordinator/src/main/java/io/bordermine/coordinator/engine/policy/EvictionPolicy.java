@@ -137,7 +137,8 @@ final class EvictionPolicy {
     return isBetter
         && other.complete()
         && other.absentSequenceSum() >= tier.absentSequenceSum()
-        && (other.size() <= tuning.largePlanSize() / NEGLIGIBLE_SIZE_DIVISOR || (other.size() <= SIMILAR_SIZE_RATIO * tier.size()
+        && (other.size() <= tuning.largePlanSize() / NEGLIGIBLE_SIZE_DIVISOR
+            || (other.size() <= SIMILAR_SIZE_RATIO * tier.size()
                 && other.support() * TierView.MAX_SIMILAR_SUPPORT_RATIO >= tier.support()));
   }
 
