@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -215,9 +216,21 @@ final class ReplayedSums {
                 }));
   }
 
+  /**
+   * Fails if a change is at a version outside this plan's chain, as one of the tier that these sums
+   * were copied from may be. Only a report's own plan says which of its excesses are in the sums.
+   */
   CompletableFuture<Void> applyChanges(List<Change> changes) {
+    List<Change> summed =
+        changes.stream().filter(change -> !lostSites.contains(change.state().getSite())).toList();
+    Set<Long> ownVersions = new HashSet<>(plan.getChain().getBaseVersionsList());
+    ownVersions.add(plan.getVersion().id());
+    if (!summed.stream().allMatch(change -> ownVersions.contains(change.state().getPlanVersion()))) {
+      return CompletableFuture.failedFuture(
+          new CancellationException("a change has the plan version of another tier"));
+    }
     return runInParallel(
-        changes.stream().filter(change -> !lostSites.contains(change.state().getSite())).toList(),
+        summed,
         change ->
             switch (change) {
               case Advance advance -> addAdvance(advance.advance(), advance.reply());
