@@ -225,7 +225,8 @@ final class ReplayedSums {
         changes.stream().filter(change -> !lostSites.contains(change.state().getSite())).toList();
     Set<Long> ownVersions = new HashSet<>(plan.getChain().getBaseVersionsList());
     ownVersions.add(plan.getVersion().id());
-    if (!summed.stream().allMatch(change -> ownVersions.contains(change.state().getPlanVersion()))) {
+    if (!summed.stream()
+        .allMatch(change -> ownVersions.contains(change.state().getPlanVersion()))) {
       return CompletableFuture.failedFuture(
           new CancellationException("a change has the plan version of another tier"));
     }
