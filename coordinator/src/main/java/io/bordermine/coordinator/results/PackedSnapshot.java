@@ -51,22 +51,28 @@ final class PackedSnapshot {
    * Returns the closest of {@code bases}, or the estimates of {@code snapshot} if none is close.
    */
   static long[] selectBase(CountSnapshot snapshot, Collection<long[]> bases) {
-    long[] estimates = snapshot.getColumns().getFirst();
-    long[] best = estimates;
-    long bestBits = (long) MAX_MEAN_BITS * SAMPLE_COUNT;
+    long[] best = snapshot.getColumns().getFirst();
+    double bestBits = MAX_MEAN_BITS;
     for (long[] base : bases) {
-      long bits = 0;
-      for (long sample = 0; sample < SAMPLE_COUNT; sample++) {
-        int index = (int) (sample * snapshot.getPlan().size() / SAMPLE_COUNT);
-        long difference = estimates[index] - getValue(base, index);
-        bits += Long.SIZE - Long.numberOfLeadingZeros(CodedOutputStream.encodeZigZag64(difference));
-      }
+      double bits = estimateMeanBits(snapshot, base);
       if (bits < bestBits) {
         best = base;
         bestBits = bits;
       }
     }
     return best;
+  }
+
+  /** Returns the mean length of the differences from {@code base}, in a sample. */
+  static double estimateMeanBits(CountSnapshot snapshot, long[] base) {
+    long[] estimates = snapshot.getColumns().getFirst();
+    double bits = 0;
+    for (long sample = 0; sample < SAMPLE_COUNT; sample++) {
+      int index = (int) (sample * snapshot.getPlan().size() / SAMPLE_COUNT);
+      long difference = estimates[index] - getValue(base, index);
+      bits += Long.SIZE - Long.numberOfLeadingZeros(CodedOutputStream.encodeZigZag64(difference));
+    }
+    return bits / SAMPLE_COUNT;
   }
 
   /** A later plan version appends itemsets. */

@@ -109,16 +109,7 @@ class SharedResultTest {
     }
   }
 
-  @Test
-  void higherThresholdsAndWidenedAnswersStoreNoRows() throws Exception {
-    CountSnapshot snapshot = createSnapshot();
-    api.sendGet(createResult(ItemsetListing.ofExact(snapshot, 1)));
-    double byteCount = api.getResidentBytes();
-    createResult(ItemsetListing.ofExact(snapshot, 333));
-    createResult(ItemsetListing.ofExact(snapshot, 1).widen(5, 9, BASKET_COUNT));
-    assertEquals(byteCount, api.getResidentBytes(), 2000);
-    assertTrue(byteCount > ROW_COUNT && byteCount < 12 * ROW_COUNT, "bytes: " + byteCount);
-  }
+  
 
   @Test
   void watchHoldsOnlyWhatItShows() throws Exception {

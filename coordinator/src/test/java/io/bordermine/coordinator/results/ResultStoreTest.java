@@ -32,9 +32,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Large results are retained as packed counts, and their rows are stored when they are read. */
 @Timeout(120)
 class ResultStoreTest {
-  private static final int ITEM_COUNT = 100_000;
-  private static final long MEMORY_BYTES = 24 << 20;
-  private static final int RESULT_COUNT = 100;
+  private static final int ITEM_COUNT = 200_000;
+  private static final long MEMORY_BYTES = 32 << 20;
+  private static final int RESULT_COUNT = 40;
 
   private final Path directory;
   @AutoClose private final ResultStore store;
@@ -87,6 +87,35 @@ class ResultStoreTest {
     try (Stream<Path> files = Files.list(directory)) {
       assertEquals(List.of(), files.toList());
     }
+  }
+
+  @Test
+  void higherThresholdsAndWidenedAnswersStoreNoRows() {
+    var snapshot = new CountSnapshot(plan, random.longs(plan.size(), 1, 1000).toArray());
+    long byteCount = readAllRows(0, ItemsetListing.ofExact(snapshot, 1));
+    readAllRows(1, ItemsetListing.ofExact(snapshot, 333));
+    assertEquals((double) byteCount, (double) readAllRows(2, ItemsetListing.ofExact(snapshot, 1).widen(5, 9, 1 << 30)), 2000);
+    assertTrue(byteCount > ITEM_COUNT && byteCount < 12 * ITEM_COUNT, "bytes: " + byteCount);
+  }
+
+  /** Returns the resident bytes afterwards. */
+  private long readAllRows(int cut, ItemsetListing listing) {
+    try (var lease = addResult(cut, listing)) {
+      assertEquals(listing.countRows(), lease.getResult().rows().readTable().getRowCount());
+    }
+    return store.getResidentBytes();
+  }
+
+  @Test
+  void smallPartOfAPlanIsPackedOnceMemoryIsShort() {
+    long[] counts = random.longs(plan.size(), 1, 1 << 20).toArray();
+    int rowCount = ITEM_COUNT / 20;
+    for (int cut = 0; cut < 300; cut++) {
+      counts[1 + cut]++;
+      var snapshot = new CountSnapshot(plan, counts.clone());
+      addResult(cut, ItemsetListing.ofExact(snapshot, (1 << 20) - (1 << 20) / 20)).close();
+    }
+    assertTrue(store.getResidentBytes() < 300L * rowCount * 4, "bytes: " + store.getResidentBytes());
   }
 
   @Test
