@@ -20,13 +20,13 @@ record PackingBudget(long maxHeapBytes, boolean prefersSize) {
 
   private static final int MAX_ITEMSETS_PER_ROW = 16;
   private static final int BITS_PER_ROW = 72;
- private static final int PLAN_BYTES_PER_ITEMSET = 22;
+  private static final int PLAN_BYTES_PER_ITEMSET = 22;
 
   /** Returns the base for {@code snapshot}, or null if its {@code rowCount} rows must be stored. */
   long @Nullable [] findBase(CountSnapshot snapshot, int rowCount, List<PackedSnapshot> retained) {
     Plan plan = snapshot.getPlan();
     boolean isFaster = rowCount >= Math.max(MIN_ROW_COUNT, plan.size() / MAX_ITEMSETS_PER_ROW);
- if (!isFaster && !(prefersSize && rowCount >= MIN_ROW_COUNT)) {
+    if (!isFaster && !(prefersSize && rowCount >= MIN_ROW_COUNT)) {
       return null;
     }
     Set<long[]> bases = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -38,7 +38,9 @@ record PackingBudget(long maxHeapBytes, boolean prefersSize) {
       unpackedBytes += packed.getUnpackedBytes();
     }
     long[] base = PackedSnapshot.selectBase(snapshot, bases);
-    if (!isFaster && PackedSnapshot.estimateMeanBits(snapshot, base) * plan.size() > (double) BITS_PER_ROW * rowCount) {
+    if (!isFaster
+        && PackedSnapshot.estimateMeanBits(snapshot, base) * plan.size()
+            > (double) BITS_PER_ROW * rowCount) {
       return null;
     }
     boolean addsBase = bases.add(base);

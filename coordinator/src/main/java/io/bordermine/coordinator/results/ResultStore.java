@@ -323,7 +323,9 @@ public final class ResultStore implements AutoCloseable {
       long[] base =
           sorted.getPacked() != null
               ? null
-              : new PackingBudget(memoryBudgetBytes / PACKING_BUDGET_DIVISOR, getResidentBytes() > memoryBudgetBytes / 4)
+              : new PackingBudget(
+                      memoryBudgetBytes / PACKING_BUDGET_DIVISOR,
+                      getResidentBytes() > memoryBudgetBytes / 4)
                   .findBase(
                       snapshot,
                       rowCount,

@@ -5,7 +5,6 @@ import static io.bordermine.coordinator.api.ApiFixture.createPlan;
 import static io.bordermine.coordinator.api.ApiFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.github.luben.zstd.ZstdInputStream;
 import io.bordermine.core.ItemsetTable;
@@ -108,8 +107,6 @@ class SharedResultTest {
       }
     }
   }
-
-  
 
   @Test
   void watchHoldsOnlyWhatItShows() throws Exception {

@@ -94,7 +94,10 @@ class ResultStoreTest {
     var snapshot = new CountSnapshot(plan, random.longs(plan.size(), 1, 1000).toArray());
     long byteCount = readAllRows(0, ItemsetListing.ofExact(snapshot, 1));
     readAllRows(1, ItemsetListing.ofExact(snapshot, 333));
-    assertEquals((double) byteCount, (double) readAllRows(2, ItemsetListing.ofExact(snapshot, 1).widen(5, 9, 1 << 30)), 2000);
+    assertEquals(
+        (double) byteCount,
+        (double) readAllRows(2, ItemsetListing.ofExact(snapshot, 1).widen(5, 9, 1 << 30)),
+        2000);
     assertTrue(byteCount > ITEM_COUNT && byteCount < 12 * ITEM_COUNT, "bytes: " + byteCount);
   }
 
@@ -115,7 +118,8 @@ class ResultStoreTest {
       var snapshot = new CountSnapshot(plan, counts.clone());
       addResult(cut, ItemsetListing.ofExact(snapshot, (1 << 20) - (1 << 20) / 20)).close();
     }
-    assertTrue(store.getResidentBytes() < 300L * rowCount * 4, "bytes: " + store.getResidentBytes());
+    assertTrue(
+        store.getResidentBytes() < 300L * rowCount * 4, "bytes: " + store.getResidentBytes());
   }
 
   @Test
