@@ -72,13 +72,18 @@ has to be elsewhere.
 | `foundingSites`, and no inference if it is absent (chosen) | A handwritten file's first start waits for every site, or for `confirm-cut` |
 
 **A former host** has a disk and a shared-memory record that agree. Only the sites have seen the run in between. Each leadership now logs a
-random id, and each site node stores and echoes the last one. A witnessed log starts with all sites uncertain, in memory only. Both copies of one site
+random id, and each site node stores and echoes the last one. A witnessed log starts with all sites uncertain, in memory only. Both copies of half the sites
 that echo a known id clear that; an unknown id turns it into logged doubt; if all sites run, their positions settle it without either.
 
 - Holding back publications until the echo needs a timer for a site with one copy, and gives no message that names a site.
 - Sending the new id at once overwrites the evidence, so a witnessed leader sends it only after the verdict.
 - Echoes in memory only would make `cluster stop` and `start` wait for an absent site.
 - A witnessed leader of three logs `awaiting_echo`, because its entries would otherwise verify its successor.
+
+At first one site's echo sufficed, because a leadership on another disk has to hear from every site. A later seed of the simulation showed the gap:
+`confirm-cut` lets it publish without some, and one of those may be the first to report. Half the sites must now echo, which meets any majority. More
+than half would end answers after a restart with one of two sites off. No rule closes the gap if `confirm-cut` ran with half the sites off, so the manual
+says to delete the former host's disk then, and the scenario does.
 
 What remains: a leadership that publishes and dies before any site has stored its id, followed by a return to a former host; and a site that was
 added on a lost disk, and is added again while it is off and after the first answer.

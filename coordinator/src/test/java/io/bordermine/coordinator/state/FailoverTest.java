@@ -58,7 +58,7 @@ class FailoverTest {
       }
       Member successor = group.waitForLeader();
       assertTrue(successor.findState().orElseThrow().possiblyStale());
-      successor.getStore().reportEvidence(StoreFixtures.createEchoes(leadershipId));
+      successor.getStore().reportEvidence(StoreFixtures.createEchoes(2, leadershipId));
       assertEquals(oldDisks, !successor.getStore().listUncertainMembers().join().isEmpty());
     }
   }

@@ -25,7 +25,7 @@ final class SingleStoreFixture {
   CoordinatorStore store;
   StoreFixtures.RoleRecorder recorder;
 
-  /** What the first site has last heard, and reports after a restart. */
+  /** What the sites have last heard, and report after a restart. */
   long echoedLeadershipId;
 
   SingleStoreFixture(long seed, int siteCount) throws IOException {
@@ -49,7 +49,7 @@ final class SingleStoreFixture {
     var created = new StoreFixtures.RoleRecorder(store);
     recorder = created;
     simulation.waitUntil(() -> created.findState().isPresent(), TIMEOUT);
-    store.reportEvidence(StoreFixtures.createEchoes(echoedLeadershipId));
+    store.reportEvidence(StoreFixtures.createEchoes(sites.size(), echoedLeadershipId));
     simulation.runFor(Duration.ofSeconds(1));
     echoedLeadershipId = StoreFixtures.getLeadershipId(store);
   }

@@ -79,16 +79,9 @@ final class StoreFixtures {
     return IntStream.range(0, count).mapToObj(index -> createSite(getSiteId(index))).toList();
   }
 
-  /** Returns the heartbeats of both copies of the first site, which echo {@code leadershipId}. */
-  static List<CopyStatus> createEchoes(long leadershipId) {
-    return Stream.of("-primary", "-replica")
-        .map(role ->
-            CopyStatus.newBuilder()
-                .setSite(getSiteId(0))
-                .setNode(getSiteId(0) + role)
-                .setLastLeadershipId(leadershipId)
-                .build())
-        .toList();
+  /** Returns the heartbeats of both copies of the first {@code siteCount} sites. */
+  static List<CopyStatus> createEchoes(int siteCount, long leadershipId) {
+    return IntStream.range(0, siteCount).mapToObj(StoreFixtures::getSiteId).flatMap(site -> Stream.of("-primary", "-replica").map(role -> CopyStatus.newBuilder().setSite(site).setNode(site + role).setLastLeadershipId(leadershipId).build())).toList();
   }
 
   static long getLeadershipId(CoordinatorStore store) {

@@ -154,9 +154,16 @@ final class CoordinatorScenario {
         .orElse(0L);
   }
 
-  /** An operator may confirm the cut if no absent site was published above the stored position. */
+  /**
+   * An operator may confirm the cut if no absent site was published above the stored position. While
+   * half the sites are absent, a former host's disk must be deleted first.
+   */
   private void confirmCutIfSafe() {
     Coordinator leader = cluster.getLeader();
+    long runningCount = cluster.sites.stream().filter(site -> isRunning(site) && leader.getStore().findAssignment(site.id()).isPresent()).count();
+    if (2 * runningCount <= cluster.sites.size()) {
+      formerHosts.clear();
+    }
     if (cluster.sites.stream()
         .allMatch(site ->
             (isRunning(site) && !addedSites.contains(site))

@@ -94,7 +94,7 @@ class MonotonicCutTest extends SimulatedClusterTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
   void confirmationKeepsThePositionsOfRunningSites(int delaySeconds) {
-    startCluster(3);
+    startCluster(4);
     insertAtEverySite("milk");
     client.queryCounts("0.1");
     restoreOutdatedDisk();

@@ -36,7 +36,8 @@ public record LeadershipHistory(List<Long> ids, boolean awaitingEcho) {
 
   /**
    * Returns what {@code reports} show about a witnessed log. A leadership on other disks has
-   * reached a copy of each site, so two copies of one site that have not heard of it rule it out.
+   * reached a copy of each site, or after {@code confirm-cut} of most sites. It is ruled out when both
+   * copies of half the sites have not heard of it.
    */
   public LogProof evaluateEchoes(ClusterState state, List<CopyStatus> reports) {
     Map<String, Integer> copyCountsBySite = new HashMap<>();
@@ -55,6 +56,7 @@ public record LeadershipHistory(List<Long> ids, boolean awaitingEcho) {
         copyCountsBySite.merge(report.getSite(), 1, Integer::sum);
       }
     }
-    return copyCountsBySite.containsValue(2) ? LogProof.COMPLETE : LogProof.WITNESSED;
+    long siteCount = copyCountsBySite.values().stream().filter(count -> count == 2).count();
+ return 2 * siteCount >= state.getSites().size() ? LogProof.COMPLETE : LogProof.WITNESSED;
   }
 }
