@@ -81,7 +81,17 @@ final class StoreFixtures {
 
   /** Returns the heartbeats of both copies of the first {@code siteCount} sites. */
   static List<CopyStatus> createEchoes(int siteCount, long leadershipId) {
-    return IntStream.range(0, siteCount).mapToObj(StoreFixtures::getSiteId).flatMap(site -> Stream.of("-primary", "-replica").map(role -> CopyStatus.newBuilder().setSite(site).setNode(site + role).setLastLeadershipId(leadershipId).build())).toList();
+    return IntStream.range(0, siteCount)
+        .mapToObj(StoreFixtures::getSiteId)
+        .flatMap(site ->
+            Stream.of("-primary", "-replica")
+                .map(role ->
+                    CopyStatus.newBuilder()
+                        .setSite(site)
+                        .setNode(site + role)
+                        .setLastLeadershipId(leadershipId)
+                        .build()))
+        .toList();
   }
 
   static long getLeadershipId(CoordinatorStore store) {

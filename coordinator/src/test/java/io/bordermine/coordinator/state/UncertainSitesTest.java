@@ -149,17 +149,16 @@ class UncertainSitesTest {
     assertEquals(ALL_SITES, fixture.getState().uncertainSites());
   }
 
-
   @Test
   void echoesOfHalfTheSitesProveTheDisk() throws IOException {
     var fixture = new SingleStoreFixture(1, 4, memory);
     fixture.publishCut(createCut(4, 5));
     long leadershipId = fixture.echoedLeadershipId;
- fixture.echoedLeadershipId = 0;
- fixture.restartStore();
- fixture.store.reportEvidence(StoreFixtures.createEchoes(1, leadershipId));
- assertEquals(4, fixture.waitFor(fixture.store.listUncertainMembers()).size());
-    
+    fixture.echoedLeadershipId = 0;
+    fixture.restartStore();
+    fixture.store.reportEvidence(StoreFixtures.createEchoes(1, leadershipId));
+    assertEquals(4, fixture.waitFor(fixture.store.listUncertainMembers()).size());
+
     fixture.store.reportEvidence(StoreFixtures.createEchoes(2, leadershipId));
     assertEquals(Set.of(), fixture.waitFor(fixture.store.listUncertainMembers()));
   }

@@ -155,12 +155,16 @@ final class CoordinatorScenario {
   }
 
   /**
-   * An operator may confirm the cut if no absent site was published above the stored position. While
-   * half the sites are absent, a former host's disk must be deleted first.
+   * An operator may confirm the cut if no absent site was published above the stored position.
+   * While half the sites are absent, a former host's disk must be deleted first.
    */
   private void confirmCutIfSafe() {
     Coordinator leader = cluster.getLeader();
-    long runningCount = cluster.sites.stream().filter(site -> isRunning(site) && leader.getStore().findAssignment(site.id()).isPresent()).count();
+    long runningCount =
+        cluster.sites.stream()
+            .filter(
+                site -> isRunning(site) && leader.getStore().findAssignment(site.id()).isPresent())
+            .count();
     if (2 * runningCount <= cluster.sites.size()) {
       formerHosts.clear();
     }

@@ -36,8 +36,8 @@ public record LeadershipHistory(List<Long> ids, boolean awaitingEcho) {
 
   /**
    * Returns what {@code reports} show about a witnessed log. A leadership on other disks has
-   * reached a copy of each site, or after {@code confirm-cut} of most sites. It is ruled out when both
-   * copies of half the sites have not heard of it.
+   * reached a copy of each site, or after {@code confirm-cut} of most sites. It is ruled out when
+   * both copies of half the sites have not heard of it.
    */
   public LogProof evaluateEchoes(ClusterState state, List<CopyStatus> reports) {
     Map<String, Integer> copyCountsBySite = new HashMap<>();
@@ -57,6 +57,6 @@ public record LeadershipHistory(List<Long> ids, boolean awaitingEcho) {
       }
     }
     long siteCount = copyCountsBySite.values().stream().filter(count -> count == 2).count();
- return 2 * siteCount >= state.getSites().size() ? LogProof.COMPLETE : LogProof.WITNESSED;
+    return 2 * siteCount >= state.getSites().size() ? LogProof.COMPLETE : LogProof.WITNESSED;
   }
 }
