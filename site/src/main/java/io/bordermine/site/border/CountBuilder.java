@@ -17,9 +17,6 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
   /** About the time of a scan for each itemset of a step; see journal/small-steps.md. */
   private static final Duration SCAN_TIME_PER_ITEMSET = Duration.ofNanos(100_000);
 
-  /** A step that reads a deeper tier is scheduled like a scan of its size divided by this. */
-  private static final int DEEPER_TIER_DIVISOR = 16;
-
   /**
    * Starts from the closest predecessor or a checkpoint, else from nothing. Call it on the loop.
    */
@@ -28,7 +25,7 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
         .thenComposeAsync(this::forkCounts, copy.getLoop())
         .thenCompose(predecessor ->
             predecessor.isEmpty()
-                ? submitScan(prepared.plan().size(), null, null)
+                ? job.submitScan(prepared.plan().size(), context -> scanCounts(null, null, context))
                 : extendCounts(predecessor.get(), countedSlots));
   }
 
@@ -51,7 +48,8 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
       LocalCounts predecessor, List<PlanSlot> countedSlots) {
     long stepSize = predecessor.estimateStepSize(prepared.plan());
     long scanSize = stepSize + copy.getTuning().smallPlanItemsets();
-    CompletableFuture<Optional<LocalCounts>> deeperFork = forkCounts(findDeeperTier(countedSlots));
+    CompletableFuture<Optional<LocalCounts>> deeperFork =
+        forkCounts(findDeeperTier(countedSlots).filter(_ -> stepSize > 0 && predecessor.hasMarginFor(prepared.plan())));
     if (!deeperFork.isDone()) {
       // The deeper tier may be in a long move, for which a small step must not wait.
       copy.getLoop()
@@ -61,10 +59,16 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
     }
     return deeperFork.thenCompose(fork -> {
       if (fork.isPresent() && isNear(fork.get().getPosition(), scanSize)) {
-        return submitScan(stepSize / DEEPER_TIER_DIVISOR, predecessor, fork.get());
+        return job.submitStep(
+            stepSize,
+            context -> {
+              LocalCounts counts = scanCounts(predecessor, fork.get(), context);
+              fork.get().release();
+              return counts;
+            });
       }
       releaseLater(fork);
-      return submitScan(stepSize, predecessor, null);
+      return job.submitScan(stepSize, context -> scanCounts(predecessor, null, context));
     });
   }
 
@@ -88,21 +92,6 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
             <= Math.min(maxBasketCount, copy.getTuning().shortMoveBaskets());
   }
 
-  private CompletableFuture<LocalCounts> submitScan(
-      long itemsetCount, @Nullable LocalCounts predecessor, @Nullable LocalCounts deeper) {
-    return job.submitScan(
-        itemsetCount,
-        context -> {
-          try {
-            return scanCounts(selectSource(predecessor), deeper, context);
-          } finally {
-            if (deeper != null) {
-              deeper.release();
-            }
-          }
-        });
-  }
-
   /** A tier's own checkpoint is closer than the counts of the tier that it was forked from. */
   private @Nullable LocalCounts selectSource(@Nullable LocalCounts predecessor) {
     if (predecessor != null && predecessor.getPlan().getTierId() == prepared.plan().getTierId()) {
@@ -120,7 +109,8 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
 
   /** A step is taken at the position of {@code deeper}, whose moves cost more. */
   private LocalCounts scanCounts(
-      @Nullable LocalCounts source, @Nullable LocalCounts deeper, ScanContext context) {
+      @Nullable LocalCounts predecessor, @Nullable LocalCounts deeper, ScanContext context) {
+    LocalCounts source = selectSource(predecessor);
     if (source != null) {
       SitePosition stepPosition = deeper == null ? position : deeper.getPosition();
       if (source.extendPlan(prepared, stepPosition, deeper, context)) {

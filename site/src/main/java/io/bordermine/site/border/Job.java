@@ -17,6 +17,9 @@ final class Job {
   /** A pass over this many itemsets takes a few milliseconds. */
   private static final long MAX_SHORT_PASS_ITEMSETS = 200_000;
 
+  /** How many stored counts can be read in the time that a scan takes for one itemset. */
+  private static final int READ_COST_DIVISOR = 64;
+
   final NodeRuntime runtime;
   final String site;
   final int threadCount;
@@ -61,19 +64,24 @@ final class Job {
    * @param itemsetCount the number of itemsets to count, as an estimate of the cost
    */
   <T> CompletableFuture<T> submitScan(long itemsetCount, Function<ScanContext, T> body) {
-    return shared.scans.submitTask(this, itemsetCount, threadCount, body);
+    return shared.scans.submitTask(this, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), true, body);
+  }
+
+  /** Queues work that probably reads few baskets, and so overtakes even the smallest scans. */
+  <T> CompletableFuture<T> submitStep(long itemsetCount, Function<ScanContext, T> body) {
+    return shared.scans.submitTask(this, itemsetCount / READ_COST_DIVISOR, true, body);
   }
 
   /** Queues work on a few batches, for threads that the operating system prefers to scans. */
   <T> CompletableFuture<T> submitUpdate(long itemsetCount, Function<ScanContext, T> body) {
-    return shared.updates.submitTask(this, itemsetCount, threadCount, body);
+    return shared.updates.submitTask(this, itemsetCount, false, body);
   }
 
   /** Queues a pass over itemsets. It cannot yield, so a long one must not delay the updates. */
   <T> CompletableFuture<T> submitPass(long itemsetCount, Supplier<T> body) {
     return itemsetCount <= MAX_SHORT_PASS_ITEMSETS
         ? submitUpdate(0, _ -> body.get())
-        : submitScan(0, _ -> body.get());
+        : shared.scans.submitTask(this, itemsetCount / READ_COST_DIVISOR, false, _ -> body.get());
   }
 
   void promoteTo(WorkClass newClass) {

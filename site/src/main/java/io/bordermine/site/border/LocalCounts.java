@@ -465,7 +465,8 @@ final class LocalCounts {
     }
   }
 
-  private boolean hasMarginFor(Plan successor) {
+  /** Returns whether the bounds hold under the quota of {@code successor}. */
+  boolean hasMarginFor(Plan successor) {
     long quota = successor.getQuota(getBasketCount());
     return quota >= counts.getQuota()
         || (counts.getImplicitBounds().getCommonBound() <= quota

@@ -32,6 +32,9 @@ final class ScanScheduler {
   /** A task overtakes those of its class with at least this many times its itemsets. */
   private static final int MIN_SIZE_RATIO = 3;
 
+  /** The least size of a task is {@link #smallPlanItemsets} divided by this. */
+  private static final int MIN_SIZE_DIVISOR = 8;
+
   /** A task with up to this multiple of {@link #smallPlanItemsets} is short. */
   private static final int SHORT_SIZE_RATIO = 32;
 
@@ -74,10 +77,11 @@ final class ScanScheduler {
             .thenComparingLong(Entry::number));
   }
 
+  /** A scan and a task that is none never wait for each other while threads are idle. */
   <T> CompletableFuture<T> submitTask(
-      Job job, long itemsetCount, int threadCount, Function<ScanContext, T> body) {
-    Task<T> task = new Task<>(job, Math.max(itemsetCount, smallPlanItemsets));
-    addEntry(task, () -> task.runBody(threadCount, body), () -> task.result.cancel(false));
+      Job job, long itemsetCount, boolean isScan, Function<ScanContext, T> body) {
+    Task<T> task = new Task<>(job, Math.max(itemsetCount, 1 + smallPlanItemsets / MIN_SIZE_DIVISOR), isScan);
+    addEntry(task, () -> task.runBody(body), () -> task.result.cancel(false));
     return task.result;
   }
 
@@ -157,7 +161,7 @@ final class ScanScheduler {
         || entry.task.started
         || listRunningTasks(entry.task).stream()
             .allMatch(running ->
-                running.getWorkClass() != entry.workClass || entry.task.isMuchSmallerThan(running));
+                running.getWorkClass() != entry.workClass || running.isScan != entry.task.isScan || entry.task.isMuchSmallerThan(running));
   }
 
   /** Call it with the lock held after each change. */
@@ -194,6 +198,7 @@ final class ScanScheduler {
   private final class Task<T> {
     final Job job;
     final long itemsetCount;
+    final boolean isScan;
     final CompletableFuture<T> result = new CompletableFuture<>();
 
     /** Until this time the task yields to none of its class, so that it cannot starve. */
@@ -202,17 +207,18 @@ final class ScanScheduler {
     /** Guarded by the scheduler. */
     boolean started;
 
-    Task(Job job, long itemsetCount) {
+    Task(Job job, long itemsetCount, boolean isScan) {
+      this.isScan = isScan;
       this.job = job;
       this.itemsetCount = itemsetCount;
     }
 
-    void runBody(int threadCount, Function<ScanContext, T> body) {
+    void runBody(Function<ScanContext, T> body) {
       turnEndNanos = readClock();
       ScanContext context =
           new ScanContext(
               helper -> addEntry(this, helper, () -> {}),
-              threadCount,
+              job.threadCount,
               job::isCancelled,
               this::yieldThread);
       try {

@@ -57,6 +57,15 @@ class ScanSchedulerTest {
   }
 
   @Test
+  void longPassKeepsNoScanFromIdleThreads() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    var pass = createJob(WorkClass.WARM).submitPass(300_000, release::join);
+    assertFalse(createJob(WorkClass.WARM).submitScan(1_000_000, _ -> pass.isDone()).get());
+    release.complete(true);
+    assertTrue(pass.get());
+  }
+
+  @Test
   void jobInheritsTheClassOfItsWaitersUntilTheyAreCancelled() {
     Job builder = createJob(WorkClass.BACKGROUND);
     Job holder = createJob(WorkClass.BACKGROUND);
