@@ -1,5 +1,10 @@
 package io.bordermine.benchmarks.border;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import io.bordermine.simulation.SimulatedNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
@@ -39,17 +44,22 @@ final class SiteDriver implements Connection.Handler {
 
   private final Simulation simulation = new Simulation(1);
   private final MeterRegistry meters = new SimpleMeterRegistry();
-  private final CompletableFuture<Connection> connection = new CompletableFuture<>();
+  private final SimulatedNode node = simulation.addNode(SITE);
+  private final long budgetBytes;
+  private final Map<Long, List<ByteString>> chains = new HashMap<>();
+  private CompletableFuture<Connection> connection = new CompletableFuture<>();
   private final GeneratedLog log;
   private CompletableFuture<Reply> reply = new CompletableFuture<>();
   private Plan plan = Plan.EMPTY;
   private final Map<Long, SitePosition> positions = new LinkedHashMap<>();
   private long lastRequestId;
+  private @Nullable BorderService service;
 
   record TimedReply(Reply reply, double millis) {}
 
   SiteDriver(GeneratedLog log, long budgetBytes) {
     this.log = log;
+    this.budgetBytes = budgetBytes;
     NodeRuntime parent = simulation.addNode("parent").start();
     parent
         .network()
@@ -60,11 +70,37 @@ final class SiteDriver implements Connection.Handler {
               connection.complete(accepted);
               return this;
             });
+    startSite();
+  }
+
+  private void startSite() {
     var parents = new Uplink.Parents(List.of(new Address("parent", 1, Uplink.SERVICE)), true);
     var settings =
         new BorderService.Settings(SITE, SITE, parents, budgetBytes, new SharedResources());
-    new BorderService(simulation.addNode(SITE).start(), settings, log, meters).start();
+    service = new BorderService(node.start(), settings, log, meters);
+    service.start();
     simulation.waitFor(connection, TIMEOUT);
+  }
+
+  /** Keeps only the site's disk. */
+  void restartSite() {
+    Objects.requireNonNull(service).close();
+    node.crash();
+    connection = new CompletableFuture<>();
+    startSite();
+  }
+
+  /** Makes the site decode and count {@code version} without reporting it. */
+  TimedReply prepareVersion(long version) {
+    return timeRequest(
+        Request.newBuilder()
+            .setAdvance(
+                AdvanceTask.newBuilder()
+                    .setPlanVersion(version)
+                    .addAllDeltas(Objects.requireNonNull(chains.get(version)))
+                    .setPrepareOnly(true)),
+        SitePosition.ORIGIN,
+        0);
   }
 
   Plan getPlan() {
@@ -89,6 +125,9 @@ final class SiteDriver implements Connection.Handler {
 
   TimedReply advancePlan(AdvanceTask task, boolean keepsBase) {
     SitePosition from = positions.getOrDefault(task.getBaseVersion(), SitePosition.ORIGIN);
+    List<ByteString> chain = new ArrayList<>(chains.getOrDefault(task.getBaseVersion(), List.of()));
+    chain.addAll(task.getDeltasList());
+    chains.put(task.getPlanVersion(), chain);
     if (!keepsBase) {
       positions.remove(task.getBaseVersion());
     }

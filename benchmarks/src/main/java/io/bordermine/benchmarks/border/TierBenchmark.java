@@ -34,7 +34,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /**
- * Times the construction, growth and refreshes of three tiers and three scopes at one site, on one
+ * Times the construction, growth, refreshes and restart of three tiers and three scopes at one site, on one
  * thread. The first run only writes the plans, so that a measured run holds nothing but the site.
  */
 @Command(name = "TierBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
@@ -83,6 +83,9 @@ public final class TierBenchmark implements Callable<Integer> {
       runSteps(CONSTRUCTION, tasks, site);
       measureRefreshes(site, log);
       runSteps(GROWTH, tasks, site);
+      site.restartSite();
+      site.listVersions().forEach(version -> printReply("restart", site.prepareVersion(version)));
+      site.runMaintenance();
       measureExpiries(site, log);
       for (String scope : SCOPES) {
         runTask(scope, AdvanceTask.parseDelimitedFrom(tasks), true, site);
