@@ -1,10 +1,6 @@
 package io.bordermine.benchmarks.border;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import io.bordermine.simulation.SimulatedNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
@@ -22,6 +18,7 @@ import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.border.BorderService;
 import io.bordermine.site.border.SharedResources;
@@ -29,12 +26,15 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to one simulated site, and measures the CPU time of its one thread. */
 final class SiteDriver implements Connection.Handler {

@@ -34,8 +34,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /**
- * Times the construction, growth, refreshes and restart of three tiers and three scopes at one site, on one
- * thread. The first run only writes the plans, so that a measured run holds nothing but the site.
+ * Times the construction, growth, refreshes and restart of three tiers and three scopes at one
+ * site, on one thread. The first run only writes the plans, so that a measured run holds nothing
+ * but the site.
  */
 @Command(name = "TierBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class TierBenchmark implements Callable<Integer> {

@@ -49,7 +49,9 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
     long stepSize = predecessor.estimateStepSize(prepared.plan());
     long scanSize = stepSize + copy.getTuning().smallPlanItemsets();
     CompletableFuture<Optional<LocalCounts>> deeperFork =
-        forkCounts(findDeeperTier(countedSlots).filter(_ -> stepSize > 0 && predecessor.hasMarginFor(prepared.plan())));
+        forkCounts(
+            findDeeperTier(countedSlots)
+                .filter(_ -> stepSize > 0 && predecessor.hasMarginFor(prepared.plan())));
     if (!deeperFork.isDone()) {
       // The deeper tier may be in a long move, for which a small step must not wait.
       copy.getLoop()

@@ -64,7 +64,8 @@ final class Job {
    * @param itemsetCount the number of itemsets to count, as an estimate of the cost
    */
   <T> CompletableFuture<T> submitScan(long itemsetCount, Function<ScanContext, T> body) {
-    return shared.scans.submitTask(this, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), true, body);
+    return shared.scans.submitTask(
+        this, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), true, body);
   }
 
   /** Queues work that probably reads few baskets, and so overtakes even the smallest scans. */

@@ -80,7 +80,8 @@ final class ScanScheduler {
   /** A scan and a task that is none never wait for each other while threads are idle. */
   <T> CompletableFuture<T> submitTask(
       Job job, long itemsetCount, boolean isScan, Function<ScanContext, T> body) {
-    Task<T> task = new Task<>(job, Math.max(itemsetCount, 1 + smallPlanItemsets / MIN_SIZE_DIVISOR), isScan);
+    Task<T> task =
+        new Task<>(job, Math.max(itemsetCount, 1 + smallPlanItemsets / MIN_SIZE_DIVISOR), isScan);
     addEntry(task, () -> task.runBody(body), () -> task.result.cancel(false));
     return task.result;
   }
@@ -161,7 +162,9 @@ final class ScanScheduler {
         || entry.task.started
         || listRunningTasks(entry.task).stream()
             .allMatch(running ->
-                running.getWorkClass() != entry.workClass || running.isScan != entry.task.isScan || entry.task.isMuchSmallerThan(running));
+                running.getWorkClass() != entry.workClass
+                    || running.isScan != entry.task.isScan
+                    || entry.task.isMuchSmallerThan(running));
   }
 
   /** Call it with the lock held after each change. */
