@@ -67,6 +67,12 @@ public final class AbsentSite {
     if (borrowed) {
       mapItemsets(tree, version);
     }
+    // The headroom spares small steps a copy, and doubling would waste much more.
+    int boundCount = version.size() - firstIndex;
+    if (boundCount > upperBounds.elements().length) {
+      lowerBounds.ensureCapacity(boundCount + boundCount / 32);
+      upperBounds.ensureCapacity(boundCount + boundCount / 32);
+    }
     for (int index = firstIndex + upperBounds.size(); index < version.size(); index++) {
       addBounds(tree, index);
     }

@@ -67,6 +67,16 @@ final class AbsentSites {
     this.counts = counts;
   }
 
+  /**
+   * Computes the bounds ahead of their use, unless a computation is running, and returns the
+   * running one. While many late sites arrive, one computation for each arrival would exhaust the
+   * heap.
+   */
+  CompletableFuture<?> prepareBounds(PlanVersion version, Predicate<Site> filter) {
+    Computation last = computations.get(version);
+    return last != null && !last.bounds().isDone() ? last.bounds() : computeBounds(version, filter);
+  }
+
   /** Returns the bounds of the selected sites that lack {@code version} of the tier's plan. */
   CompletableFuture<AbsentBounds> computeBounds(PlanVersion version, Predicate<Site> filter) {
     Map<Key, Contribution> absent = new LinkedHashMap<>();
@@ -112,7 +122,7 @@ final class AbsentSites {
     CompletableFuture<AbsentBounds> result =
         Futures.runForEach(
                 sources,
-                context.runtime().parallelism(),
+                Math.ceilDiv(context.runtime().parallelism(), 2),
                 source -> source.get().thenAcceptAsync(bounds::addSite, workers))
             .thenApply(_ -> bounds);
     absent.values().forEach(contribution -> vectors.retainUntil(contribution.vector(), result));

@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.tiers;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
-import io.bordermine.coordinator.engine.counts.AbsentBounds;
 import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
@@ -317,7 +316,7 @@ public final class TierCounts {
                 CompletableFuture.runAsync(
                     () -> sums.ensureCapacity(successor.getPlan().size()), executor));
     // The unreachable sites will lack this version, and their vectors take long to decode.
-    var _ = absentSites.computeBounds(successor.getVersion(), Site::isUnreachable);
+    var _ = absentSites.prepareBounds(successor.getVersion(), Site::isUnreachable);
   }
 
   /**
@@ -325,7 +324,7 @@ public final class TierCounts {
    * done.
    */
   boolean prepareNewestBounds() {
-    return absentSites.computeBounds(plan.getVersion(), _ -> true).isDone();
+    return absentSites.prepareBounds(plan.getVersion(), _ -> true).isDone();
   }
 
   /**
@@ -360,7 +359,7 @@ public final class TierCounts {
     if (nextSnapshot != null) {
       return nextSnapshot;
     }
-    CompletableFuture<?> turn = CompletableFuture.allOf(lastQueuedSnapshot, computeAbsentBounds());
+    CompletableFuture<?> turn = CompletableFuture.allOf(lastQueuedSnapshot, prepareAbsentBounds());
     if (turn.isDone()) {
       return queueSnapshot();
     }
@@ -424,7 +423,7 @@ public final class TierCounts {
   <T> CompletableFuture<T> inspect(BiFunction<CountSums, TierSnapshot, T> inspector) {
     // A read that waited for the bounds in the queue would delay all replies behind it.
     return continueAfter(
-        computeAbsentBounds(),
+        prepareAbsentBounds(),
         () -> {
           CompletableFuture<TierSnapshot> current = queueSnapshot();
           return queue.submit(
@@ -446,7 +445,8 @@ public final class TierCounts {
     Cut cut = getCut();
     Plan tree = plan.getPlan();
     PlanVersion version = settled;
-    return computeAbsentBounds()
+    return absentSites
+        .computeBounds(settled, _ -> true)
         .thenApply(bounds ->
             new TierLayout(
                 tree, version, space, cut, basketCount, quotaSum, newestQuotaSum, bounds));
@@ -457,7 +457,7 @@ public final class TierCounts {
         List.copyOf(contributions.keySet()), site -> getContribution(site).state().position());
   }
 
-  private CompletableFuture<AbsentBounds> computeAbsentBounds() {
-    return absentSites.computeBounds(settled, _ -> true);
+  private CompletableFuture<?> prepareAbsentBounds() {
+    return absentSites.prepareBounds(settled, _ -> true);
   }
 }
