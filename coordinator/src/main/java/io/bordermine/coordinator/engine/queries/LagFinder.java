@@ -5,27 +5,48 @@ import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.tiers.Contribution;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierCounts;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Finds the {@link Lag} of the tiers for one query. */
 final class LagFinder {
+  /**
+   * A search that may hold slow sites visits all of them, so a failed one is repeated this rarely.
+   */
+  private static final Duration FULL_SEARCH_INTERVAL = Duration.ofMillis(40);
+
   private final Execution query;
   private final QueryEngine.AllowLag allowLag;
 
   /** The index of the last site that the query had to wait for. */
   private int awaitedIndex;
 
+  private long nextFullSearchNanos;
+
   LagFinder(Execution query, QueryEngine.AllowLag allowLag) {
     this.query = query;
     this.allowLag = allowLag;
+    nextFullSearchNanos = query.startNanos;
   }
 
   /** Returns the lag of {@code tier} if the query need not wait for any site. */
   Optional<Lag> findAcceptableLag(Tier tier) {
+    long now = query.context.nanoTime();
+    boolean mayHoldSlowSites =
+        allowLag != QueryEngine.AllowLag.NONE
+            && query.isPastSlowSiteDelay()
+            && now - nextFullSearchNanos >= 0;
+    Optional<Lag> lag = searchSites(tier, mayHoldSlowSites);
+    if (mayHoldSlowSites && lag.isEmpty()) {
+      nextFullSearchNanos = now + FULL_SEARCH_INTERVAL.toNanos();
+    }
+    return lag;
+  }
+
+  private Optional<Lag> searchSites(Tier tier, boolean mayHoldSlowSites) {
     TierCounts counts = tier.getCounts();
-    boolean mayHoldSlowSites = allowLag != QueryEngine.AllowLag.NONE && query.isPastSlowSiteDelay();
     List<String> sites = new ArrayList<>();
     List<String> unreachableSites = new ArrayList<>();
     boolean permitsExact = true;
@@ -42,7 +63,7 @@ final class LagFinder {
         unreachableSites.add(site.getName());
         permitsExact &= allowLag == QueryEngine.AllowLag.UNREACHABLE;
       } else if (mayHoldSlowSites) {
-        permitsExact &= isSlow(site, tier);
+        permitsExact = permitsExact && isSlow(site, tier);
       } else {
         awaitedIndex = index;
         return Optional.empty();
