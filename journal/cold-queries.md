@@ -57,6 +57,9 @@ category pairs 4.9 s.
   Journey has 16,878, 109,153, 748,442 and 2.66M itemsets at 0.5, 0.25, 0.125 and 0.08%. We use three half octaves, and an error that grows with the
   distance. With a first stage, 0.05% is refused after 16 s instead of timing out; `mine` takes 6 s.
 - **A plan that doubles is bloated.** An absent site's widths doubled it, and it was rebuilt seconds after its build. Rebuilds now have a budget of time.
+- **Any tier of up to 200,000 itemsets can replace the usual one.** Lowering analysts then made the usual query read four times the plan. The limit is now 50,000, or
+  2.5 times its size. Forty analysts who abandon cold queries still raise its p99 from 0.034 to 0.22 s, at a machine load of 160. The slow queries stall for about 200 ms in
+  every stage alike, which suggests collection pauses of the coordinator; we did not confirm that.
 
 ## Tiny sites
 
