@@ -20,3 +20,8 @@ All but the last were rejected by reasoning.
 With `ZSTD_c_overlapLog` = 1 the library documents its jobs as fully independent, and each job after the first avoids the
 repeat offsets. A flush ends a job. So one endless stream for each compressing thread yields parts that may be joined in any
 order, between a six-byte header and an empty last block. `ZstdPartCompressorTest` shuffles parts that begin with runs.
+
+## Cost
+
+The library copies each part and compresses it on its own thread. For 400 parts of 220 KB, on a machine with a load average of 160,
+that took 340 to 430 ms of process CPU time against 170 to 290 ms for separate frames. The output was 1.4% smaller.
