@@ -27,6 +27,10 @@ public interface Disk {
     return false;
   }
 
+  default long getFreeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the size of the whole file system. */
   default long getCapacityBytes() {
     return Long.MAX_VALUE;

@@ -82,6 +82,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  @Override
   public long getCapacityBytes() {
     return directory.toFile().getTotalSpace();
   }

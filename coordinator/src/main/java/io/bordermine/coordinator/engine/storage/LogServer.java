@@ -24,7 +24,7 @@ final class LogServer {
   private static final Duration MAX_SILENCE = Duration.ofMillis(1500);
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_PACING_DELAY = Duration.ofSeconds(30);
-  private static final int MAX_FETCH_BYTES = 8 << 20;
+  private static final int MAX_FETCH_BYTES = 16 << 20;
   private static final int MAX_LAG_BYTES = 2 * MAX_FETCH_BYTES;
 
   private final EventLoop loop;

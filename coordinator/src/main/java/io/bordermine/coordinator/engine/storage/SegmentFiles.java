@@ -35,6 +35,7 @@ final class SegmentFiles {
   private final Map<Long, Disk.File> filesByStart = new ConcurrentHashMap<>();
   private final Set<Disk.File> unsyncedFiles = new LinkedHashSet<>();
   private volatile Segments segments = new Segments(List.of());
+  private volatile long freeBytes = Long.MAX_VALUE;
   private long unsyncedBytes;
 
   /** Opens the segments, and deletes those of other formats and what a power loss has torn. */
@@ -122,7 +123,13 @@ final class SegmentFiles {
     }
   }
 
+  /** Returns the free space at the last write. Does not block. */
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
   void requireFreeSpace() throws IOException {
+    freeBytes = disk.getFreeBytes();
     if (disk.isAlmostFull()) {
       throw new IOException(
           "the disk is almost full; its remaining space is reserved for the cluster state");

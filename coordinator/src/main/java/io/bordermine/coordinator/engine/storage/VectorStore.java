@@ -191,6 +191,10 @@ public final class VectorStore {
     return log.computeSegmentBytes();
   }
 
+  public long getFreeBytes() {
+    return log.files.getFreeBytes();
+  }
+
   public long getEndOffset() {
     return log.getEndOffset();
   }

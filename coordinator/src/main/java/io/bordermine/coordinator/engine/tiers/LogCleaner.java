@@ -31,11 +31,8 @@ final class LogCleaner {
    */
   private static final double MAX_SIZE_RATIO = 1.4;
 
-  /** Above this multiple, merges run in parallel and refreshes that no query waits for pause. */
+  /** Above this multiple, or with less free space than live bytes, merges run in parallel. */
   private static final double URGENT_SIZE_RATIO = 2;
-
-  /** Only above this multiple do queries wait for the cleaner. */
-  private static final double SEVERE_SIZE_RATIO = 4;
 
   private static final long MIN_SEGMENT_COUNT = 4;
 
@@ -103,14 +100,12 @@ final class LogCleaner {
     closed = true;
   }
 
-  /** The garbage of an evicted tier is no reason to delay refreshes, so only their debt counts. */
+  /** Paused refreshes delay queries, so they are the last resort before a full disk. */
   private Overload computeOverload() {
-    if (vectors.hasFailedRecently()
-        || computeOwedBytes() < liveBytes / 4
-        || !exceedsRatio(URGENT_SIZE_RATIO)) {
+    if (vectors.hasFailedRecently() || !exceedsRatio(MAX_SIZE_RATIO) || vectors.getFreeBytes() > liveBytes / 2) {
       return Overload.NONE;
     }
-    return exceedsRatio(SEVERE_SIZE_RATIO) ? Overload.SEVERE : Overload.MODERATE;
+    return vectors.getFreeBytes() > liveBytes / 5 ? Overload.MODERATE : Overload.SEVERE;
   }
 
   private boolean exceedsRatio(double sizeRatio) {
@@ -118,10 +113,10 @@ final class LogCleaner {
         > sizeRatio * liveBytes + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes();
   }
 
-  /** One merge at a time on each follower leaves most of a 1 Gbit/s link to answers. */
+  /** One merge at a time on each follower leaves most of the network to answers. */
   private int selectConcurrency() {
-    return vectors.countMergingCoordinators()
-        * (exceedsRatio(URGENT_SIZE_RATIO) ? Math.max(1, context.runtime().parallelism() / 2) : 1);
+    boolean isUrgent = exceedsRatio(URGENT_SIZE_RATIO) || vectors.getFreeBytes() < liveBytes;
+    return vectors.countMergingCoordinators() * (isUrgent ? Math.max(1, context.runtime().parallelism() / 2) : 1);
   }
 
   private long computeOwedBytes() {
