@@ -102,7 +102,9 @@ final class LogCleaner {
 
   /** Paused refreshes delay queries, so they are the last resort before a full disk. */
   private Overload computeOverload() {
-    if (vectors.hasFailedRecently() || !exceedsRatio(MAX_SIZE_RATIO) || vectors.getFreeBytes() > liveBytes / 2) {
+    if (vectors.hasFailedRecently()
+        || !exceedsRatio(MAX_SIZE_RATIO)
+        || vectors.getFreeBytes() > liveBytes / 2) {
       return Overload.NONE;
     }
     return vectors.getFreeBytes() > liveBytes / 5 ? Overload.MODERATE : Overload.SEVERE;
@@ -116,7 +118,8 @@ final class LogCleaner {
   /** One merge at a time on each follower leaves most of the network to answers. */
   private int selectConcurrency() {
     boolean isUrgent = exceedsRatio(URGENT_SIZE_RATIO) || vectors.getFreeBytes() < liveBytes;
-    return vectors.countMergingCoordinators() * (isUrgent ? Math.max(1, context.runtime().parallelism() / 2) : 1);
+    return vectors.countMergingCoordinators()
+        * (isUrgent ? Math.max(1, context.runtime().parallelism() / 2) : 1);
   }
 
   private long computeOwedBytes() {
