@@ -1,0 +1,84 @@
+# The leader's work follows the change
+
+## Problem
+
+At 600 sites, 0.2.0's leader had idle cores while queries waited in serial stages. Its loop visited every site of every tier 520 times a
+second, a site was free as soon as its reply was queued, each step decoded every absent site again, and an expiry decoded 7.7M entries
+for each site. [multiplied-sites.md](multiplied-sites.md) reproduces the collapse. The storage has its own entry,
+[reply-log.md](reply-log.md), as have [growth](polling-by-rate.md) and the [ladder](cold-queries.md).
+
+## Limits
+
+An average site has 7.5M baskets, and the largest three times that. The slowest link carries 250 KB/s, with a round trip of 120 ms.
+
+| Work | Limit | Measured |
+|---|---|---|
+| A query at 0.05% | One round trip, 0.12 s | Median 0.20 s, of which probing takes 0.14 to 0.20. A bulk upload adds up to 0.12 s of queue. |
+| A refresh for a deep query | The largest site on the slowest link sends about 3 × (5 + 41 + 92) KB for a commit: 1.7 s. At 150 times real time it commits every 4 s, and about 30 sites have that link. | Stage `refreshing` p99 1.6 s, after which the site lags |
+| The rest of a deep query | 3.2M rows at 0.44 µs on 7 cores, 0.2 s, and their transfer | `answering` 0.2 to 0.8 s, `delivering` 0.6 s |
+| A growth step | Two round trips and one read of the window, 0.5 s | 0.6 to 1.4 s for a small tier; 6 to 10 s for the 0.005% tier in the first real day, whose refreshes were paused |
+| An expiry at the leader, deep tier | 600 × 72 MB read and written: about 3 s of memory bandwidth | 600 × (16 + 41 ms + decoding): 6 s of 7 cores |
+
+**The second row decides the day's p99.** About 3% of its queries are deep, so nearly all of them would have to end within 2 s, and at
+that compression the link alone takes most of it. At the real rate the same site commits every ten minutes.
+
+## Changes, and what each gains
+
+"Unit" figures are thread CPU time on synthetic data of the real shape, old and new alternated. The others are from one multiplied run
+before and one after all changes up to 12613ab, so they are not each change's own gain.
+
+| Change | Gain |
+|---|---|
+| One unapplied reply for each site and tier | Not measured alone |
+| Sets of changed sites instead of sweeps; totals kept by site | Loop 0.52 cores at 150 commits a second before, 0.31 in the heavier launch after. `LeaderWorkTest` allows 100 reads of a site for each commit. |
+| One queue for the workers, smallest plan first | Not measured alone |
+| An absent site is decoded once, and a step extends its bounds | Six decodings for three steps with six absent sites, instead of one for each site and step |
+| Bounds are ready before a version is settled, and a snapshot does not hold the replies while it waits | Not measured alone |
+| A forecast is one byte for each itemset, compressed with Zstandard | Unit: 153 ms to 16 ms for 7.8M entries, at the same 3.7 MB |
+| The excess table loads 256 slots before it takes their locks | Unit: 84 and 55 ms to 40 and 42 ms for 0.6M changes in 46M entries |
+| Refresh by long poll | Saves a round trip on paper. The undisturbed p99 did not move beyond the noise: 0.88 s before; 0.82 and 0.91 s after. |
+
+| Multiplied sites: median; p99, s | 0.2.0 | 12613ab |
+|---|---|---|
+| Undisturbed | 0.24; 0.88 | 0.26; 0.82 |
+| Expiry | 0.26; 8.8 | 0.27; 3.3 |
+| Deep and scoped | 0.36; 2.9 | 0.27; 2.2 |
+| Six sites off | 0.41; 3.0 | 0.24; 1.8 |
+| 150 commits a second | 0.90; 8.7 | 0.37; 3.2 |
+| Launch | 2.5; 21.9 | 0.51; 3.9 |
+| Frozen leader | 0.55; 4.6, without writes | 64% timed out, at 150 commits a second: the successor's log was gigabytes behind |
+
+## Failures
+
+- **The leader ran out of heap in the first real day, which multiplied sites had not shown.** After the deep step, 33 sites on slow links
+  arrived one by one. Each arrival changed the set of absent sites and started another computation of 7.8M bounds, and none was
+  cancelled. Clones of eight sites arrive in a few groups, which hid it. One computation now runs at a time. It has no test.
+- **The same run paused the large tiers' refreshes from the file load on,** because the log's cleaner was behind. Queries past 1.8 s then
+  searched all sites in every pass, which took 76% of the loop. That search now runs every 40 ms. The run was abandoned without a
+  report: with most large queries timing out, it could not reach 5,000 of them.
+- **A count at an earlier answer's cut had negative bounds** if the absent site's vector was later than that cut. The simulation found it after long
+  polls had changed its schedules.
+- The first bound on refreshes in a burst, 10, was a guess, and the test measured 18. It is now derived from the round trip.
+
+## Considered and not built
+
+| Design | Why not |
+|---|---|
+| Forecasts summed in advance | Sites expire over 5 s, and a query in between needs the sum of half of them |
+| Excesses that follow an expiry in the background | A vector would no longer be a function of one position, on which the followers' sums rely |
+| Bounds stored only from the first index with a width | It saves two copies of 72 MB in a deep snapshot, about 50 ms of 3 s |
+| Coding a refresh given each itemset's parent | 26% fewer bytes ([count-codec.md](count-codec.md)), but every decoder would need the plan |
+| One reply for all tiers | A third fewer bytes on the slow links. It is the next step for deep queries. |
+| Building a lagging answer before 1.8 s have passed | It would shorten the wait by sending older counts for more sites |
+
+## Size
+
+The engine grew from 11,500 to about 17,400 lines, although it was meant to shrink.
+
+| Lines added | For |
+|---|---|
+| 1,600 in `storage`, about 1,300 in `tiers` | The reply log, its cleaner, and followers that keep every tier. They replace a part of `state`, which is outside the engine. |
+| 600 in `policy`, 900 in `counts`, 200 in `prediction` | Refusals from bounds, the ladder, templates for scoped plans, item rates, incremental absent bounds |
+| 500 in `queries` | Progress, and one resolution of scopes and cuts |
+
+`Tier` is still a second policy with mutable fields, and the constants that were to become budgets mostly remain.
