@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.Function;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
@@ -17,6 +18,11 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
   /** About the time of a scan for each itemset of a step; see journal/small-steps.md. */
   private static final Duration SCAN_TIME_PER_ITEMSET = Duration.ofNanos(100_000);
 
+  /** A step waits for a deeper tier for as long as its scan would take, up to this size. */
+  private static final int MAX_WAIT_ITEMSETS = 10_000;
+
+  private record StartedStep(LocalCounts counts, LocalCounts.Step step) {}
+
   /**
    * Starts from the closest predecessor or a checkpoint, else from nothing. Call it on the loop.
    */
@@ -25,8 +31,10 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
         .thenComposeAsync(this::forkCounts, copy.getLoop())
         .thenCompose(predecessor ->
             predecessor.isEmpty()
-                ? job.submitScan(prepared.plan().size(), context -> scanCounts(null, null, context))
-                : extendCounts(predecessor.get(), countedSlots));
+                ? job.submitStep(
+                    prepared.plan().size(), 0, context -> beginStep(null, null, context))
+                : submitStep(predecessor.get(), countedSlots))
+        .thenCompose(step -> step.map(this::submitScan).orElseGet(this::submitRecount));
   }
 
   private Optional<PlanSlot> findPredecessor(List<PlanSlot> countedSlots) {
@@ -44,38 +52,30 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
         : slot.get().forkCounts(job).handle((fork, _) -> Optional.ofNullable(fork));
   }
 
-  private CompletableFuture<LocalCounts> extendCounts(
+  private CompletableFuture<Optional<StartedStep>> submitStep(
       LocalCounts predecessor, List<PlanSlot> countedSlots) {
     long stepSize = predecessor.estimateStepSize(prepared.plan());
     long scanSize = stepSize + copy.getTuning().smallPlanItemsets();
     CompletableFuture<Optional<LocalCounts>> deeperFork =
-        forkCounts(
-            findDeeperTier(countedSlots)
-                .filter(_ -> stepSize > 0 && predecessor.hasMarginFor(prepared.plan())));
+        forkCounts(stepSize == 0 ? Optional.empty() : findDeeperTier(countedSlots));
     if (!deeperFork.isDone()) {
-      // The deeper tier may be in a long move, for which a small step must not wait.
+      // The deeper tier may be in a long move, for which the step must not wait.
       copy.getLoop()
           .schedule(
-              SCAN_TIME_PER_ITEMSET.multipliedBy(scanSize),
+              SCAN_TIME_PER_ITEMSET.multipliedBy(Math.min(scanSize, MAX_WAIT_ITEMSETS)),
               () -> deeperFork.complete(Optional.empty()));
     }
-    return deeperFork.thenCompose(fork -> {
-      if (fork.isPresent() && isNear(fork.get().getPosition(), scanSize)) {
-        return job.submitStep(
+    return deeperFork.thenCompose(fork ->
+        job.submitStep(
             stepSize,
+            LocalCounts.countChangedBaskets(predecessor.getPosition(), position),
             context -> {
-              LocalCounts counts = scanCounts(predecessor, fork.get(), context);
-              fork.get().release();
-              return counts;
-            });
-      }
-      releaseLater(fork);
-      return job.submitScan(stepSize, context -> scanCounts(predecessor, null, context));
-    });
-  }
-
-  private void releaseLater(Optional<LocalCounts> fork) {
-    fork.ifPresent(counts -> copy.runtime().workers().execute(counts::release));
+              Optional<LocalCounts> deeper =
+                  fork.filter(counts -> isNear(counts.getPosition(), scanSize));
+              Optional<StartedStep> step = beginStep(predecessor, deeper.orElse(null), context);
+              fork.ifPresent(LocalCounts::release);
+              return step;
+            }));
   }
 
   private Optional<PlanSlot> findDeeperTier(List<PlanSlot> countedSlots) {
@@ -110,19 +110,45 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
   }
 
   /** A step is taken at the position of {@code deeper}, whose moves cost more. */
-  private LocalCounts scanCounts(
+  private Optional<StartedStep> beginStep(
       @Nullable LocalCounts predecessor, @Nullable LocalCounts deeper, ScanContext context) {
     LocalCounts source = selectSource(predecessor);
-    if (source != null) {
-      SitePosition stepPosition = deeper == null ? position : deeper.getPosition();
-      if (source.extendPlan(prepared, stepPosition, deeper, context)) {
-        source.moveTo(position, true, context);
-        return source;
-      }
-      source.release();
+    if (source == null) {
+      return Optional.empty();
     }
-    LocalCounts counts = new LocalCounts(prepared, copy);
-    counts.recount(position, context);
-    return counts;
+    LocalCounts.Step step =
+        source.beginStep(
+            prepared, deeper == null ? position : deeper.getPosition(), deeper, context);
+    if (step == null) {
+      source.release();
+      return Optional.empty();
+    }
+    return Optional.of(new StartedStep(source, step));
+  }
+
+  /** The scan is a task of its own, because only now is its size known. */
+  private CompletableFuture<LocalCounts> submitScan(StartedStep started) {
+    LocalCounts counts = started.counts;
+    Function<ScanContext, LocalCounts> body =
+        context -> {
+          counts.finishStep(started.step, context);
+          counts.moveTo(position, true, context);
+          return counts;
+        };
+    int itemsetCount = started.step.listIndexes().cardinality();
+    return itemsetCount == 0
+        ? job.submitStep(0, 0, body)
+        : job.submitScan(
+            itemsetCount * counts.getBasketCount() / Math.max(1, position.getBasketCount()), body);
+  }
+
+  private CompletableFuture<LocalCounts> submitRecount() {
+    return job.submitScan(
+        prepared.plan().size(),
+        context -> {
+          LocalCounts counts = new LocalCounts(prepared, copy);
+          counts.recount(position, context);
+          return counts;
+        });
   }
 }

@@ -20,6 +20,9 @@ final class Job {
   /** How many stored counts can be read in the time that a scan takes for one itemset. */
   private static final int READ_COST_DIVISOR = 64;
 
+  /** How many changed baskets can be counted in that time. */
+  private static final int BASKET_COST_DIVISOR = 4;
+
   final NodeRuntime runtime;
   final String site;
   final int threadCount;
@@ -68,9 +71,11 @@ final class Job {
         this, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), true, body);
   }
 
-  /** Queues work that probably reads few baskets, and so overtakes even the smallest scans. */
-  <T> CompletableFuture<T> submitStep(long itemsetCount, Function<ScanContext, T> body) {
-    return shared.scans.submitTask(this, itemsetCount / READ_COST_DIVISOR, true, body);
+  /** Queues work on stored counts and changed baskets, which overtakes even small scans. */
+  <T> CompletableFuture<T> submitStep(
+      long itemsetCount, long basketCount, Function<ScanContext, T> body) {
+    return shared.scans.submitTask(
+        this, itemsetCount / READ_COST_DIVISOR + basketCount / BASKET_COST_DIVISOR, false, body);
   }
 
   /** Queues work on a few batches, for threads that the operating system prefers to scans. */

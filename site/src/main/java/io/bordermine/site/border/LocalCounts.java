@@ -57,6 +57,16 @@ final class LocalCounts {
   /** Shared with the forks and the later versions of the tier. */
   private AtomicReference<@Nullable ExpiryCounts> nextExpiry = new AtomicReference<>();
 
+  /** The tracked itemsets without a count, and the expansions whose joins have no bound. */
+  record Step(BitSet unknownIndexes, BitSet expansions) {
+    BitSet listIndexes() {
+      BitSet indexes = new BitSet();
+      indexes.or(unknownIndexes);
+      indexes.or(expansions);
+      return indexes;
+    }
+  }
+
   /** Creates the counts of the empty log. */
   LocalCounts(PreparedPlan prepared, CopyContext copy) {
     this.copy = copy;
@@ -406,12 +416,12 @@ final class LocalCounts {
   }
 
   /**
-   * Changes to {@code successor} at {@code target}, and scans only for the counts that are not
-   * known. Returns false if its quota needs a recount. A failure leaves the counts unusable.
+   * Changes to {@code successor} at {@code target}, and returns what {@link #finishStep} must scan
+   * for, or null if the successor needs a recount. A failure leaves the counts unusable.
    *
    * @param deeper the counts of another plan with the same scope at {@code target}
    */
-  boolean extendPlan(
+  @Nullable Step beginStep(
       PreparedPlan successor,
       SitePosition target,
       @Nullable LocalCounts deeper,
@@ -421,7 +431,7 @@ final class LocalCounts {
         || !hasMarginFor(successor.plan())
         || !updateTo(target, true, context)
         || !hasMarginFor(successor.plan())) {
-      return false;
+      return null;
     }
     Plan base = getPlan();
     counts.setQuota(successor.plan().getQuota(getBasketCount()));
@@ -431,26 +441,21 @@ final class LocalCounts {
     if (getPlan().getTierId() != base.getTierId()) {
       nextExpiry = new AtomicReference<>();
     }
-    BitSet expansions = getPlan().findAddedExpansions(base);
-    if (!unknownIndexes.isEmpty() || !expansions.isEmpty()) {
+    Step step = new Step(unknownIndexes, getPlan().findAddedExpansions(base));
+    if (deeper != null) {
       ScanSink sink = prepareScan(counts, getBasketCount());
-      if (deeper != null) {
-        DeeperTier source = new DeeperTier(deeper.getPlan(), deeper.counts, getPlan(), counts);
-        source.copyTrackedCounts(unknownIndexes);
-        source.copyJoins(expansions, sink, context);
-      }
-      scanStep(unknownIndexes, expansions, sink, context);
+      DeeperTier source = new DeeperTier(deeper.getPlan(), deeper.counts, getPlan(), counts);
+      source.copyTrackedCounts(step.unknownIndexes);
+      source.copyJoins(step.expansions, sink, context);
     }
-    resolveOverdueSuspects(context);
-    return true;
+    return step;
   }
 
-  private void scanStep(
-      BitSet unknownIndexes, BitSet expansions, ScanSink sink, ScanContext context) {
-    BitSet scannedIndexes = new BitSet();
-    scannedIndexes.or(unknownIndexes);
-    scannedIndexes.or(expansions);
+  void finishStep(Step step, ScanContext context) {
+    BitSet scannedIndexes = step.listIndexes();
     if (!scannedIndexes.isEmpty()) {
+      ScanSink sink = prepareScan(counts, getBasketCount());
+      int[] unknownIndexes = step.unknownIndexes.stream().toArray();
       counts.addScanResult(
           window.scanOccurrences(
               position.sequence(),
@@ -460,26 +465,25 @@ final class LocalCounts {
               segments ->
                   prepared
                       .counter()
-                      .countAdded(
-                          expansions, unknownIndexes.stream().toArray(), segments, sink, context)));
+                      .countAdded(step.expansions, unknownIndexes, segments, sink, context)));
     }
+    resolveOverdueSuspects(context);
   }
 
-  /** Returns whether the bounds hold under the quota of {@code successor}. */
-  boolean hasMarginFor(Plan successor) {
+  private boolean hasMarginFor(Plan successor) {
     long quota = successor.getQuota(getBasketCount());
     return quota >= counts.getQuota()
         || (counts.getImplicitBounds().getCommonBound() <= quota
             && 8L * counts.getWatermark() <= 7 * quota);
   }
 
-  /** Returns the number of itemsets that a change to {@code successor} counts, at most. */
+  /** Returns the size of the step to {@code successor}, or 0 if its quota needs a recount. */
   long estimateStepSize(Plan successor) {
     return hasMarginFor(successor)
         ? Math.max(
             successor.size() - getPlan().size(),
             successor.findAddedExpansions(getPlan()).cardinality())
-        : successor.size();
+        : 0;
   }
 
   /** Returns the new plan indexes whose counts are unknown. */
