@@ -2,7 +2,6 @@ package io.bordermine.site.border;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.Function;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the counts of one plan version at {@code position}, from the cheapest source. */
