@@ -1,7 +1,8 @@
 # Rows that are stored when they are read
 
 This changes the retention of shared-results.md. All runs were on a 32-core machine that other jobs kept at the load average
-given, so only the counts and the side-by-side runs compare well. None was at full scale.
+given, so only the counts and the side-by-side runs compare well. None was at full scale. Servers of earlier
+runs, idle but for their replayed cuts, were left running beside the later saturated runs, and added to that load.
 
 ## Problem
 

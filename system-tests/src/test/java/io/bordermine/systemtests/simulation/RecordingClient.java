@@ -135,6 +135,16 @@ final class RecordingClient {
     return stream;
   }
 
+  AnswerStream runUntilConverged(Threshold threshold, QueryEngine.Scope scope, Duration maxWait) {
+    AnswerStream stream =
+        sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                threshold, AllowLag.SLOW, SimulatedCluster.TIMEOUT, false, true, scope, QueryEngine.Restriction.NONE));
+    simulation.waitUntil(stream::hasEnded, maxWait);
+    return stream;
+  }
+
   CompletableFuture<QueryEngine.ItemsetCounts> sendLookup(
       QueryEngine engine, QueryEngine.CountRequest request) {
     long sentNanos = simulation.getNanoTime();

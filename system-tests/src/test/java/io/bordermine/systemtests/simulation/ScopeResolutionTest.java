@@ -167,19 +167,7 @@ class ScopeResolutionTest extends SimulatedClusterTest {
   }
 
   private Answer queryUntilConverged(Threshold threshold, QueryEngine.Scope scope) {
-    AnswerStream stream =
-        client.sendQuery(
-            cluster.getLeader().getEngine(),
-            new QueryEngine.Query(
-                threshold,
-                AllowLag.SLOW,
-                SimulatedCluster.TIMEOUT,
-                true,
-                true,
-                scope,
-                QueryEngine.Restriction.NONE));
-    cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
-    return stream.answers.getLast();
+ return client.runUntilConverged(threshold, scope, SimulatedCluster.TIMEOUT).answers.getLast();
   }
 
   private static List<String> listItems(Answer answer) {

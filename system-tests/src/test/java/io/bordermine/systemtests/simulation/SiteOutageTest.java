@@ -274,18 +274,7 @@ class SiteOutageTest extends SimulatedClusterTest {
   }
 
   private Answer queryUntilConverged(Threshold threshold, int absentIndex) {
-    AnswerStream stream =
-        client.sendQuery(
-            cluster.getLeader().getEngine(),
-            new QueryEngine.Query(
-                threshold,
-                AllowLag.SLOW,
-                SimulatedCluster.TIMEOUT,
-                false,
-                true,
-                QueryEngine.Scope.ALL,
-                QueryEngine.Restriction.NONE));
-    cluster.simulation.waitUntil(stream::hasEnded, MAX_ANSWER_TIME);
+ AnswerStream stream = client.runUntilConverged(threshold, QueryEngine.Scope.ALL, MAX_ANSWER_TIME);
     assertNull(stream.error);
     List<Site> reachableSites = new ArrayList<>(cluster.sites);
     assertEquals(
