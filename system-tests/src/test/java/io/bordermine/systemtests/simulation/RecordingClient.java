@@ -140,7 +140,13 @@ final class RecordingClient {
         sendQuery(
             cluster.getLeader().getEngine(),
             new QueryEngine.Query(
-                threshold, AllowLag.SLOW, SimulatedCluster.TIMEOUT, false, true, scope, QueryEngine.Restriction.NONE));
+                threshold,
+                AllowLag.SLOW,
+                SimulatedCluster.TIMEOUT,
+                false,
+                true,
+                scope,
+                QueryEngine.Restriction.NONE));
     simulation.waitUntil(stream::hasEnded, maxWait);
     return stream;
   }

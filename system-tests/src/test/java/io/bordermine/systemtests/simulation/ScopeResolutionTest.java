@@ -167,7 +167,7 @@ class ScopeResolutionTest extends SimulatedClusterTest {
   }
 
   private Answer queryUntilConverged(Threshold threshold, QueryEngine.Scope scope) {
- return client.runUntilConverged(threshold, scope, SimulatedCluster.TIMEOUT).answers.getLast();
+    return client.runUntilConverged(threshold, scope, SimulatedCluster.TIMEOUT).answers.getLast();
   }
 
   private static List<String> listItems(Answer answer) {

@@ -274,7 +274,8 @@ class SiteOutageTest extends SimulatedClusterTest {
   }
 
   private Answer queryUntilConverged(Threshold threshold, int absentIndex) {
- AnswerStream stream = client.runUntilConverged(threshold, QueryEngine.Scope.ALL, MAX_ANSWER_TIME);
+    AnswerStream stream =
+        client.runUntilConverged(threshold, QueryEngine.Scope.ALL, MAX_ANSWER_TIME);
     assertNull(stream.error);
     List<Site> reachableSites = new ArrayList<>(cluster.sites);
     assertEquals(
