@@ -1,0 +1,225 @@
+package io.bordermine.systemtests.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.counting.BatchLimits;
+import io.bordermine.server.ErrorResponses;
+import io.bordermine.site.ingestion.IngestionService;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.log.InsertOptions.Mode;
+import io.bordermine.site.ndjson.NdjsonParser;
+import io.bordermine.site.replication.WriteRequest;
+import io.bordermine.site.replication.WriteResult;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.LocalDate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends receipts, corrections and expiries to one site, each until it is acknowledged, and models
+ * the window at every sequence.
+ */
+final class ReceiptWriter {
+  static final int DAY_COUNT = 4;
+  static final int ITEM_COUNT = 7;
+  private static final int IDS_PER_DAY = 150;
+
+  final Site site;
+  private final RandomGenerator random;
+  private final Map<ReceiptKey, Receipt> window = new HashMap<>();
+  private final List<Map<ReceiptKey, Receipt>> windowsBySequence =
+      new ArrayList<>(List.of(Map.of()));
+  private final Map<String, LocalDate> datesByLiveBatch = new TreeMap<>();
+  private final Deque<Operation> operations = new ArrayDeque<>();
+  private @Nullable CompletableFuture<WriteResult> attempt;
+  private int batchCount;
+
+  private record ReceiptKey(LocalDate date, int id) {}
+
+  /** Bit {@code n} of {@code itemMask} stands for the item named {@code n}. */
+  private record Receipt(int itemMask, String batchId) {}
+
+  private record Operation(
+      Function<IngestionService, CompletableFuture<WriteResult>> sender, Runnable modelUpdate) {}
+
+  ReceiptWriter(Site site, RandomGenerator random) {
+    this.site = site;
+    this.random = random;
+  }
+
+  static LocalDate getDate(int day) {
+    return SimulatedHistory.START_DATE.minusDays(day);
+  }
+
+  long getAcknowledgedSequence() {
+    return windowsBySequence.size() - 1;
+  }
+
+  /** Returns the item masks of the receipts in {@code scope} at {@code sequence}. */
+  IntStream streamBaskets(long sequence, PlanScope scope) {
+    return windowsBySequence.get((int) sequence).entrySet().stream()
+        .filter(entry ->
+            !entry.getKey().date().isBefore(scope.fromDate())
+                && !entry.getKey().date().isAfter(scope.toDate()))
+        .mapToInt(entry -> entry.getValue().itemMask());
+  }
+
+  /** Takes in an acknowledgement, and sends the next operation or repeats the current one. */
+  void sendPendingOperation() {
+    if (attempt != null && attempt.isCompletedExceptionally()) {
+      var error = ErrorResponses.toPublicError(attempt.exceptionNow());
+      assertNotEquals(ErrorCode.BATCH_CONFLICT, error.getCode(), error::toString);
+      assertNotEquals(ErrorCode.INTERNAL, error.getCode(), error::toString);
+    } else if (attempt != null && attempt.isDone()) {
+      assertEquals(windowsBySequence.size(), attempt.resultNow().sequence());
+      operations.removeFirst().modelUpdate().run();
+      windowsBySequence.add(Map.copyOf(window));
+    }
+    attempt =
+        isIdle() ? null : operations.getFirst().sender().apply(site.primary().getIngestion());
+  }
+
+  boolean isIdle() {
+    return operations.isEmpty();
+  }
+
+  void drawOperationsIfIdle() {
+    if (!isIdle()) {
+      return;
+    }
+    List<String> liveIds = List.copyOf(datesByLiveBatch.keySet());
+    int kind = liveIds.isEmpty() ? 9 : random.nextInt(10);
+    if (kind == 0) {
+      addExpiry(liveIds.get(random.nextInt(liveIds.size())));
+    } else if (kind == 1) {
+      // A site forecasts this expiry.
+      LocalDate oldest = datesByLiveBatch.values().stream().sorted().findFirst().orElseThrow();
+      liveIds.stream()
+          .filter(id -> oldest.equals(datesByLiveBatch.get(id)))
+          .forEach(this::addExpiry);
+    } else if (kind <= 3) {
+      addDateReplacement("dates-" + batchCount++);
+    } else {
+      addCorrection("batch-" + batchCount++);
+    }
+  }
+
+  private void addExpiry(String batchId) {
+    datesByLiveBatch.remove(batchId);
+    operations.add(
+        new Operation(
+            service -> service.expireBatch(new WriteRequest.Expiry(batchId, true, Set.of())),
+            () -> window.values().removeIf(receipt -> receipt.batchId().equals(batchId))));
+  }
+
+  private void addCorrection(String batchId) {
+    LocalDate date = getDate(random.nextInt(DAY_COUNT));
+    Map<ReceiptKey, Receipt> receipts = drawReceipts(batchId, date, 0);
+    addInsert(
+        batchId,
+        date,
+        receipts,
+        new InsertOptions(Mode.REPLACE_RECEIPTS, false, 0),
+        () ->
+            receipts.forEach((key, receipt) -> {
+              if (receipt.itemMask() == 0) {
+                window.remove(key);
+              } else if (!window.containsKey(key)
+                  || requireNonNull(window.get(key)).itemMask() != receipt.itemMask()) {
+                window.put(key, receipt);
+              }
+            }));
+  }
+
+  private void addDateReplacement(String batchId) {
+    int partCount = random.nextInt(3);
+    int firstDay = random.nextInt(DAY_COUNT);
+    Map<ReceiptKey, Receipt> content = new HashMap<>();
+    for (int number = partCount; number >= 0; number--) {
+      String partId = number == 0 ? batchId : batchId + "." + number;
+      LocalDate date = getDate((firstDay + number) % DAY_COUNT);
+      Map<ReceiptKey, Receipt> receipts = drawReceipts(partId, date, 1);
+      content.putAll(receipts);
+      if (number > 0) {
+        addInsert(partId, date, receipts, new InsertOptions(Mode.STAGE, false, 0), () -> {});
+      } else {
+        addInsert(
+            partId,
+            date,
+            receipts,
+            new InsertOptions(Mode.REPLACE_DATES, false, partCount),
+            () -> replaceDates(content));
+      }
+    }
+  }
+
+  private void replaceDates(Map<ReceiptKey, Receipt> content) {
+    Set<LocalDate> dates =
+        content.keySet().stream().map(ReceiptKey::date).collect(Collectors.toSet());
+    window.keySet().removeIf(key -> dates.contains(key.date()));
+    window.putAll(content);
+  }
+
+  private Map<ReceiptKey, Receipt> drawReceipts(String batchId, LocalDate date, int minItemMask) {
+    int commonItems = 1 << random.nextInt(ITEM_COUNT);
+    Map<ReceiptKey, Receipt> receipts = new HashMap<>();
+    for (int count = random.nextInt(1, random.nextBoolean() ? 5 : 200); count > 0; count--) {
+      int itemMask =
+          (random.nextInt(1 << ITEM_COUNT) & random.nextInt(1 << ITEM_COUNT)) | commonItems;
+      receipts.put(
+          new ReceiptKey(date, random.nextInt(IDS_PER_DAY)),
+          new Receipt(random.nextInt(8) == 0 ? minItemMask : itemMask, batchId));
+    }
+    return receipts;
+  }
+
+  private void addInsert(
+      String batchId,
+      LocalDate date,
+      Map<ReceiptKey, Receipt> receipts,
+      InsertOptions options,
+      Runnable modelUpdate) {
+    byte[] body =
+        receipts.entrySet().stream()
+            .map(entry ->
+                "{\"id\":%d,\"items\":%s}\n"
+                    .formatted(entry.getKey().id(), formatItems(entry.getValue().itemMask())))
+            .collect(Collectors.joining())
+            .getBytes(UTF_8);
+    datesByLiveBatch.put(batchId, date);
+    operations.add(
+        new Operation(
+            service ->
+                service.insertBatch(
+                    batchId,
+                    date,
+                    EncodedBatch.of(NdjsonParser.parse(body, BatchLimits.INGESTION)),
+                    options),
+            modelUpdate));
+  }
+
+  private static String formatItems(int itemMask) {
+    return IntStream.range(0, ITEM_COUNT)
+        .filter(item -> (itemMask >> item & 1) != 0)
+        .mapToObj(item -> "\"" + item + "\"")
+        .collect(Collectors.joining(",", "[", "]"));
+  }
+}
