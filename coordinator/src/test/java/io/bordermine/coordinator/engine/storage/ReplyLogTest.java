@@ -167,7 +167,7 @@ class ReplyLogTest {
   }
 
   @Test
-  void retainedVectorOutlastsDeletionUntilItsReadEnds() throws IOException {
+  void retainedVectorOutlastsDeletionUntilItsLastReadEnds() throws IOException {
     Fixture fixture = new Fixture(1);
     VectorStore vectors =
         new VectorStore(
@@ -182,11 +182,13 @@ class ReplyLogTest {
     fixture.syncWrites();
     CompletableFuture<Void> read = new CompletableFuture<>();
     vectors.retainUntil(vector, read);
+    vectors.retainUntil(vector, CompletableFuture.completedFuture(null));
+    fixture.syncWrites();
     fixture.simulation.waitFor(
         vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
     assertEquals(listNumbers(4, 9), fixture.readNumbers());
 
-    read.complete(null);
+    read.cancel(false);
     fixture.syncWrites();
     fixture.simulation.waitFor(
         vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
