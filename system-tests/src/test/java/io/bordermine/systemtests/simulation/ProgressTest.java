@@ -9,6 +9,8 @@ import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.Progress.Stage;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.server.ErrorResponses;
 import io.bordermine.core.Threshold;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
@@ -58,6 +60,31 @@ class ProgressTest extends SimulatedClusterTest {
     assertEquals(ErrorCode.TIMEOUT, requireNonNull(counting.error).getCode());
     assertTrue(counting.error.toString().contains("in stage counting"), counting.error::toString);
     assertFalse(counting.error.getSites().contains("site-000"));
+  }
+
+  @Test
+  void countsThatArriveAfterTheTimeoutBlameNoSite() {
+    startCluster(2);
+    insertAtEverySite(BASKETS);
+    var request =
+        new QueryEngine.CountRequest(
+            List.of(List.of("tea")),
+            AllowLag.NONE,
+            Duration.ofSeconds(1),
+            QueryEngine.Scope.ALL,
+            null);
+    for (int pauseStartMillis = 0; pauseStartMillis < 60; pauseStartMillis++) {
+      var lookup = client.sendLookup(cluster.getLeader().getEngine(), request);
+      cluster.simulation.runFor(Duration.ofMillis(pauseStartMillis));
+      cluster.getLeader().machine.pause();
+      runSeconds(2);
+      cluster.getLeader().machine.resume();
+      runSeconds(2);
+      if (lookup.isCompletedExceptionally()) {
+        assertEquals(
+            ErrorCode.TIMEOUT, ErrorResponses.toPublicError(lookup.exceptionNow()).getCode());
+      }
+    }
   }
 
   private AnswerStream runUntilTimeout(String support) {

@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.bordermine.coordinator.QueryEngine;
@@ -206,6 +207,8 @@ final class RandomWorkload {
                 .map(lookup -> ErrorResponses.toPublicError(lookup.exceptionNow())))
         .forEach(error -> {
           assertNotEquals(ErrorCode.INTERNAL, error.getCode(), error::toString);
+          assertFalse(
+ error.getCode() == ErrorCode.SITE_UNREACHABLE && error.getSites().isEmpty(), error::toString);
           cluster.meters.counter("request.errors", "code", error.getCode().name()).increment();
         });
   }

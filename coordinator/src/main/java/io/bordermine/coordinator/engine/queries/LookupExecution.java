@@ -92,7 +92,7 @@ public final class LookupExecution extends Execution {
 
   @Override
   Progress.Stage getStage() {
-    if (finishing) {
+    if (finishing || countsBySite.size() == sites.size()) {
       return Progress.Stage.ANSWERING;
     }
     if (!haveReachableSitesAnswered()) {
