@@ -7,11 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.Progress.Stage;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.server.ErrorResponses;
 import io.bordermine.core.Threshold;
+import io.bordermine.server.ErrorResponses;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
 import java.util.List;

@@ -208,7 +208,8 @@ final class RandomWorkload {
         .forEach(error -> {
           assertNotEquals(ErrorCode.INTERNAL, error.getCode(), error::toString);
           assertFalse(
- error.getCode() == ErrorCode.SITE_UNREACHABLE && error.getSites().isEmpty(), error::toString);
+              error.getCode() == ErrorCode.SITE_UNREACHABLE && error.getSites().isEmpty(),
+              error::toString);
           cluster.meters.counter("request.errors", "code", error.getCode().name()).increment();
         });
   }

@@ -93,8 +93,7 @@ final class ReceiptWriter {
       operations.removeFirst().modelUpdate().run();
       windowsBySequence.add(Map.copyOf(window));
     }
-    attempt =
-        isIdle() ? null : operations.getFirst().sender().apply(site.primary().getIngestion());
+    attempt = isIdle() ? null : operations.getFirst().sender().apply(site.primary().getIngestion());
   }
 
   boolean isIdle() {
