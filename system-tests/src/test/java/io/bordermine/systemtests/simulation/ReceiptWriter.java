@@ -182,7 +182,9 @@ final class ReceiptWriter {
     Map<ReceiptKey, Receipt> receipts = new HashMap<>();
     for (int count = random.nextInt(1, random.nextBoolean() ? 5 : 200); count > 0; count--) {
       int itemMask =
- random.ints(random.nextInt(4), 0, ITEM_COUNT).reduce(commonItems, (mask, item) -> mask | 1 << item);
+          random
+              .ints(random.nextInt(4), 0, ITEM_COUNT)
+              .reduce(commonItems, (mask, item) -> mask | 1 << item);
       receipts.put(
           new ReceiptKey(date, random.nextInt(IDS_PER_DAY)),
           new Receipt(random.nextInt(8) == 0 ? minItemMask : itemMask, batchId));

@@ -1,21 +1,22 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import io.bordermine.core.Threshold;
-import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -52,7 +53,8 @@ class StandbyFaultsTest {
     cluster.simulation.runFor(Duration.ofSeconds(15));
     client.insertBatch(3, "200x jam");
 
-    assertEquals(Map.of("tea", 300L, "jam", 200L), querySites(cluster, client, 1, 2, 3).getCounts());
+    assertEquals(
+        Map.of("tea", 300L, "jam", 200L), querySites(cluster, client, 1, 2, 3).getCounts());
     client.checkHistory();
   }
 
@@ -76,7 +78,8 @@ class StandbyFaultsTest {
       AllowLag allowLag,
       Stream<Site> sites) {
     var scope =
-        new QueryEngine.Scope(sites.map(Site::id).collect(Collectors.toSet()), PlanScope.ALL, false);
+        new QueryEngine.Scope(
+            sites.map(Site::id).collect(Collectors.toSet()), PlanScope.ALL, false);
     return client.sendQuery(
         cluster.getLeader().getEngine(),
         new QueryEngine.Query(
