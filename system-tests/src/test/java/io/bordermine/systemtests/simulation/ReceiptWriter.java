@@ -70,7 +70,7 @@ final class ReceiptWriter {
   }
 
   long getAcknowledgedSequence() {
-    return windowsBySequence.size() - 1;
+    return windowsBySequence.size() - 1L;
   }
 
   /** Returns the item masks of the receipts in {@code scope} at {@code sequence}. */
