@@ -72,7 +72,7 @@ replacement it had not fetched yet. It deletes only after it has reached the end
 
 ## Measurements
 
-All runs used multiplied sites on one machine of 32 cores whose load from other jobs was 40 to 90, so times are upper
+These runs used multiplied sites on one machine of 32 cores whose load from other jobs was 40 to 90, so times are upper
 bounds. They had 150 clones of 2 real sites with 2M baskets each, TLS and emulated links, and three coordinators limited to 4
 processors and 4 GB. The tiers had 47,000, 1.4M and 3.9M itemsets, and one site was off. There was one run of each, with a ratio
 of 2, and none of 0.2.0 at this size.
@@ -90,8 +90,29 @@ of 2, and none of 0.2.0 at this size.
 
 A follower's profile showed 11% in growing the merge's dense array for each growth step in a vector, so it now has headroom.
 
+## At full scale
+
+The local runs hid three faults. With 600 multiplied sites on separate machines (9M itemsets, 150 commits a second, ratio 2),
+the first failover took 109 s to its first tier, 64% of the queries timed out, and the log reached 18 GB.
+
+| Finding | Change | Result |
+|---|---|---|
+| The elected follower lagged by gigabytes, mostly of rewritten vectors, and fetched them at 41 MB/s before it served | Rewrites wait while a follower lags; the next fetch overlaps the write; a recent copy that is far behind asks the sites instead; the standby sums outrank merges | Followers within about 30 MB. Tiers in service after 0.19, 0.61, 0.16 and 0.22 s. |
+| Nothing was deleted for a whole cycle. A forked tier's vectors all begin with their parent's chunks, at the start of the log. | Any unused segment before the checkpoints is deleted, and vectors are rewritten in the order of their largest chunk | Deletion is steady, except that deltas go only when their vectors have all been merged: drops of 5 GB remain. |
+| Pausing large tiers' refreshes at 1.9 L gave a p99 of 21.9 s, and the cleaner still did not catch up | Refreshes pause only when the disk would fill | p99 2.4 and 3.0 s, with 13 to 19 GB |
+| An independent check found a wrong exact answer. A follower started a tier as a copy of a resembling one, and subtracted a report of a version outside the new chain under the wrong plan. | Such a change fails, and the sums are computed from the vectors | `StandbyFaultsTest` |
+
+The limits above left out the network, which is the real one. The first guess was the leader's link, 1 Gbit/s shared by two followers, and
+relaying through one follower was designed. Plain TCP then gave 61 MB/s to one peer, 64 and 57 MB/s to two at once, and 62 MB/s over two
+connections to one. The limit is per pair, so relaying would gain nothing. The log reaches 47 MB/s of it, of which replies take 22. The ratio is thus near 1
+whatever is configured, and the log levels near 2 L. The target of 12 GB is missed at this rate, and no run showed it at a lower one.
+
+With the tiers ready, the p99 around a frozen leader is still 5.2 to 5.7 s: the client's 1.5 s timeout, and then up to 2.1 s of answering and
+1.5 s of refreshing at the successor. Cold code there is a guess.
+
 ## Not done
 
 - A merge allocates about 500 MB for the deep tier, because the codec decodes to two `long` arrays. A streaming codec would avoid that.
-- Fetching is stop-and-wait with 8 MiB a request.
+- A merged vector crosses the network three times. Merging only the deltas, or letting each follower compute the record itself, would cut that.
+- A restarted site has forgotten its forecast, but the stored one is kept until the next expiry, which then runs without it.
 - Checkpoints of sums are encoded by the leader, at 2% of a core at most. A follower could do that too.
