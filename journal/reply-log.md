@@ -97,7 +97,7 @@ the first failover took 109 s to its first tier, 64% of the queries timed out, a
 
 | Finding | Change | Result |
 |---|---|---|
-| The elected follower lagged by gigabytes, mostly of rewritten vectors, and fetched them at 41 MB/s before it served | Rewrites wait while a follower lags; the next fetch overlaps the write; a recent copy that is far behind asks the sites instead; the standby sums outrank merges | Followers within about 30 MB. Tiers in service after 0.19, 0.61, 0.16 and 0.22 s. |
+| The elected follower lagged by gigabytes, mostly of rewritten vectors, and fetched them at 41 MB/s before it served | Rewrites wait while a follower lags; the next fetch overlaps the write; a recent copy that is far behind asks the sites instead; the standby sums outrank merges | Followers mostly within 30 MB; one was 1.5 GB behind in an expiry, whose replies came faster than the link. Tiers in service after 0.19, 0.61, 0.16 and 0.22 s. |
 | Nothing was deleted for a whole cycle. A forked tier's vectors all begin with their parent's chunks, at the start of the log. | Any unused segment before the checkpoints is deleted, and vectors are rewritten in the order of their largest chunk | Deletion is steady, except that deltas go only when their vectors have all been merged: drops of 5 GB remain. |
 | Pausing large tiers' refreshes at 1.9 L gave a p99 of 21.9 s, and the cleaner still did not catch up | Refreshes pause only when the disk would fill | p99 2.4 and 3.0 s, with 13 to 19 GB |
 | An independent check found a wrong exact answer. A follower started a tier as a copy of a resembling one, and subtracted a report of a version outside the new chain under the wrong plan. | Such a change fails, and the sums are computed from the vectors | `StandbyFaultsTest` |
