@@ -165,14 +165,14 @@ final class CoordinatorScenario {
             .filter(
                 site -> isRunning(site) && leader.getStore().findAssignment(site.id()).isPresent())
             .count();
-    if (2 * runningCount <= cluster.sites.size()) {
-      formerHosts.clear();
-    }
     if (cluster.sites.stream()
         .allMatch(site ->
             (isRunning(site) && !addedSites.contains(site))
                 || getStoredSequence(leader, site)
                     >= highestSequences.getOrDefault(site.id(), 0L))) {
+    if (2 * runningCount <= cluster.sites.size()) {
+      formerHosts.clear();
+    }
       cluster.simulation.waitUntil(
           leader.getMembership().confirmCut()::isDone, SimulatedCluster.TIMEOUT);
     }
