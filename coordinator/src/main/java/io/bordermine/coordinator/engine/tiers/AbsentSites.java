@@ -38,8 +38,15 @@ final class AbsentSites {
   private final Map<Key, Decoder> decoders = new HashMap<>();
   private final Map<PlanVersion, Computation> computations = new HashMap<>();
 
-  /** Identifies a vector's content, however it is stored. */
-  private record Key(Site site, SiteState state) {}
+  /**
+   * Identifies a vector's content, however it is stored. A borrowed one is not in the tier's sums,
+   * and thus needs other bounds than an equal one that the tier has subtracted.
+   */
+  private record Key(Site site, SiteState state, boolean borrowed) {
+    Key(Site site, Contribution contribution) {
+      this(site, contribution.state(), contribution.otherChain() != null);
+    }
+  }
 
   private record Computation(List<Key> keys, CompletableFuture<AbsentBounds> bounds) {}
 
@@ -84,7 +91,7 @@ final class AbsentSites {
         .getContributions()
         .forEach((site, contribution) -> {
           if (contribution.lacks(version) && filter.test(site)) {
-            absent.put(new Key(site, contribution.state()), contribution);
+            absent.put(new Key(site, contribution), contribution);
           }
         });
     List<Key> keys = List.copyOf(absent.keySet());
@@ -138,6 +145,6 @@ final class AbsentSites {
 
   private boolean isCurrent(Key key) {
     Contribution current = counts.getContributions().get(key.site());
-    return current != null && current.state().equals(key.state());
+    return current != null && new Key(key.site(), current).equals(key);
   }
 }
