@@ -63,11 +63,17 @@ class BorrowedVectorTest {
       cluster.simulation.runFor(Duration.ofMillis(random.nextInt(2000)));
     }
     client.checkHistory();
-    return cluster.meters.find("bordermine.cross.site.refusals").tag("reason", "history_reclaimed").counters().stream()
+    return cluster
+        .meters
+        .find("bordermine.cross.site.refusals")
+        .tag("reason", "history_reclaimed")
+        .counters()
+        .stream()
         .anyMatch(counter -> counter.count() > 0);
   }
 
-  private static void sendQuery(SimulatedCluster cluster, RecordingClient client, Set<String> sites) {
+  private static void sendQuery(
+      SimulatedCluster cluster, RecordingClient client, Set<String> sites) {
     client.sendQuery(
         cluster.getLeader().getEngine(),
         new QueryEngine.Query(

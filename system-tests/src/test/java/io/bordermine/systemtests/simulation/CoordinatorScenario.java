@@ -170,9 +170,9 @@ final class CoordinatorScenario {
             (isRunning(site) && !addedSites.contains(site))
                 || getStoredSequence(leader, site)
                     >= highestSequences.getOrDefault(site.id(), 0L))) {
-    if (2 * runningCount <= cluster.sites.size()) {
-      formerHosts.clear();
-    }
+      if (2 * runningCount <= cluster.sites.size()) {
+        formerHosts.clear();
+      }
       cluster.simulation.waitUntil(
           leader.getMembership().confirmCut()::isDone, SimulatedCluster.TIMEOUT);
     }
