@@ -121,8 +121,6 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
       cluster.simulation.waitUntil(coordinator::isReady, Duration.ofSeconds(60));
     }
     runSeconds(3);
-    cluster.simulation.waitFor(
-        cluster.getLeader().getMembership().confirmCut(), SimulatedCluster.TIMEOUT);
     assertEquals(expected, client.runQuery("10%", AllowLag.UNREACHABLE).getCounts());
     assertFirstSiteCanBeSubtracted();
   }
