@@ -350,3 +350,61 @@ also required a converged lower bound to reach the count at the reachable sites,
 - The Python runs had about 5,000 baskets and 40 items, so they did not reach the mechanisms of large windows. They had
   no aggregator, partition, full disk or power loss.
 - Masking was checked reply by reply, not for what several replies imply. Saved results were not checked across failovers.
+
+## The fifth check
+
+This one covers the changes since 4f7a00b: long polls, shared snapshots, incremental absent bounds, the reply log, scoped tiers, sites'
+checkpoints, spares and corrections. The checker is a model that wrote none of them. Besides the promises above, it listed these:
+
+| Promise | Check |
+|---|---|
+| A new leader has every tier, with right sums | `StandbyFaultsTest` (new), and an audit of the followers' sums |
+| Corrections and replaced dates count once, in every answer whose cut includes them | `CorrectionFaultsTest` (new): a model of the window at each sequence |
+| A receipt stays while an unexpired batch has brought it | Read only; `ReceiptIdentityTest` has a model |
+| `SITE_UNREACHABLE` only if those sites were all that a request lacked | `FaultHistoryTest`; now also the simulation's workload |
+| Acknowledged saved results survive old disks | `CoordinatorScenario` |
+| A stream's answers never get worse | Rule `REFINEMENT`, at one cut |
+
+Disclosure, the audit log, the coordinators' backup and the p-values were not checked under faults.
+
+### Findings
+
+| Fault | Found by | State |
+|---|---|---|
+| **After a failover, an exact answer omitted a frequent item.** A follower starts a new tier from the sums of a resembling one, and subtracts the other sites' reports. One was at a version outside the new tier's chain, so the excess of a polled item was subtracted twice. It needs two overlapping site sets, and growth while sites are off. | Reading `StandbyTier.copyFrom` | Fixed: such a change makes the follower add up the vectors. `StandbyFaultsTest` |
+| **Approximate answers had unsound bounds** (a count of 5,044, "at most 1,626"). A tier subtracted a site whose history was reclaimed, and then borrowed the equal vector of its parent. The cached bounds assumed that the counts were still in the sums. | Reading `AbsentSites.Key` | Fixed. `BorrowedVectorTest` failed in 11 of 40 seeds, and then in none of 120. |
+| **An exact cut fell from 5 to 4.** The coordinator moved, `confirm-cut` ran while one site was off, and the coordinator returned to its former host. That site's echo alone proved the old disk. | `CoordinatorScenario`, seed 7100305 | Narrowed: half the sites must echo. It remains possible if half the sites were off at `confirm-cut` and the former disk was kept. |
+| A count request got `SITE_UNREACHABLE` without a site, when the leader was paused after the last reply. | `FaultHistoryTest`, seed 7101 | Fixed. `ProgressTest` |
+| An undated batch got a date four weeks in the past, after five successive wrong clocks. | `MembershipFaultsTest`, seed 7100292, at a3fc7c7a | Open. `ClockReadings` is unchanged since 4f7a00b. A stale reading of an earlier wrong clock may outvote the right one; that is a guess. |
+| A new leader asks one site again for its forecast. It costs time only. | 10 of 500 seeds of `newLeaderAppliesTheForecastsOfItsPredecessor` | Open |
+
+### Method
+
+Reading found both wrong counts, and random faults neither. For the first, the follower was instrumented to compare its sums with those of the
+vectors after each update. 109,570 comparisons in 200 seeds of a scenario written for that very fault found nothing, which nearly ended the
+search. Eight sites, placed by hand, failed at the first attempt. Two forecast seeds had shown a symptom, a logged "unknown plan version".
+Both faults are caches whose key omits a part of the value's meaning: the chain in one, and whether the sums include the vector in the other.
+
+These suspicions were wrong, by reading:
+
+- A deferred snapshot is newer than the lag that the query computed. Positions only rise, and a reset site widens the answer.
+- A long poll's position is accepted without a probe. Its successor inherits only the freshness of its predecessor.
+- Deleting segments in any order can drop the record of a tier's deletion. The tier that returns is stale, but its counts are right.
+- A forecast may be from another plan version. Its id is a hash of its counts, and the reply is the difference from them.
+
+### Reviews of the changed tests
+
+| Change | Verdict |
+|---|---|
+| `VectorRetentionTest` to `ReplyLogTest` | Weaker: one read instead of two overlapping ones. Restored. |
+| `CoordinatorScenario` deletes former hosts while half the sites are off | Weaker. It also did so when no cut was confirmed, which is undone. The rest excludes the remaining case above. |
+| `ReplyLogSimulationTest` ran `confirm-cut` after replacing the disks | Needless, and it could hide lost certainty. Removed. |
+| `CheckpointStoreTest` and the checkpoint cases of the stores' tests | As strict, in `ReplyLogTest` and `ReplyLogSimulationTest`. The copy of 100 MB over real sockets now uses an attachment, so no test does that for the reply log. |
+| `SpareTest`, `CopyFailoverTest` and `MembershipSimulationTest` wipe or isolate the spare | As strict. `SpareRecoveryTest` has the former setups, with the new outcome. |
+| `FailoverTest` reports echoes first; `SharedResourcesTest` uses 4,000 itemsets | As strict. The second follows the new class of short scans, which has its own test. |
+| `ReceiptIdentityTest`, `FileIngesterTest`, `InputOptionsTest`, `BasketReaderTest`, `LogStoreTest`, `SiteAgeTest` | As strict or stricter. Where a refusal became a skip, the stored baskets are asserted. Two messages no longer have to name an option or a line, and a further case has the line. |
+| `ConvergedAnswerTest`, `QueryApiTest`, `SmallCountsTest`, `SharedResultTest`, `SecurityTest`, `ScopesTest`, `TierPolicyTest`, `SpeculationTest`, `TierModel`, the console's and Python's tests | As strict: they follow specified changes. A new test has the heartbeat's exact form. |
+| `RandomWorkload`, `HiddenFailureDetector`, `OutageScenario`, `SimulatedHistory` | Stricter |
+| The script `batch_id_prefix_drops_receipts` | Stricter: it expects the refusal and then the insert. It fails at 4f7a00b. |
+| The script `lost_vector_blocks_converged_answer` | As strict. The coordinator's log shows that the fork reads the corrupt record. |
+| The script `upgraded_tier_blocks_converged_answer` | Its setup needs the deleted migration. The checker wrote the replacement, which fails at 4f7a00b and has had no other review. |
