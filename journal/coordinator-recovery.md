@@ -109,3 +109,32 @@ average near 30, p50 / p99 in ms:
 
 The lower limit is one sync and one round trip, under 1 ms here. The rest was not profiled: it is
 small beside a wide-area round trip of 30 to 120 ms, and concurrent answers share one entry.
+
+## Failover within two seconds
+
+Three real coordinators and one site, six clients that write and query, a shared machine at a load average of 30 to 60. The leader is stopped with SIGSTOP.
+
+| | Until a follower leads | Until its first exact answer | Elections |
+|---|---|---|---|
+| Before, 6 pauses | 1.20 to 1.26 s | 1.25 to 3.81 s | 6 |
+| With the delayed rejection, 14 pauses | 1.14 to 1.27 s | 1.17 to 1.54 s | 14, and none in 20 s without a pause |
+
+Detection needed no change. The outlier followed a resumed leader that logged "Failed to step down" and knew no leader for 5 s, twice in six pauses. Ratis
+steps down under the server's lock and waits for its appenders, and an appender that has just been rejected waits for that lock. The transport now holds a rejection
+back for 200 ms, in which the step-down interrupts the appender. Dropping rejections would leave a follower with a higher term stuck.
+
+The Java client needed about 3 s to give up a request without heartbeats at a frozen leader. While its health check is pending, it now asks a peer who leads.
+
+## TLS handshakes
+
+1,200 clients connect to the last coordinator as it starts, on four cores of the busy machine. The delay of the first election, as the fault's script measures it:
+
+| Change, each added to the last | Delay in each run |
+|---|---|
+| None | 7.0 s |
+| Handshakes on their own threads, and Raft's on two others, chosen by an ALPN hint | 3.1, 2.1 s |
+| The sites' handshakes at niceness 5 | 2.0, 1.5, 0.8, 3.3 s |
+| The node port opens after the services listen | 1.4, 2.2, 1.0, 1.4, 2.2 s |
+
+The last two steps are within the noise. Much of the rest is the script: its event loop performs the clients' handshakes before it reads the log. By the log's own
+timestamps, the last three runs were delayed by 1.0, 0.3 and 0.8 s. The source address cannot mark Raft's connections, because hosts may run both roles.

@@ -57,3 +57,19 @@ The id of a saved result was its document's version, which an old disk hands out
 | Copy a coordinator's directory | Restores an old membership and cut too, and needs a stopped node |
 | One archive over HTTP | Gigabytes in one request, which a failover restarts |
 | One file for each document (chosen) | Each request can be repeated, and a restore merges into a cluster that is in use |
+
+## The size of saved results
+
+200 saves of one answer with 860,678 itemsets stored its rows 200 times. Documents with one source now share an attachment: 11 MB in all. Content
+addressing would share more, but must encode the rows to find that out. Different results are limited to a quarter of the disk.
+
+A read of ten rows decoded the whole result and stored it again in memory. One pass now indexes the archive's frames, and blocks are read on demand. Twelve
+results of 1,048,574 itemsets, three coordinators on a busy machine, medians of two runs:
+
+| | First page | A later page |
+|---|---|---|
+| Before | 71, 74 ms | 5.7, 6.0 ms |
+| After | 27, 42 ms | 16, 22 ms |
+
+A later page is slower: it now confirms leadership and verifies a chunk of 1 MiB. The two were not measured separately. The first page still reads the file once; an index
+in the archive would avoid that, at the price of a second format. A result that was saved with a filter or `topK` still analyzes all its rows for a page.

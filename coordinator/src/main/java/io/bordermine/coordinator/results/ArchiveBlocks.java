@@ -48,19 +48,20 @@ final class ArchiveBlocks implements BlockSource {
   public byte[] readBlock(int index) {
     Map<Integer, byte[]> blocks = recentBlocks.get();
     if (blocks == null || !blocks.containsKey(index)) {
-      blocks = readBlocks(index);
+      // A page needs one block, and a download the following ones too.
+ blocks = readBlocks(index, blocks != null && blocks.containsKey(index - 1) ? READ_AHEAD_BYTES : 1);
       recentBlocks = new WeakReference<>(blocks);
     }
     return requireNonNull(blocks.get(index));
   }
 
-  private Map<Integer, byte[]> readBlocks(int firstIndex) {
+  private Map<Integer, byte[]> readBlocks(int firstIndex, int byteCount) {
     Map<Integer, byte[]> blocks = new HashMap<>();
     long offset = frameOffsets.get(firstIndex);
     try (var input = new DataInputStream(openArchive.get())) {
       input.skipNBytes(offset);
       for (int index = firstIndex;
-          index < frameOffsets.size() && frameOffsets.get(index) - offset < READ_AHEAD_BYTES;
+          index < frameOffsets.size() && frameOffsets.get(index) - offset < byteCount;
           index++) {
         blocks.put(index, readFrame(input));
       }

@@ -48,7 +48,7 @@ public final class NodeProcess {
             ? null
             : NodeCredentials.loadAndWatch(
                 file.resolveSibling(cluster.caFile()).resolveSibling(""), process, sites, metrics);
-    TcpNetwork network = openNetwork(cluster.clusterId(), process, credentials);
+    TcpNetwork network = createNetwork(cluster.clusterId(), credentials);
     ProcessExecutors executors = startExecutors(process.role(), sites.size());
     var platform = new SystemPlatform(cluster.clusterId(), dataDirectory, executors, network);
     var tuning = NodeTuning.createForHeap(cluster.settings(), Runtime.getRuntime().maxMemory());
@@ -61,7 +61,9 @@ public final class NodeProcess {
           case AGGREGATOR -> RoleEndpoints.startAggregator(context);
           case SITE -> RoleEndpoints.startSites(context);
         };
-    var options =
+    // Handshakes before the services listen would be refused, and would only delay the start.
+ network.bind(process.getBindHost(), process.nodePort());
+var options =
         new HttpServer.Options(
             cluster.clusterId(),
             process.getBindHost(),
@@ -79,14 +81,9 @@ public final class NodeProcess {
     }
   }
 
-  private static TcpNetwork openNetwork(
-      String clusterId, ProcessConfiguration process, @Nullable Credentials credentials)
-      throws IOException {
+  private static TcpNetwork createNetwork(String clusterId, @Nullable Credentials credentials) {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
-    var network = new TcpNetwork(clusterId, credentials, threadCount);
-    network.bind(process.getBindHost(), process.nodePort());
-    return network;
-  }
+    return new TcpNetwork(clusterId, credentials, threadCount); }
 
   private static String addMismatch(String notReadyReason, ProtocolMismatches mismatches) {
     return notReadyReason.isEmpty()

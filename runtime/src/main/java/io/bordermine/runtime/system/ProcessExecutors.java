@@ -104,7 +104,13 @@ public final class ProcessExecutors implements AutoCloseable {
     return pool;
   }
 
-  private static void runAtLowPriority(Runnable task) {
+  /** Runs the body of a new thread with the CPU share of a computing thread. */
+  public static void runAtComputationPriority(Runnable task) {
+    increaseNiceness(ThreadScheduling.CURRENT_THREAD_ID, COMPUTATION_NICENESS);
+    task.run();
+  }
+
+private static void runAtLowPriority(Runnable task) {
     increaseNiceness(ThreadScheduling.CURRENT_THREAD_ID, BACKGROUND_NICENESS);
     task.run();
   }

@@ -1,5 +1,8 @@
 package io.bordermine.runtime.transport;
 
+import java.util.concurrent.ThreadFactory;
+import io.bordermine.runtime.system.ProcessExecutors;
+
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -11,14 +14,17 @@ import java.util.concurrent.TimeUnit;
  * When all sites reconnect at once, the handshakes for consensus do not queue behind theirs.
  */
 final class HandshakeThreads implements AutoCloseable {
-  private final ExecutorService priorityThreads = createPool("priority-handshake-", 2);
+  private final ExecutorService priorityThreads = createPool(2, createFactory("priority-handshake-"));
   private final ExecutorService otherThreads;
 
   HandshakeThreads(int threadCount) {
-    otherThreads = createPool("handshake-", threadCount);
+    ThreadFactory factory = createFactory("handshake-");
+ otherThreads = createPool(threadCount, task -> factory.newThread(() -> ProcessExecutors.runAtComputationPriority(task)));
   }
 
-  private static ExecutorService createPool(String name, int threadCount) {
+  private static ThreadFactory createFactory(String name) { return Thread.ofPlatform().name(name, 0).daemon().factory(); }
+
+ private static ExecutorService createPool(int threadCount, ThreadFactory factory) {
     var pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -26,8 +32,7 @@ final class HandshakeThreads implements AutoCloseable {
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name, 0).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+            factory, new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

@@ -54,7 +54,13 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PEER_CHECK_INTERVAL = Duration.ofMillis(20);
 
-  private final RecoveryGate gate;
+  /**
+   * After a pause, Ratis steps down under the server's lock and waits up to 5 s for its appenders.
+   * An appender that handled a rejection in that moment would wait for the same lock.
+   */
+  private static final Duration REJECTION_DELAY = Duration.ofMillis(200);
+
+private final RecoveryGate gate;
   private final Map<String, PeerChannel> channels = new HashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
 
@@ -182,10 +188,20 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return AppendEntriesReplyProto.parseFrom(
-        callFollower(
-            request.getServerRequest(),
-            PeerRequest.newBuilder().setAppendEntries(encodeMessage(request))));
+    var reply = AppendEntriesReplyProto.parseFrom(callFollower(request.getServerRequest(), PeerRequest.newBuilder().setAppendEntries(encodeMessage(request))));
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      sleepInterruptibly(REJECTION_DELAY);
+    }
+    return reply;
+  }
+
+  private static void sleepInterruptibly(Duration duration) throws InterruptedIOException {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("replication has stopped");
+    }
   }
 
   @Override
@@ -212,15 +228,8 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private byte[] callFollower(RaftRpcRequestProto header, PeerRequest.Builder request)
       throws IOException {
     String peerId = getRecipient(header);
-    try {
-      while (!closed && !isAvailable(peerId)) {
-        Thread.sleep(PEER_CHECK_INTERVAL);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("replication to " + peerId + " has stopped");
-    }
-    return callPeer(peerId, request).getPayload().toByteArray();
+    while (!closed && !isAvailable(peerId)) { sleepInterruptibly(PEER_CHECK_INTERVAL); }
+ return callPeer(peerId, request).getPayload().toByteArray();
   }
 
   private boolean isAvailable(String peerId) {
@@ -238,7 +247,9 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     } catch (SocketTimeoutException e) {
       // Ratis takes any InterruptedIOException for an interrupt, and ends the appender with an
       // error.
-      throw new IOException(e.getMessage());
+      var timeout = new IOException(e.getMessage());
+ timeout.setStackTrace(new StackTraceElement[0]);
+ throw timeout;
     }
     requireAllowedPeer(peerId);
     return reply;
