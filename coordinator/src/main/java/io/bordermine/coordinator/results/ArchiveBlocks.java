@@ -49,7 +49,8 @@ final class ArchiveBlocks implements BlockSource {
     Map<Integer, byte[]> blocks = recentBlocks.get();
     if (blocks == null || !blocks.containsKey(index)) {
       // A page needs one block, and a download the following ones too.
- blocks = readBlocks(index, blocks != null && blocks.containsKey(index - 1) ? READ_AHEAD_BYTES : 1);
+      blocks =
+          readBlocks(index, blocks != null && blocks.containsKey(index - 1) ? READ_AHEAD_BYTES : 1);
       recentBlocks = new WeakReference<>(blocks);
     }
     return requireNonNull(blocks.get(index));

@@ -62,8 +62,8 @@ public final class NodeProcess {
           case SITE -> RoleEndpoints.startSites(context);
         };
     // Handshakes before the services listen would be refused, and would only delay the start.
- network.bind(process.getBindHost(), process.nodePort());
-var options =
+    network.bind(process.getBindHost(), process.nodePort());
+    var options =
         new HttpServer.Options(
             cluster.clusterId(),
             process.getBindHost(),
@@ -83,7 +83,8 @@ var options =
 
   private static TcpNetwork createNetwork(String clusterId, @Nullable Credentials credentials) {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
-    return new TcpNetwork(clusterId, credentials, threadCount); }
+    return new TcpNetwork(clusterId, credentials, threadCount);
+  }
 
   private static String addMismatch(String notReadyReason, ProtocolMismatches mismatches) {
     return notReadyReason.isEmpty()

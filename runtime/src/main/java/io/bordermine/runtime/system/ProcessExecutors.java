@@ -110,7 +110,7 @@ public final class ProcessExecutors implements AutoCloseable {
     task.run();
   }
 
-private static void runAtLowPriority(Runnable task) {
+  private static void runAtLowPriority(Runnable task) {
     increaseNiceness(ThreadScheduling.CURRENT_THREAD_ID, BACKGROUND_NICENESS);
     task.run();
   }

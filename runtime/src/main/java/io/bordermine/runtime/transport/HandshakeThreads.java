@@ -1,11 +1,10 @@
 package io.bordermine.runtime.transport;
 
-import java.util.concurrent.ThreadFactory;
 import io.bordermine.runtime.system.ProcessExecutors;
-
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -14,17 +13,23 @@ import java.util.concurrent.TimeUnit;
  * When all sites reconnect at once, the handshakes for consensus do not queue behind theirs.
  */
 final class HandshakeThreads implements AutoCloseable {
-  private final ExecutorService priorityThreads = createPool(2, createFactory("priority-handshake-"));
+  private final ExecutorService priorityThreads =
+      createPool(2, createFactory("priority-handshake-"));
   private final ExecutorService otherThreads;
 
   HandshakeThreads(int threadCount) {
     ThreadFactory factory = createFactory("handshake-");
- otherThreads = createPool(threadCount, task -> factory.newThread(() -> ProcessExecutors.runAtComputationPriority(task)));
+    otherThreads =
+        createPool(
+            threadCount,
+            task -> factory.newThread(() -> ProcessExecutors.runAtComputationPriority(task)));
   }
 
-  private static ThreadFactory createFactory(String name) { return Thread.ofPlatform().name(name, 0).daemon().factory(); }
+  private static ThreadFactory createFactory(String name) {
+    return Thread.ofPlatform().name(name, 0).daemon().factory();
+  }
 
- private static ExecutorService createPool(int threadCount, ThreadFactory factory) {
+  private static ExecutorService createPool(int threadCount, ThreadFactory factory) {
     var pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -32,7 +37,8 @@ final class HandshakeThreads implements AutoCloseable {
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            factory, new ThreadPoolExecutor.DiscardPolicy());
+            factory,
+            new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

@@ -60,7 +60,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
    */
   private static final Duration REJECTION_DELAY = Duration.ofMillis(200);
 
-private final RecoveryGate gate;
+  private final RecoveryGate gate;
   private final Map<String, PeerChannel> channels = new HashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
 
@@ -188,7 +188,11 @@ private final RecoveryGate gate;
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    var reply = AppendEntriesReplyProto.parseFrom(callFollower(request.getServerRequest(), PeerRequest.newBuilder().setAppendEntries(encodeMessage(request))));
+    var reply =
+        AppendEntriesReplyProto.parseFrom(
+            callFollower(
+                request.getServerRequest(),
+                PeerRequest.newBuilder().setAppendEntries(encodeMessage(request))));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
       sleepInterruptibly(REJECTION_DELAY);
     }
@@ -228,8 +232,10 @@ private final RecoveryGate gate;
   private byte[] callFollower(RaftRpcRequestProto header, PeerRequest.Builder request)
       throws IOException {
     String peerId = getRecipient(header);
-    while (!closed && !isAvailable(peerId)) { sleepInterruptibly(PEER_CHECK_INTERVAL); }
- return callPeer(peerId, request).getPayload().toByteArray();
+    while (!closed && !isAvailable(peerId)) {
+      sleepInterruptibly(PEER_CHECK_INTERVAL);
+    }
+    return callPeer(peerId, request).getPayload().toByteArray();
   }
 
   private boolean isAvailable(String peerId) {
@@ -248,8 +254,8 @@ private final RecoveryGate gate;
       // Ratis takes any InterruptedIOException for an interrupt, and ends the appender with an
       // error.
       var timeout = new IOException(e.getMessage());
- timeout.setStackTrace(new StackTraceElement[0]);
- throw timeout;
+      timeout.setStackTrace(new StackTraceElement[0]);
+      throw timeout;
     }
     requireAllowedPeer(peerId);
     return reply;
