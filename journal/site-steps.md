@@ -83,6 +83,22 @@ The first version estimated a step's size before it started. When a flash sale h
 15 s that nothing could overtake. We noticed it when a growth at 0.005% took 74 s in a run at a load average of 190, which proves little, but
 led us back to the code. A step is now two tasks: one moves the counts and copies what is known, and the other has the size of what remains.
 
+## All changes together, in real processes
+
+`replay --workload launch` with two sites of 7.5M baskets, seed 91, two site processes with four threads a pool, on an idle machine. Only
+`site/border` and `counting` differ. Three alternating runs each; they were stopped before the report, so only the leader's log remains,
+and no answer was checked. With two sites, the flash sale makes about 200,000 itemsets frequent that no tier has.
+
+| The leader's time, s | Before | After |
+|---|---|---|
+| Building 0.005% | 9.9-12.2 | 9.1-10.0 |
+| Building the deep tier, 4.2M itemsets | 16.1-18.1 | 14.8-15.4 |
+| Growth of 0.005% by 370 itemsets, beside one of the deep tier | 0.22-0.29 | 0.45-0.60 |
+| Growth of 0.005% by the sale's itemsets (two runs before) | 15.1-15.5 | 21.6-24.1 |
+
+**The last two rows are regressions.** Two causes are likely, and neither is confirmed. When both tiers take a step of the same size, the
+smaller tier no longer overtakes the larger. And each step waits up to 1 s for a deep tier that is recounting the sale.
+
 ## Left
 
 - A step of the deepest tier still reads the whole window at both copies: 0.3 s, and 0.1 ms for each itemset.
