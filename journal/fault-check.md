@@ -408,3 +408,10 @@ These suspicions were wrong, by reading:
 | The script `batch_id_prefix_drops_receipts` | Stricter: it expects the refusal and then the insert. It fails at 4f7a00b. |
 | The script `lost_vector_blocks_converged_answer` | As strict. The coordinator's log shows that the fork reads the corrupt record. |
 | The script `upgraded_tier_blocks_converged_answer` | Its setup needs the deleted migration. The checker wrote the replacement, which fails at 4f7a00b and has had no other review. |
+
+### The fault scripts
+
+`site_set_watches_kill_coordinator` failed twice, with 67 and 68 of 100 watches answered. That looked like load, and then like a stall. The
+other watches were refused at once with 503, but the body had no final newline, and the script reads lines. Error bodies now end with one.
+`abandoned_queries_delay_warm_query` still fails: the p99 rises 4 to 7 times, and the limit is 2. `cold_query_under_writes` passed once, and
+failed once while the machine's load rose from 17 to 77 between its two measurements.

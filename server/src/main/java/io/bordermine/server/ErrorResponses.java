@@ -64,5 +64,7 @@ public final class ErrorResponses {
       context.header(Header.WWW_AUTHENTICATE, "Bearer");
     }
     context.status(status).json(Map.of("error", toErrorObject(error)));
+    // A client that reads a stream by lines would otherwise miss its refusal.
+    context.result(context.result() + "\n");
   }
 }

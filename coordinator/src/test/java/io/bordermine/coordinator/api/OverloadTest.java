@@ -44,6 +44,7 @@ class OverloadTest {
   private static void assertOverloaded(HttpResponse<String> response) {
     assertEquals(503, response.statusCode());
     assertTrue(response.body().contains("OVERLOADED"), response.body());
+    assertTrue(response.body().endsWith("}\n"), response.body());
     assertTrue(response.headers().firstValue("Retry-After").isPresent());
   }
 
