@@ -45,7 +45,7 @@ so items are mapped by name. Whatever the deeper tier lacks, such as the itemset
 | Visit the deeper tier's rows under each extended prefix | Chosen |
 | Move the deeper tier's fork to the request's position | Rejected: 60 ms a batch and a copy of all pages. The step is taken at the deeper tier's position instead. |
 | Use the deeper tier only if it is idle | Rejected: one of 600 sites is always in a refresh |
-| Wait for it as long as the scan would take | Built first. That is 18 s for a large step, and a flash sale does keep the deep tier busy for so long. The limit is now 1 s. |
+| Wait for it as long as the scan would take | Built first. That is 18 s for a large step, and a flash sale does keep the deep tier busy for so long. The limit became 1 s, and then 250 ms. |
 
 The existing property test found a planted bug here in 1 of 200 seeds. A second scenario, with two tiers of one scope, finds it in 23, and
 a second planted bug in 33.
@@ -98,6 +98,7 @@ and no answer was checked. With two sites, the flash sale makes about 200,000 it
 
 **The last two rows are regressions.** Two causes are likely, and neither is confirmed. When both tiers take a step of the same size, the
 smaller tier no longer overtakes the larger. And each step waits up to 1 s for a deep tier that is recounting the sale.
+A step's size is now a share of its plan, and the wait is at most 250 ms. The effect of that is not measured.
 
 ## Left
 

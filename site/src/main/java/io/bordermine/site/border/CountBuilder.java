@@ -19,7 +19,10 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
   private static final Duration SCAN_TIME_PER_ITEMSET = Duration.ofNanos(100_000);
 
   /** A step waits for a deeper tier for as long as its scan would take, up to this size. */
-  private static final int MAX_WAIT_ITEMSETS = 10_000;
+  private static final int MAX_WAIT_ITEMSETS = 2_500;
+
+  /** A step of this size costs about as much as a scan for the whole plan. */
+  private static final double FULL_SCAN_ITEMSETS = 100_000;
 
   private record StartedStep(LocalCounts counts, LocalCounts.Step step) {}
 
@@ -136,10 +139,13 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
           return counts;
         };
     int itemsetCount = started.step.listIndexes().cardinality();
+    // Of two tiers with equal steps the smaller goes first, because more queries wait for it.
+    double planShare =
+        Math.min(1, (itemsetCount + copy.getTuning().smallPlanItemsets()) / FULL_SCAN_ITEMSETS);
+    double basketShare = (double) counts.getBasketCount() / Math.max(1, position.getBasketCount());
     return itemsetCount == 0
         ? job.submitStep(0, 0, body)
-        : job.submitScan(
-            itemsetCount * counts.getBasketCount() / Math.max(1, position.getBasketCount()), body);
+        : job.submitScan((long) (prepared.plan().size() * planShare * basketShare), body);
   }
 
   private CompletableFuture<LocalCounts> submitRecount() {
