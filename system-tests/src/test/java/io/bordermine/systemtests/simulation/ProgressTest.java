@@ -33,7 +33,11 @@ class ProgressTest extends SimulatedClusterTest {
     client.insertBatch(0, BASKETS);
     runSeconds(1);
     // The refresh must outlast the other sites' probes to be a stage of its own.
-    cluster.sites.getFirst().nodes().forEach(node -> node.machine.setMaxWorkerDelay(Duration.ofMillis(500)));
+    cluster
+        .sites
+        .getFirst()
+        .nodes()
+        .forEach(node -> node.machine.setMaxWorkerDelay(Duration.ofMillis(500)));
     AnswerStream warm = client.runQuery("10%", AllowLag.NONE);
     assertEquals(
         List.of(Stage.PROBING, Stage.REFRESHING, Stage.ANSWERING, Stage.DELIVERING),
