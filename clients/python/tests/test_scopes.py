@@ -81,6 +81,7 @@ def test_categories_of_real_receipts_equal_mlxtend(client: Client) -> None:
         item_column="product_id",
         site_column="site",
         date_column="date",
+        quantity_column="none",
     )
     lines = lines.merge(products, how="left", left_on="product_id", right_on="code")
     in_june = lines["date"].between("2017-06-01", "2017-06-30") & (lines["site"] == "site-001")
