@@ -19,7 +19,7 @@ An average site has 7.5M baskets, and the largest three times that. The slowest 
 | A growth step | Two round trips and one read of the window, 0.5 s | 0.6 to 1.4 s for a small tier; 6 to 10 s for the 0.005% tier in the first real day, whose refreshes were paused |
 | An expiry at the leader, deep tier | 600 × 72 MB read and written: about 3 s of memory bandwidth | 600 × (16 + 41 ms + decoding): 6 s of 7 cores |
 
-**The second row decides the day's p99.** About 3% of its queries are deep, so nearly all of them would have to end within 2 s, and at
+**The second row decides the p99 with multiplied sites.** About 3% of its queries are deep, so nearly all of them would have to end within 2 s, and at
 that compression the link alone takes most of it. At the real rate the same site commits every ten minutes.
 
 ## Changes, and what each gains
@@ -47,6 +47,41 @@ before and one after all changes up to 12613ab, so they are not each change's ow
 | 150 commits a second | 0.90; 8.7 | 0.37; 3.2 |
 | Launch | 2.5; 21.9 | 0.51; 3.9 |
 | Frozen leader | 0.55; 4.6, without writes | 64% timed out, at 150 commits a second: the successor's log was gigabytes behind |
+
+## The real day
+
+The second run on 79 machines, at fc1f1b5, completed: a p99 of 12.0 s, three timeouts in 4,485 queries, and no violation. The
+[scorecard](scorecard.md) has the targets, and `data/full-fc1f1b5-day-profile.txt` the first leader's profile.
+
+**The prediction from multiplied sites was wrong.** They gave 3.0 s, mostly on the slow links. In the real day the slowest 2% of the queries
+spent a mean of 1.7 s refreshing, as predicted, but 8.3 s in `answering`, at the leader. With clones that was 0.2 s.
+
+| The leader's workers, from the file load on | Share of 2.6 cores |
+|---|---|
+| Decoding replies | 42%, of which a fifth builds the symbol tables |
+| Adding them to the sums | 20% |
+| A snapshot's bound on unlisted itemsets (`CandidateSearch.computeBound`) | 14% |
+| Merging vectors for the cleaner | 11% |
+| Listing approximate and converged answers | 7% |
+
+The loop took 0.28 cores, and no collection pause exceeded 115 ms, so 0.2.0's bottleneck is gone. What remains is a hypothesis in two parts:
+
+- `WorkQueue` serves the smallest plan first, and a snapshot of a large tier waits behind its own replies and all work of smaller tiers.
+  The waits do grow with the tier: medians of 0.47, 1.2 and 8.6 s.
+- The machine had less CPU than its 8 cores suggest. The Java threads stayed at 4.1 to 4.8 cores in every phase of the day, on two leaders and a follower
+  alike, while the leader's load average was 17 to 20. Steal time was not recorded, so this is unconfirmed. Record it in the next run.
+
+The reply log did not level. It grew by 1.7 GB a minute, about the rate of the replies, and had one small drop. A forked vector frees nothing until
+the cleaner has passed all sites, and that may take longer than this day. The machines had 24 GB of disk for it, less than the manual's 30.
+At 19 GB we freed another 7 GB on each, so that low space would not pause the refreshes. Without that, the last three minutes would have been worse.
+
+The next steps, in order:
+
+1. Record the time in `WorkQueue` by task kind, and the steal time. Give multiplied sites distinct excesses, or they will hide this again.
+2. Let a snapshot that a query waits for overtake replies, and keep its bound incrementally.
+3. Decode each reply once in the cluster, by site shards on all three coordinators. Each now decodes all of them.
+4. Send one reply for all tiers.
+5. Let an added site count its tiers before it joins. The three queries that timed out were sent within 50 s of its addition.
 
 ## Failures
 

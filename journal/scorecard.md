@@ -1,60 +1,52 @@
 # Scorecard
 
-[docs/performance.md](../docs/performance.md) describes the two setups. Every figure is one run, and old and new were not alternated.
-The figures of 66bfac3 are from [real-day.md](real-day.md). The reports are `data/targets-COMMIT-*.txt` and `data/full-COMMIT-*.txt`.
+[docs/performance.md](../docs/performance.md) describes the setups. Every figure is one run, and old and new were not alternated.
+The figures of 0.2.0 are those of the round's targets. The day's report is `data/full-fc1f1b5-day.txt`, and the multiplied runs are
+`data/multiplied-*.txt`. [leader-work.md](leader-work.md#the-real-day) analyzes the day.
 
-| # | Target | 66bfac3, 32 sites | Now, 32 sites | Now, 600 sites | Result |
+| # | Target | 0.2.0, 600 sites | Multiplied sites | The real day, fc1f1b5 | Result |
 |---|---|---|---|---|---|
-| R1 | 2 s; 12 s | 21% timeouts | 1.2% timeouts (`targets-second-day.txt`) | 29% timeouts | Missed |
-| R2 | 0.6 s; 0.2 s | 0.47; 0.24 | 0.47; 0.12 | 0.87; 0.25 beside scoped queries. 1.29; 0.35 at de2fdae. | Missed at 600 |
-| R3 | 2 s | 3.7 | 1.3 | 12.5. 18.7 at de2fdae. | Missed at 600 |
-| R4 | 2 s | 1.13 | Only with a site off; see R7 | | |
-| R5 | 4 s | 80.8 | 7.8, after a background step had grown the margin | | Missed |
-| R6 | 12 s; 3 s | 42.2; 7.0 | 29.2; 5.3 | | Missed |
-| R7 | R2, R4, R5, R6 | No progress | 0.75; 1.52; 34.3; 34.5 and 6.6 | See R1 | Progress, but missed |
-| R8 | Bound below `minCount`; 99%; 2% | No final answer | Below; 100%; 0.2 to 0.3% | No converged answer within 30 s | Missed at 600 |
-| R9 | 1.5 s, no refusal or election | 16.4, 0.4% refused | 1.68, none | 1.61, none. 4.6 at de2fdae. | Missed narrowly |
-| R10 | 5 s; 3 s | | 1.07; 2.19 | 3.26; invalid | Met as far as measured |
-| R11 | 0.002% | 0.005% | 0.0018% | 0.0018% | Met |
-| R12 | 5 s; 3 s; 1 s | Missing | | 4.9, 7.2 and 11.2; 2.0; 0.2, but 1.6 for the rare item | Partly met |
+| R1 | 2 s; 12 s | 29% timeouts | 3.0; 4.8 at 150 commits a second | 12.0, or 11.9 without first scoped queries; 3 timeouts in 4,485 | Missed |
+| R2 | 0.6 s; 0.2 s | 0.76; 0.20 | 0.91; 0.16 | | The first is missed |
+| R3 | 2 s | 14.1 | 3.3 | 5.8 | Missed |
+| R4 | 2 s | Timeouts | 3.9 | 10.7, with sites off and the day's mix | Missed |
+| R5, R6 | 4 s; 12 s and 3 s | 7.8; 29 and 5.3 at 32 sites | | | Not measured |
+| R7 | R2, R4, R5, R6; exact after 5 s | 8 s | | Exact 11.8 s after the last site was reachable | Missed |
+| R8 | Bound below `minCount`; 99%; 2% | Met | | Below; 100%; 0.1 and 0.6% | Met |
+| R9 | 1.5 s | 1.6; 5.2 with new connections | | | Not measured |
+| R10 | 5 s; 3 s | 3.3; timeouts | 5.2 to 5.7 with a frozen leader | 22 after the leader was killed; one election, and all tiers 0.8 s later | The second is missed |
+| R11 | 90 s; level below 12 GB | 240 s; 14 GB and rising | 233 s; 13 to 19 GB | 207 s; 25 GB and rising | Missed |
+| R12 | 3 s; 1.5 s; 0.6 s | 9; 5 to 15; 0.3 to 1.6 | | First builds: 0.7, 2.4 and 12 s; 1.0 s. Medians 0.4 to 0.7. | Missed for categories |
+| R13 | Within 20%; 2 s | | 0.59 at 0.05% and above over 300 s | | Not measured |
+| R14 | 2 s; at most double | | | | Not built |
 
-- The 32-site figures of R5 to R7 are from 4e5e433, and those of R2, R3 and R9 to R11 from 8a89eca. The 600-site ones are from 27ac8ab,
-  and R10 and R11 from de2fdae. That build of 27ac8ab may have had the 20% scan slowdown of 5d1b2c8.
-- At 600 sites `replay` did not stop the leader, in either `failover` or `day`: no election followed. The cause is unknown.
-- The day at 600 sites ran for 240 s, directly after several expiries on the same cluster, and reached 540 queries instead of 5,000.
-- A waiting query was exact 0.4 to 9.6 s after the last absent site was reachable, and 6.4 s at 600 sites, against a target of 5 s.
+- The day had 4,485 queries instead of the 5,000 that R1 asks for, because the budget allowed only its ten minutes.
+- The day's phase figures are the p99 of its warm queries. R12's first builds are the leader's times, matched to the scopes by their sizes.
+- The multiplied R3 and R4 are from 12613ab. A later expiry had a p99 of 15 s, probably because restarted sites had forgotten their forecasts.
+- The day's leader was killed, which is no true power loss.
 
-## The day at 600 sites
+## The expiry
 
-This is the largest gap, and it has not been profiled. The reports and the leader's log show:
-
-1. The three coordinators together used about 7 cores in most phases, so the leader was probably saturated. At 150 batches a second
-   it refreshes seven tiers, stores every reply, and copies it to both followers.
-2. Timeouts began with the nightly expiry, also at 0.05%. In the expiry workload the leader received 1.17 billion excesses in 125 s.
-   A forecast covers only tracked counts, and a quota that falls by 1% changes every excess. Sending a candidate's count instead
-   of its excess, or keeping the quota through an expiry, would remove most of them.
-3. The deep tier was then discarded because of a deleted vector ([lowering.md](lowering.md)). That is fixed, but not measured again.
-4. Each lower threshold then started its own fork of the 0.005% tier, which was abandoned when its query timed out. They kept
-   count-ahead from starting again. One fork to the lowest demand, which outlives its query, would have finished.
-5. Steps of one or two itemsets took up to 23 s, probably behind the forks' scans. One growth of the 0.05% tier took 63 s.
-6. A follower's disk became almost full. The leader's state was 8.3 GB a little earlier.
+An earlier version of this page blamed a quota that changes every excess. In fact an expiry changes 5 to 23% of them. The cost was the
+leader's decoding of a forecast with 7.7M entries for each site, and a quota that stays frozen through the expiry is worse.
 
 ## T1 to T14
 
-They were not repeated as a set; [figures-0.1.0.md](figures-0.1.0.md) has the last values. These are known to be worse:
+They were not repeated as a set; [figures-0.1.0.md](figures-0.1.0.md) has the last values. These were worse in 0.2.0:
 
-| Row | 0.1.0 | Now |
+| Row | 0.1.0 | 0.2.0 |
 |---|---|---|
 | T2 on one site under 20 writes a second, on a shared machine | 24 and 25 s | 59 and 65 s at 738b235; cause unknown ([small-batch-cost.md](small-batch-cost.md)) |
 | T11, CPU time of `mine` on one core | | About 16% more, without the JVM options that gained under 5% each |
 | T13, through a cold query after a bulk load | 800 MiB | 1,122 MiB |
 | Cold query on 60 tiny sites | 27 s | 35 s |
 
-T14 is unchecked. Aggregators now relay each site's counts instead of adding them, so it is probably worse.
+The first now takes 21 s on a busy machine. The last takes 9 steps instead of 15, and 206 CPU seconds instead of 296. The other two were
+not measured again. T14 is unchecked. Aggregators now relay each site's counts instead of adding them, so it is probably worse.
 
 ## Soak
 
-One hour on a shared machine: 4 sites, 2M baskets, 6 analysts down to 0.02%, and two turnovers of the window. Its answers were not checked.
+0.2.0, one hour on a shared machine: 4 sites, 2M baskets, 6 analysts down to 0.02%, and two turnovers of the window. Its answers were not checked.
 
 | Measure | First sample | Last sample | Level? |
 |---|---|---|---|
