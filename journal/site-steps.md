@@ -98,7 +98,9 @@ and no answer was checked. With two sites, the flash sale makes about 200,000 it
 
 **The last two rows are regressions.** Two causes are likely, and neither is confirmed. When both tiers take a step of the same size, the
 smaller tier no longer overtakes the larger. And each step waits up to 1 s for a deep tier that is recounting the sale.
-A step's size is now a share of its plan, and the wait is at most 250 ms. The effect of that is not measured.
+A step's size is now a share of its plan, and the wait is at most 250 ms. Three alternating runs of that change were inconclusive.
+The sale's growths took 22.0 and 13.5 s in all before it, and 12.1 and 13.0 s after; the third runs timed out before the sale's growth ended. The time from
+the first to the last of them did not change (24 to 28 s). The small step took 93 to 139 ms before and 107 to 224 ms after, with no deep step beside it.
 
 ## Left
 
