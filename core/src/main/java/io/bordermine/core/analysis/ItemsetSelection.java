@@ -35,11 +35,6 @@ public final class ItemsetSelection {
     return rows == null ? table.getRowCount() : rows.length;
   }
 
-  /** Returns whether {@link #toTable} needs no copy. */
-  public boolean isWholeTable() {
-    return rows == null;
-  }
-
   /** Returns the source's row at {@code index} of this selection. */
   int getRow(int index) {
     return rows == null ? index : rows[index];

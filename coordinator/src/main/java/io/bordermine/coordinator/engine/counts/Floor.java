@@ -26,11 +26,6 @@ public final class Floor {
     return support * (support < LOW_SUPPORT ? NARROW_MARGIN : WIDE_MARGIN);
   }
 
-  /** Returns a support whose floor is at least {@code floor}. */
-  public static double toSupportAbove(double floor) {
-    return Math.min(1, floor / (floor < NARROW_MARGIN * LOW_SUPPORT ? NARROW_MARGIN : WIDE_MARGIN));
-  }
-
   /** Returns a support that {@link #toCount} turns into {@code minCount} again. */
   public static double toSupport(long minCount, long basketCount) {
     return Math.min(MAX_SUPPORT, (minCount - 0.5) / Math.max(1, basketCount));

@@ -2,7 +2,6 @@ package io.bordermine.coordinator.engine.counts;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanScope;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -19,13 +18,6 @@ public record SearchSpace(Set<String> sites, PlanScope scope, int maxLength) {
   /** Returns whether required items or a maximum length leave out some itemsets. */
   public boolean isRestricted() {
     return maxLength != Integer.MAX_VALUE || !scope.requiredItems().isEmpty();
-  }
-
-  /** Returns the space of the same baskets with all their itemsets. */
-  public SearchSpace removeRestriction() {
-    return isRestricted()
-        ? new SearchSpace(sites, scope.withRequiredItems(List.of()), Integer.MAX_VALUE)
-        : this;
   }
 
   /** Returns whether a result in this space contains the result in {@code other}. */

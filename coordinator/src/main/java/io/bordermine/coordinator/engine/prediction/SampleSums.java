@@ -60,17 +60,6 @@ final class SampleSums {
       return descriptors.getInt(ordinal) >>> LENGTH_BITS;
     }
 
-    Selection selectFrequent(double minSupport) {
-      Selection frequent = new Selection(itemNames);
-      for (int ordinal = 0; ordinal < size(); ordinal++) {
-        if (supports.getFloat(ordinal) >= minSupport) {
-          frequent.add(
-              hashes.getLong(ordinal), descriptors.getInt(ordinal), supports.getFloat(ordinal));
-        }
-      }
-      return frequent;
-    }
-
     /** {@code itemCode} is that of any of its items. */
     void addItemset(long hash, int length, int itemCode, float support) {
       if (length < 1 << LENGTH_BITS) {
