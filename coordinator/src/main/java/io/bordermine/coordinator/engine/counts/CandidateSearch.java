@@ -53,6 +53,10 @@ final class CandidateSearch {
     return new CandidateSearch(sums, layout, lowerBounds, layout.getPresentQuotaSum(), 0);
   }
 
+  static CandidateSearch createWithoutWidths(CountSums sums, TierSnapshot snapshot) {
+    return createWithoutWidths(sums, snapshot.getLayout(), snapshot.lowerBounds);
+  }
+
   /** Returns the highest bound. */
   long computeBound() {
     if (settled.isEmpty()) {

@@ -126,6 +126,13 @@ public final class TierSnapshot {
     return lowerBounds[index];
   }
 
+  /**
+   * Returns the number of itemsets, the empty one included, that certainly reach {@code minCount}.
+   */
+  long countProvenItemsets(long minCount) {
+    return Arrays.stream(lowerBounds).filter(bound -> bound >= minCount).count();
+  }
+
   public long getUpperBound(int index) {
     return upperBounds[index];
   }
