@@ -26,6 +26,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * On tiny, dense and skewed windows, every query ends within a bounded number of steps, with the
@@ -42,6 +44,13 @@ class QueryTerminationTest {
   void everyQueryEnds() {
     List<Integer> refusalCounts = SeededRuns.runSeeds(24, seed -> new Scenario(seed).runQueries());
     assertTrue(refusalCounts.size() == 1 || Collections.max(refusalCounts) > 0);
+  }
+
+  /** These windows have sparse baskets with a few long ones, whose size bounds are loose. */
+  @ParameterizedTest
+  @ValueSource(longs = {224, 226, 241})
+  void suggestionIsNearTheLowestFittingThreshold(long seed) {
+    assertTrue(new Scenario(seed).runQueries() > 0);
   }
 
   private static final class Scenario {

@@ -1,9 +1,11 @@
 package io.bordermine.coordinator.engine.counts;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * Bounds the size of a result from the levels that an unfinished plan has counted. Dense baskets
@@ -40,6 +42,26 @@ final class SizeBounds {
         : computeMinSize(
                 Plan.ROOT, snapshot.lowerBounds[root], snapshot.upperBounds[root], 0, minCount)
             > maxSize;
+  }
+
+  /** Returns about the highest count from {@code failedCount} on that {@link #provesExcess}. */
+  long findExceedingCount(long failedCount, long fittingCount) {
+    return bisectCounts(failedCount, fittingCount, this::provesExcess).lowerBound();
+  }
+
+  /**
+   * Narrows the interval whose lower end {@code exceeds} the limit, and whose upper end does not.
+   */
+  private static CountInterval bisectCounts(long low, long high, LongPredicate exceeds) {
+    while (high > Math.max((double) low + 1, SEARCH_PRECISION * low)) {
+      long middle = Math.clamp((long) Math.sqrt((double) low * high), low + 1, high - 1);
+      if (exceeds.test(middle)) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return new CountInterval(low, high);
   }
 
   private long getBasketCount() {
@@ -88,16 +110,11 @@ final class SizeBounds {
    */
   long findFittingCount(long failedCount, SparseVector joins, long itemBound) {
     long low = Math.max(failedCount, itemBound);
-    long high = Math.max(low, getBasketCount()) + 1;
-    while (high > Math.max((double) low + 1, SEARCH_PRECISION * low)) {
-      long middle = Math.clamp((long) Math.sqrt((double) low * high), low + 1, high - 1);
-      if (estimateMaxSize(Plan.ROOT, 0, middle, joins) - 1 > maxSize) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return high;
+    return bisectCounts(
+            low,
+            Math.max(low, getBasketCount()) + 1,
+            count -> estimateMaxSize(Plan.ROOT, 0, count, joins) - 1 > maxSize)
+        .upperBound();
   }
 
   /** Assumes that an uncounted subtree has every combination of the siblings that it may join. */

@@ -43,6 +43,9 @@ public final class StepPlanner {
   /** A step that grows the plan by this factor is first checked against a bound on the result. */
   private static final double BOUNDED_GROWTH_RATIO = 1.02;
 
+  /** A larger plan has a size curve that can be extrapolated, and its steps delay a refusal. */
+  private static final int MAX_REFINED_PLAN_SIZE = 20_000;
+
   private final CountSums sums;
   private final TierSnapshot snapshot;
   private final TierLayout layout;
@@ -250,10 +253,7 @@ public final class StepPlanner {
     if (frequentCount > settings.maxResultItemsets()
         || requiredSize > settings.maxTrackedItemsets()
         || (requiredSize > BOUNDED_GROWTH_RATIO * plan.size() && bounds.provesExcess(minCount))) {
-      return describeFailure(
-          ResultLimit.describeLimit(settings),
-          bounds.findFittingCount(
-              minCount, joins, search.sumItemCaps().values().stream().reduce(0L, Math::max)));
+      return refineOrRefuse(bounds, joins, early);
     }
     if (estimateByteSize(sums, requiredSize) > settings.tuning().memoryBytes()) {
       return describeFailure(
@@ -271,6 +271,23 @@ public final class StepPlanner {
     long minBound =
         marginOmitted ? requiredBound : Math.min(requiredBound, limitMargin(joins, marginBound));
     return createStep(joins, minBound, requiredBound, early);
+  }
+
+  /**
+   * Refuses a goal that exceeds the limit. While the suggested threshold may be far too high, and
+   * the plan is small, a step toward half of that threshold comes first.
+   */
+  private Decision refineOrRefuse(SizeBounds bounds, SparseVector joins, EarlyPolls early) {
+    long fittingCount =
+        bounds.findFittingCount(
+            minCount, joins, search.sumItemCaps().values().stream().reduce(0L, Math::max));
+    long nextCount = fittingCount / 2;
+    if (plan.size() + countAtLeast(joins.values(), nextCount) <= MAX_REFINED_PLAN_SIZE
+        && nextCount > bounds.findExceedingCount(minCount, fittingCount)
+        && createStep(joins, nextCount, nextCount, early) instanceof Step step) {
+      return step;
+    }
+    return describeFailure(ResultLimit.describeLimit(settings), fittingCount);
   }
 
   /**
