@@ -53,8 +53,7 @@ final class EarlyPolls {
     if (trend.getItemCount() == 0 || minCount <= quotaSum) {
       return;
     }
-    CandidateSearch search =
-        CandidateSearch.createWithoutWidths(sums, layout, snapshot.lowerBounds);
+    CandidateSearch search = CandidateSearch.createWithoutWidths(sums, snapshot);
     search
         .sumItemCaps()
         .forEach((name, cap) -> {

@@ -59,7 +59,7 @@ public final class ItemTrend {
       tracked[item] = snapshot.getLowerBound(plan.findChild(Plan.ROOT, item)) / basketCount;
     }
     Map<String, Double> named = new HashMap<>();
-    CandidateSearch.createWithoutWidths(sums, layout, snapshot.lowerBounds)
+    CandidateSearch.createWithoutWidths(sums, snapshot)
         .sumItemCaps()
         .forEach((name, cap) -> named.put(name, cap / basketCount));
     Sample sample =

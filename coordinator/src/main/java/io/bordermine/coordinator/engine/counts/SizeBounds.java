@@ -40,7 +40,7 @@ final class SizeBounds {
     return root == Plan.ROOT
         ? computeMinSize(root, getBasketCount(), getBasketCount(), 0, minCount) - 1 > maxSize
         : computeMinSize(
-                Plan.ROOT, snapshot.lowerBounds[root], snapshot.upperBounds[root], 0, minCount)
+                Plan.ROOT, snapshot.getLowerBound(root), snapshot.getUpperBound(root), 0, minCount)
             > maxSize;
   }
 
@@ -86,9 +86,9 @@ final class SizeBounds {
         offset < plan.getChildEnd(index) && size <= maxSize;
         offset++) {
       int child = plan.getChild(offset);
-      long count = snapshot.lowerBounds[child];
+      long count = snapshot.getLowerBound(child);
       if (count >= minCount && (depth > 0 || !isRequired(plan.getItem(child)))) {
-        size += computeMinSize(child, count, snapshot.upperBounds[child], depth + 1, minCount);
+        size += computeMinSize(child, count, snapshot.getUpperBound(child), depth + 1, minCount);
         losses.add(upper - count);
       }
     }
@@ -132,7 +132,7 @@ final class SizeBounds {
       if (hasChild
           && (!hasJoin || plan.getChildItem(offset) < Plan.getKeyItem(joins.keys()[join]))) {
         child = plan.getChild(offset++);
-        bound = snapshot.lowerBounds[child];
+        bound = snapshot.getLowerBound(child);
       } else if (hasJoin) {
         bound = joins.values()[join++];
       } else {

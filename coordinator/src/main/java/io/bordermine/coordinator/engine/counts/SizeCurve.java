@@ -39,17 +39,19 @@ public final class SizeCurve {
     maxDepth = space.maxLength() - space.scope().requiredItems().size();
     Plan plan = snapshot.getLayout().plan();
     if (space.equals(snapshot.getLayout().space())) {
-      addCounts(snapshot.lowerBounds);
+      for (int index = 1; index < plan.size(); index++) {
+        addCount(cumulativeSizes, snapshot.getLowerBound(index));
+      }
       for (int offset = plan.getChildStart(Plan.ROOT);
           offset < plan.getChildEnd(Plan.ROOT);
           offset++) {
-        addCount(cumulativeItems, snapshot.lowerBounds[plan.getChild(offset)]);
+        addCount(cumulativeItems, snapshot.getLowerBound(plan.getChild(offset)));
       }
     } else {
       new SubspaceSearch(snapshot.getLayout(), space)
           .visitItemsets((index, depth) -> {
-            addCount(cumulativeSizes, snapshot.lowerBounds[index]);
-            addCount(cumulativeItems, depth == 1 ? snapshot.lowerBounds[index] : 0);
+            addCount(cumulativeSizes, snapshot.getLowerBound(index));
+            addCount(cumulativeItems, depth == 1 ? snapshot.getLowerBound(index) : 0);
           });
     }
     accumulateBuckets();

@@ -124,7 +124,7 @@ public final class StepPlanner {
     this.settings = settings;
     layout = snapshot.getLayout();
     plan = layout.plan();
-    search = CandidateSearch.createWithoutWidths(sums, layout, snapshot.lowerBounds);
+    search = CandidateSearch.createWithoutWidths(sums, snapshot);
     basketCount = goal.widening().adjustBasketCount(layout.basketCount(), layout.space().scope());
     minCount = goal.threshold().getMinCount(basketCount);
     allowedWidth =
@@ -245,7 +245,7 @@ public final class StepPlanner {
     SparseVector joins = search.selectJoins(marginBound);
     // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
     long frequentCount =
-        countAtLeast(snapshot.lowerBounds, minCount)
+        snapshot.countProvenItemsets(minCount)
             - 1
             + countAtLeast(joins.values(), minCount + layout.getPresentQuotaSum());
     long requiredSize = plan.size() + countAtLeast(joins.values(), requiredBound);
@@ -368,7 +368,7 @@ public final class StepPlanner {
     IntPredicate isSelected =
         index -> {
           if (index < plan.size()) {
-            return snapshot.lowerBounds[index] >= early.selectMinCount(index, minBound)
+            return snapshot.getLowerBound(index) >= early.selectMinCount(index, minBound)
                 && !plan.isExpanded(index)
                 && !search.isLeaf(index);
           }
