@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
@@ -119,7 +120,7 @@ public interface QueryEngine {
    * The baskets that a request refers to.
    *
    * @param sites empty for all sites
-   * @param baskets has no required items
+   * @param baskets has no required items or groups
    * @param skipsRetiredSites whether {@code sites} may have non-members, as a site group does. Each
    *     answer then covers those that are members at its time.
    */
@@ -134,9 +135,25 @@ public interface QueryEngine {
   /**
    * Limits the search to the itemsets that have all of {@code include} and at most {@code
    * maxLength} items.
+   *
+   * @param groups an itemset also needs an item of each. An answer that has groups may list other
+   *     itemsets too, with partial counts, and its reader must drop those.
    */
-  record Restriction(List<String> include, int maxLength) {
+  record Restriction(List<String> include, int maxLength, List<ItemGroup> groups) {
     public static final Restriction NONE = new Restriction(List.of(), Integer.MAX_VALUE);
+
+    public Restriction(List<String> include, int maxLength) {
+      this(include, maxLength, List.of());
+    }
+
+    /** Returns whether a subset of an itemset in the search can lie outside it. */
+    public boolean omitsSubsets() {
+      return !include.isEmpty() || !groups.isEmpty();
+    }
+
+    public PlanScope restrictScope(Scope scope) {
+      return scope.baskets().withRequiredItems(include).withRequiredGroups(groups);
+    }
   }
 
   /**

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Applies the item mapping and the required items of a scope to segments. Thread-safe. */
+/**
+ * Applies the item mapping and the required items and groups of a scope to segments. Thread-safe.
+ */
 public final class ScopeFilter {
   private static final WeakCache<ItemMapping, PackedMapping> PACKED_MAPPINGS =
       new WeakCache<>(mapping -> PackedMapping.of(mapping.getValuesByItem()));
@@ -61,7 +63,7 @@ public final class ScopeFilter {
   /** Applies {@code reader} to as many baskets as {@code segments} have, with the scope's items. */
   public <T> T readFiltered(
       List<Segment> segments, ScanContext context, Function<List<Segment>, T> reader) {
-    if (segments.isEmpty() || (scope.mapping() == null && scope.requiredItems().isEmpty())) {
+    if (segments.isEmpty() || (scope.mapping() == null && !scope.filtersBaskets())) {
       return reader.apply(segments);
     }
     // Codes can be reused, so they are valid only while the caller retains the segments.
@@ -109,7 +111,7 @@ public final class ScopeFilter {
   }
 
   /** The state of one thread. An empty {@code mapping} keeps the items. */
-  private static final class PageFilter {
+  private final class PageFilter {
     private final PageBuffer buffer = new PageBuffer();
     private final int[] mapping;
     private final int[] requiredCodes;
@@ -119,6 +121,10 @@ public final class ScopeFilter {
     private final int[] lastBaskets;
 
     private int basketCount;
+
+    /** The groups of each code, with the sign bit. A mask is 0 until its code occurs. */
+    private final long[] groupMasks =
+        new long[scope.requiredGroups().isEmpty() ? 0 : dictionary.size() + 1];
 
     PageFilter(int[] mapping, int[] requiredCodes, long maxEntryCount) {
       this.mapping = mapping;
@@ -133,10 +139,12 @@ public final class ScopeFilter {
       if (mapping.length > 0) {
         size = removeDuplicates(entries, Entries.mapEntries(entries, size, mapping));
       }
-      if (requiredCodes.length == 0) {
-        writer.addBaskets(entries, 0, size, page.basketCount());
-      } else {
+      if (requiredCodes.length > 0) {
         addMatchingBaskets(entries, size);
+      } else if (groupMasks.length > 0) {
+        addGroupBaskets(entries, size);
+      } else {
+        writer.addBaskets(entries, 0, size, page.basketCount());
       }
     }
 
@@ -164,10 +172,32 @@ public final class ScopeFilter {
         for (int index = 1; matches && index < requiredCodes.length; index++) {
           matches = findEntry(entries, start, end, requiredCodes[index]) < end;
         }
-        if (matches) {
+        if (matches && (groupMasks.length == 0 || meetsGroups(entries, start, end))) {
           writer.addBaskets(entries, start, end, 1);
         }
       }
+    }
+
+    private void addGroupBaskets(int[] entries, int size) {
+      for (int start = 0, end; start < size; start = end) {
+        end = findEntry(entries, start + 1, size, SEPARATOR);
+        if (meetsGroups(entries, start, end)) {
+          writer.addBaskets(entries, start, end, 1);
+        }
+      }
+    }
+
+    /** Tests the basket whose separator is at {@code start}. */
+    private boolean meetsGroups(int[] entries, int start, int end) {
+      long mask = 0;
+      for (int index = start + 1; index < end; index++) {
+        int code = entries[index];
+        if (groupMasks[code] == 0) {
+          groupMasks[code] = Long.MIN_VALUE | scope.computeGroupMask(dictionary.getName(code));
+        }
+        mask |= groupMasks[code];
+      }
+      return (mask & Long.MAX_VALUE) == scope.getFullGroupMask();
     }
 
     /** Returns the first index of {@code code} from {@code start} on, or {@code end}. */

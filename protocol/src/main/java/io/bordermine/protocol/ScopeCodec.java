@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.bordermine.core.WeakCache;
+import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -49,6 +51,12 @@ public final class ScopeCodec {
       writeStrings(scope.requiredItems(), output);
       if (scope.mapping() != null) {
         output.writeBytesNoTag(COMPRESSED_MAPPINGS.getValue(scope.mapping()));
+      } else if (!scope.requiredGroups().isEmpty()) {
+        output.writeBytesNoTag(ByteString.EMPTY);
+      }
+      for (ItemGroup group : scope.requiredGroups()) {
+        writeStrings(group.items().stream().sorted().toList(), output);
+        output.writeStringNoTag(group.word());
       }
     });
   }
@@ -64,8 +72,18 @@ public final class ScopeCodec {
           LocalDate fromDate = LocalDate.ofEpochDay(input.readSInt64());
           LocalDate toDate = LocalDate.ofEpochDay(input.readSInt64());
           List<String> requiredItems = readStrings(input);
-          ItemMapping mapping = input.isAtEnd() ? null : getMapping(input.readBytes());
-          return new PlanScope(fromDate, toDate, mapping, requiredItems);
+          ByteString mapping = input.isAtEnd() ? ByteString.EMPTY : input.readBytes();
+          List<ItemGroup> groups = new ArrayList<>();
+          while (!input.isAtEnd()) {
+            groups.add(
+                new ItemGroup(Set.copyOf(readStrings(input)), input.readStringRequireUtf8()));
+          }
+          return new PlanScope(
+              fromDate,
+              toDate,
+              mapping.isEmpty() ? null : getMapping(mapping),
+              requiredItems,
+              groups);
         });
   }
 

@@ -75,6 +75,32 @@ final class RestrictedQueryTest {
   }
 
   @Test
+  void wordsAndCategoriesRestrictTheSearchForTopK() {
+    assertEquals("jam tea:3, tea:4", listItemsets(Map.of("topK", 2, "search", "TE")));
+    assertEquals("jam rye:2", listItemsets(Map.of("topK", 1, "search", "ry ja")));
+    assertEquals("", listItemsets(Map.of("topK", 20, "search", "unknown")));
+
+    var items =
+        List.of(
+            Map.of("code", "oil", "name", "Olive oil"),
+            Map.of("code", "rye", "category", "bakery"));
+    client.callCoordinator(
+        new ApiRequest("PUT", "/v1/catalog", RequestBody.ofJson(Map.of("items", items))));
+    assertEquals("oil tea:1, oil:1", listItemsets(Map.of("topK", 20, "search", "olive")));
+    QueryAnswer answer = runQuery(Map.of("topK", 3, "includeCategory", "bakery", "maxLength", 2));
+    // Only one of the four baskets with tea has an item of that category.
+    JsonNode rule =
+        client.callCoordinator(
+            ApiRequest.createGet(
+                "/v1/results/" + answer.resultId() + "/rules", Map.of("consequent", "tea")));
+    assertEquals(
+        List.of(1, 3, 4),
+        Stream.of("count", "antecedentCount", "consequentCount")
+            .map(field -> rule.get(field).asInt())
+            .toList());
+  }
+
+  @Test
   void antecedentRestrictsTheSearchOfTheRulesCommand() throws Exception {
     String rules =
         Commands.runBordermine(

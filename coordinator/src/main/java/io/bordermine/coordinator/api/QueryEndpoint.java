@@ -108,6 +108,7 @@ final class QueryEndpoint {
     private final ClientConnection connection;
     private final JsonLineStream stream;
     private final QueryRequest request;
+    private final QueryEngine.Restriction restriction;
     private final Disclosure disclosure;
     private DisclosurePolicy.@Nullable Permit permit;
     private @Nullable Cancellable lastQuery;
@@ -116,6 +117,7 @@ final class QueryEndpoint {
     Execution(Context context, QueryRequest request) {
       this.context = context;
       this.request = request;
+      restriction = request.createRestriction();
       connection = ClientConnection.of(context);
       stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
       disclosure = services.disclosure().getDisclosure(context);
@@ -175,7 +177,7 @@ final class QueryEndpoint {
 
     /** Each threshold that is too high costs a round trip to every site, or another build. */
     private double estimateTopSupport(int topK) {
-      QueryEngine.Restriction restriction = QueryRequest.toRestriction(request.view().filter());
+
       int maxRows = Math.clamp(TOP_K_SPARE_RATIO * topK, MIN_TOP_K_ROWS, Integer.MAX_VALUE);
       Optional<Double> support = estimateSupport(restriction, topK, maxRows);
       if (support.isPresent()) {
@@ -187,13 +189,13 @@ final class QueryEndpoint {
     }
 
     private Optional<Double> estimateSupport(
-        QueryEngine.Restriction restriction, int minRows, int maxRows) {
+        QueryEngine.Restriction searched, int minRows, int maxRows) {
       return connection.awaitEngine(
           services
               .engine()
               .estimateSupport(
                   request.scope().engineScope(),
-                  restriction,
+                  searched,
                   new QueryEngine.RowTarget(minRows, maxRows, disclosure.minDisclosedCount())),
           stream::keepAlive);
     }
@@ -232,6 +234,7 @@ final class QueryEndpoint {
       QueryEngine.Query query =
           request.toEngineQuery(
               threshold,
+              restriction,
               request.threshold().isPresent()
                   ? request.timeout()
                   : Duration.ofMillis(remainingMillis));

@@ -57,7 +57,8 @@ record QueryRequest(
     return request;
   }
 
-  QueryEngine.Query toEngineQuery(Threshold engineThreshold, Duration remainingTime) {
+  QueryEngine.Query toEngineQuery(
+      Threshold engineThreshold, QueryEngine.Restriction restriction, Duration remainingTime) {
     return new QueryEngine.Query(
         engineThreshold,
         allowLag,
@@ -65,8 +66,22 @@ record QueryRequest(
         exactOnly,
         stopWhenConverged,
         scope.engineScope(),
-        toRestriction(view.filter()),
+        restriction,
         threshold.isEmpty());
+  }
+
+  /**
+   * A search for {@code topK} also restricts by words and categories, because it would otherwise
+   * lower the threshold of all itemsets until enough of them match.
+   */
+  QueryEngine.Restriction createRestriction() {
+    QueryEngine.Restriction restriction = toRestriction(view.filter());
+    return threshold.isPresent()
+        ? restriction
+        : new QueryEngine.Restriction(
+            restriction.include(),
+            restriction.maxLength(),
+            view.filter().listItemGroups(view.catalog()));
   }
 
   /** Whether an itemset is closed or maximal depends on its supersets with one more item. */

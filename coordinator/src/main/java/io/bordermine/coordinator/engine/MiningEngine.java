@@ -217,10 +217,7 @@ public final class MiningEngine implements QueryEngine {
   public CompletableFuture<Optional<Double>> estimateSupport(
       Scope scope, Restriction restriction, RowTarget rows) {
     var space =
-        new SearchSpace(
-            scope.sites(),
-            scope.baskets().withRequiredItems(restriction.include()),
-            restriction.maxLength());
+        new SearchSpace(scope.sites(), restriction.restrictScope(scope), restriction.maxLength());
     return CompletableFuture.completedFuture(space)
         .thenComposeAsync(
             _ ->

@@ -175,9 +175,9 @@ public final class ResultStore implements AutoCloseable {
               answer.minCount(),
               answer.unlistedUpperBound(),
               answer.restriction().maxLength(),
-              answer.restriction().include().isEmpty()
-                  ? null
-                  : Result.SiteSubsets.of(answer.toAnsweredCut(), scope),
+              answer.restriction().omitsSubsets()
+                  ? Result.SiteSubsets.of(answer.toAnsweredCut(), scope)
+                  : null,
               view,
               null);
       return id == null

@@ -1,17 +1,16 @@
 package io.bordermine.core.analysis;
 
-import java.text.Normalizer;
+import static io.bordermine.core.SearchText.normalizeText;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** Finds catalog items by parts of their text, ignoring case and accents. Immutable. */
 public final class CatalogSearch {
-  private static final Pattern COMBINING_MARKS = Pattern.compile("\\p{M}+");
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   /** An item and its normalized texts. */
@@ -64,15 +63,5 @@ public final class CatalogSearch {
       }
     }
     return itemsByRank.values().stream().flatMap(List::stream).toList();
-  }
-
-  /** Removes differences of case and accents. A comma separates words, as a space does. */
-  static String normalizeText(String text) {
-    return COMBINING_MARKS
-        .matcher(Normalizer.normalize(text, Normalizer.Form.NFKD))
-        .replaceAll("")
-        .replace(',', ' ')
-        .strip()
-        .toLowerCase(Locale.ROOT);
   }
 }

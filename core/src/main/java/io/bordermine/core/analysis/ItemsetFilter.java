@@ -1,7 +1,9 @@
 package io.bordermine.core.analysis;
 
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.SearchText;
 import io.bordermine.core.Validation;
+import io.bordermine.core.plan.ItemGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +11,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,9 @@ public record ItemsetFilter(
 
   /** Each requirement takes one bit of an item's mask, and the sign bit marks an exclusion. */
   private static final int MAX_REQUIREMENT_COUNT = Long.SIZE - 1;
+
+  /** A larger group excludes too few baskets to be worth sending to each site. */
+  private static final int MAX_GROUP_SIZE = 10_000;
 
   public static final ItemsetFilter NONE = ofKind(ItemsetKind.ALL);
 
@@ -145,17 +151,44 @@ public record ItemsetFilter(
   private List<Predicate<String>> createRequirements(ItemCatalog catalog) {
     List<Predicate<String>> requirements = new ArrayList<>();
     include.forEach(item -> requirements.add(item::equals));
-    for (String category : includeCategories) {
-      requirements.add(code -> catalog.getCategory(code).equals(category));
-    }
-    for (String word : splitWords(search, normalizesSearch)) {
-      requirements.add(code ->
-          foldText(
-                  code + " " + catalog.getName(code) + " " + catalog.getCategory(code),
-                  normalizesSearch)
-              .contains(word));
-    }
+    includeCategories.forEach(category -> requirements.add(matchCategory(category, catalog)));
+    splitWords(search, normalizesSearch)
+        .forEach(word -> requirements.add(matchWord(word, catalog)));
     return requirements;
+  }
+
+  private static Predicate<String> matchCategory(String category, ItemCatalog catalog) {
+    return code -> catalog.getCategory(code).equals(category);
+  }
+
+  private Predicate<String> matchWord(String word, ItemCatalog catalog) {
+    return code ->
+        foldText(
+                code + " " + catalog.getName(code) + " " + catalog.getCategory(code),
+                normalizesSearch)
+            .contains(word);
+  }
+
+  /** Returns groups from each of which a matching itemset has an item. */
+  public List<ItemGroup> listItemGroups(ItemCatalog catalog) {
+    return Stream.concat(
+            includeCategories.stream()
+                .map(category -> createGroup(matchCategory(category, catalog), "", catalog)),
+            splitWords(search, normalizesSearch).stream()
+                .map(word -> createGroup(matchWord(word, catalog), word, catalog)))
+        .filter(group -> group.items().size() <= MAX_GROUP_SIZE)
+        .distinct()
+        .toList();
+  }
+
+  private static ItemGroup createGroup(
+      Predicate<String> matches, String word, ItemCatalog catalog) {
+    return new ItemGroup(
+        catalog.getItems().stream()
+            .map(ItemCatalog.Item::code)
+            .filter(matches)
+            .collect(Collectors.toSet()),
+        word);
   }
 
   private long[] computeItemMasks(
@@ -176,7 +209,7 @@ public record ItemsetFilter(
   }
 
   private static String foldText(String text, @Nullable Boolean normalizes) {
-    return normalizes == null ? text.toLowerCase(Locale.ROOT) : CatalogSearch.normalizeText(text);
+    return normalizes == null ? text.toLowerCase(Locale.ROOT) : SearchText.normalizeText(text);
   }
 
   private static List<String> splitWords(String text, @Nullable Boolean normalizes) {

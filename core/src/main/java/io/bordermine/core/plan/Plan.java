@@ -201,6 +201,11 @@ public final class Plan {
               .map(String::valueOf)
               .toList());
       ItemMapping.addStrings(digest, scope.requiredItems());
+      for (ItemGroup group : scope.requiredGroups()) {
+        ItemMapping.addStrings(
+            digest, List.of("", group.word(), String.valueOf(group.items().size())));
+        ItemMapping.addStrings(digest, group.items().stream().sorted().toList());
+      }
     }
     digest.update(buffer.array());
     hashArrays(delta.candidateKeys(), delta.expandedIndexes(), digest);

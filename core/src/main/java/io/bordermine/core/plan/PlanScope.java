@@ -1,6 +1,8 @@
 package io.bordermine.core.plan;
 
+import io.bordermine.core.Validation;
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,16 +13,52 @@ import org.jspecify.annotations.Nullable;
  * @param toDate the last date of a batch in scope; {@link LocalDate#MAX} for no limit
  * @param mapping replaces each item; null to keep the items
  * @param requiredItems a basket that lacks one of them after the mapping counts as an empty basket
+ * @param requiredGroups so does a basket without an item of each group. An itemset that does not
+ *     {@link #meetsGroups meet} them is thus counted in only some of its baskets.
  */
 public record PlanScope(
     LocalDate fromDate,
     LocalDate toDate,
     @Nullable ItemMapping mapping,
-    List<String> requiredItems) {
+    List<String> requiredItems,
+    List<ItemGroup> requiredGroups) {
   public static final PlanScope ALL = new PlanScope(LocalDate.MIN, LocalDate.MAX, null, List.of());
 
   public PlanScope {
     requiredItems = requiredItems.stream().distinct().sorted().toList();
+    Validation.checkRange("the number of required groups", requiredGroups.size(), 0, Long.SIZE - 1);
+  }
+
+  public PlanScope(
+      LocalDate fromDate,
+      LocalDate toDate,
+      @Nullable ItemMapping mapping,
+      List<String> requiredItems) {
+    this(fromDate, toDate, mapping, requiredItems, List.of());
+  }
+
+  /** Returns whether required items or groups empty some baskets. */
+  public boolean filtersBaskets() {
+    return !requiredItems.isEmpty() || !requiredGroups.isEmpty();
+  }
+
+  /** Returns whether {@code items} has a member of each required group. */
+  public boolean meetsGroups(Collection<String> items) {
+    return requiredGroups.stream().allMatch(group -> items.stream().anyMatch(group::containsItem));
+  }
+
+  /** Returns one bit for each required group that contains {@code item}. */
+  public long computeGroupMask(String item) {
+    long mask = 0;
+    for (int index = 0; index < requiredGroups.size(); index++) {
+      mask |= requiredGroups.get(index).containsItem(item) ? 1L << index : 0;
+    }
+    return mask;
+  }
+
+  /** Returns the union of the masks of items that meet all required groups. */
+  public long getFullGroupMask() {
+    return (1L << requiredGroups.size()) - 1;
   }
 
   /** Returns whether the number of baskets in scope can differ from that of the window. */
@@ -29,6 +67,10 @@ public record PlanScope(
   }
 
   public PlanScope withRequiredItems(List<String> items) {
-    return new PlanScope(fromDate, toDate, mapping, items);
+    return new PlanScope(fromDate, toDate, mapping, items, requiredGroups);
+  }
+
+  public PlanScope withRequiredGroups(List<ItemGroup> groups) {
+    return new PlanScope(fromDate, toDate, mapping, requiredItems, groups);
   }
 }

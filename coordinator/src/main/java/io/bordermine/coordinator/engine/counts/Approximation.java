@@ -304,7 +304,8 @@ public final class Approximation {
       items.add(plan.getItemNames().get(plan.getItem(ancestor)));
     }
     return items.size() <= subspace.maxLength()
-        && items.containsAll(subspace.scope().requiredItems());
+        && items.containsAll(subspace.scope().requiredItems())
+        && subspace.scope().meetsGroups(items);
   }
 
   /** Detects the usual case, in which this answer can go on sharing its rows with other streams. */

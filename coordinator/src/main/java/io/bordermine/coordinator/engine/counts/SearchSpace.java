@@ -15,9 +15,9 @@ public record SearchSpace(Set<String> sites, PlanScope scope, int maxLength) {
   public static final SearchSpace DEFAULT =
       new SearchSpace(Set.of(), PlanScope.ALL, Integer.MAX_VALUE);
 
-  /** Returns whether required items or a maximum length leave out some itemsets. */
+  /** Returns whether required items, groups or a maximum length leave out some itemsets. */
   public boolean isRestricted() {
-    return maxLength != Integer.MAX_VALUE || !scope.requiredItems().isEmpty();
+    return maxLength != Integer.MAX_VALUE || scope.filtersBaskets();
   }
 
   /** Returns whether a result in this space contains the result in {@code other}. */
@@ -25,6 +25,7 @@ public record SearchSpace(Set<String> sites, PlanScope scope, int maxLength) {
     return maxLength >= other.maxLength
         && (scope.requiredItems().isEmpty()
             || scope.requiredItems().equals(other.scope.requiredItems()))
+        && other.scope.requiredGroups().containsAll(scope.requiredGroups())
         && scope.fromDate().equals(other.scope.fromDate())
         && scope.toDate().equals(other.scope.toDate())
         && Objects.equals(scope.mapping(), other.scope.mapping())

@@ -90,10 +90,14 @@ public final class SiteReport {
   /** Returns the upper bound of each item, without a reference to this large report. */
   public ToLongFunction<String> boundItems() {
     Map<String, Long> bounds = new HashMap<>();
-    Stream.concat(itemIds.keySet().stream(), itemExcesses.keySet().stream())
-        .forEach(name -> bounds.put(name, boundItemset(List.of(name)).upper()));
+    listItemNames().forEach(name -> bounds.put(name, boundItemset(List.of(name)).upper()));
     long otherBound = boundExcess(0).upper();
     return name -> bounds.getOrDefault(name, otherBound);
+  }
+
+  /** Returns the items that {@link #boundItems} bounds individually. */
+  public List<String> listItemNames() {
+    return Stream.concat(itemIds.keySet().stream(), itemExcesses.keySet().stream()).toList();
   }
 
   Interval boundUntrackedItem(String name) {

@@ -13,6 +13,12 @@ public final class SubspaceSearch {
   /** The ids of the required items that the tier's own scope does not imply, descending. */
   private final int[] requiredIds;
 
+  /** The required groups of each item id, and those that an itemset must cover. */
+  private final long[] groupMasks;
+
+  private final long fullGroupMask;
+  private final long requiredGroupMask;
+
   /** Receives an itemset with the number of its items that are not required. */
   public interface Visitor {
     void accept(int index, int depth);
@@ -30,17 +36,24 @@ public final class SubspaceSearch {
             .sorted(Comparator.reverseOrder())
             .mapToInt(Integer::intValue)
             .toArray();
+    groupMasks = plan.getItemNames().stream().mapToLong(space.scope()::computeGroupMask).toArray();
+    fullGroupMask = space.scope().getFullGroupMask();
+    requiredGroupMask =
+        required.stream()
+            .mapToLong(space.scope()::computeGroupMask)
+            .reduce(0, (first, second) -> first | second);
   }
 
   /** Visits each itemset, after those of its ancestors that lie in the space. */
   public void visitItemsets(Visitor visitor) {
     if (maxDepth >= 0 && (requiredIds.length == 0 || requiredIds[requiredIds.length - 1] >= 0)) {
-      visitChildren(Plan.ROOT, 0, 0, visitor);
+      visitChildren(Plan.ROOT, 0, 0, requiredGroupMask, visitor);
     }
   }
 
   /** A path has descending ids, so no child below the next required id leads to that item. */
-  private void visitChildren(int index, int depth, int matchCount, Visitor visitor) {
+  private void visitChildren(
+      int index, int depth, int matchCount, long groupMask, Visitor visitor) {
     int nextId = matchCount < requiredIds.length ? requiredIds[matchCount] : Plan.ABSENT;
     for (int offset = plan.getChildEnd(index) - 1;
         offset >= plan.getChildStart(index) && plan.getChildItem(offset) >= nextId;
@@ -49,10 +62,11 @@ public final class SubspaceSearch {
       int match = plan.getChildItem(offset) == nextId ? 1 : 0;
       int childDepth = depth + 1 - match;
       if (child < settledSize && childDepth <= maxDepth) {
-        if (matchCount + match == requiredIds.length) {
+        long childMask = groupMask | groupMasks[plan.getChildItem(offset)];
+        if (matchCount + match == requiredIds.length && childMask == fullGroupMask) {
           visitor.accept(child, childDepth);
         }
-        visitChildren(child, childDepth, matchCount + match, visitor);
+        visitChildren(child, childDepth, matchCount + match, childMask, visitor);
       }
     }
   }

@@ -63,7 +63,7 @@ record StagePolicy(List<TierView> tiers, ClusterView cluster, EngineSettings set
     double usualSupport =
         Floor.toSupport(settings.usualThreshold().getMinCount(basketCount), basketCount);
     // With required items, the number of baskets that count is unknown.
-    if (!space.scope().requiredItems().isEmpty()
+    if (space.scope().filtersBaskets()
         || support * MAX_STAGE_RATIO >= Math.min(usualSupport, knownSupport)) {
       return support;
     }
@@ -77,7 +77,7 @@ record StagePolicy(List<TierView> tiers, ClusterView cluster, EngineSettings set
   private double selectFirstStage(SearchSpace space, long basketCount) {
     if (space.scope().mapping() == null
         || space.maxLength() <= MAX_UNSTAGED_LENGTH
-        || !space.scope().requiredItems().isEmpty()) {
+        || space.scope().filtersBaskets()) {
       return 0;
     }
     long siteCount = space.sites().isEmpty() ? cluster.siteCount() : space.sites().size();

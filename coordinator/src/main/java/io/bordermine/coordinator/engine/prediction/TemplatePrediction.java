@@ -3,8 +3,10 @@ package io.bordermine.coordinator.engine.prediction;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SubspaceSearch;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanScope;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Predicts the plan of a scope from the counts of a warm tier, its <em>template</em>. That needs no
@@ -36,6 +39,7 @@ public final class TemplatePrediction {
   private final double basketCount;
   private final double minSupport;
   private final int maxDepth;
+  private final boolean isFirstPlan;
   private final List<String> itemNames;
   private final SampleSums.Selection selection;
   private final LongOpenHashSet addedHashes = new LongOpenHashSet();
@@ -46,6 +50,7 @@ public final class TemplatePrediction {
     this.maxSize = maxSize;
     plan = template.getLayout().plan();
     space = goal.space();
+    isFirstPlan = goal.base().getItemNames().isEmpty();
     basketCount = (double) Math.max(1, template.getLayout().basketCount());
     minSupport = MIN_SUPPORT_RATIO * goal.support();
     maxDepth = Math.max(1, space.maxLength() - space.scope().requiredItems().size());
@@ -61,7 +66,7 @@ public final class TemplatePrediction {
     return Objects.equals(template.scope().mapping(), space.scope().mapping())
         || (template.scope().mapping() == null
             && space.maxLength() <= 2
-            && space.scope().requiredItems().isEmpty());
+            && !space.scope().filtersBaskets());
   }
 
   /**
@@ -83,8 +88,31 @@ public final class TemplatePrediction {
         : Optional.of(new PredictionBuilder(prediction.selection, goal, 0).build());
   }
 
+  /**
+   * Returns about the highest support of an itemset in {@code scope}, if {@code template} tracks
+   * the required items. A group without a tracked item lies below the template's bound.
+   */
+  public static Optional<Double> findScopeSupport(TierSnapshot template, PlanScope scope) {
+    return findSupport(template, scope.requiredItems())
+        .map(support ->
+            scope.requiredGroups().stream()
+                .mapToDouble(group -> estimateGroupSupport(template, group))
+                .reduce(support, Math::min));
+  }
+
+  private static double estimateGroupSupport(TierSnapshot template, ItemGroup group) {
+    Plan tree = template.getLayout().plan();
+    List<String> names = tree.getItemNames();
+    long count =
+        IntStream.range(0, names.size())
+            .filter(item -> group.containsItem(names.get(item)))
+            .mapToLong(item -> template.getLowerBound(tree.findChild(Plan.ROOT, item)))
+            .reduce(Math.max(1, template.getPollableBound() / 2), Math::max);
+    return (double) count / Math.max(1, template.getLayout().basketCount());
+  }
+
   /** Returns the support of {@code items} together, if {@code template} tracks that itemset. */
-  public static Optional<Double> findSupport(TierSnapshot template, List<String> items) {
+  private static Optional<Double> findSupport(TierSnapshot template, List<String> items) {
     Plan tree = template.getLayout().plan();
     int index = Plan.ROOT;
     for (int item :
@@ -108,6 +136,14 @@ public final class TemplatePrediction {
     itemNames.addAll(plan.getItemNames());
     long[] itemHashes = itemNames.stream().mapToLong(SampleSums::hashItem).toArray();
     List<String> required = space.scope().requiredItems();
+    if (required.isEmpty() && space.scope().filtersBaskets()) {
+      // Among the baskets of a group, other itemsets are at least about as frequent as by chance.
+      // A search that lowers its threshold again has found fewer, perhaps for an unknown word.
+      double scale = isFirstPlan ? findScopeSupport(template, space.scope()).orElse(0.0) : 0;
+      maxSize = Math.min(maxSize, MAX_INDEPENDENT_ITEMSETS);
+      addDescendants(Plan.ROOT, 0, 0, Math.min(1, USUAL_LIFT * scale), itemHashes);
+      return;
+    }
     if (required.isEmpty()) {
       addDescendants(Plan.ROOT, 0, 0, 1, itemHashes);
       return;

@@ -157,7 +157,8 @@ record AnswerBasis(
         listing,
         basketCount,
         converged,
-        new QueryEngine.Restriction(space.scope().requiredItems(), space.maxLength()),
+        new QueryEngine.Restriction(
+            space.scope().requiredItems(), space.maxLength(), space.scope().requiredGroups()),
         basketCountBounds);
   }
 }

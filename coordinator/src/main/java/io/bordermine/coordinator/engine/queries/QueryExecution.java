@@ -93,7 +93,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   static Demand createDemand(QueryEngine.Query query) {
-    PlanScope scope = query.scope().baskets().withRequiredItems(query.restriction().include());
+    PlanScope scope = query.restriction().restrictScope(query.scope());
     return new Demand(
         new SearchSpace(query.scope().sites(), scope, query.restriction().maxLength()),
         query.threshold());

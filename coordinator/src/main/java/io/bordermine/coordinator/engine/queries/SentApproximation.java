@@ -23,7 +23,10 @@ record SentApproximation(
     // Every tier lists single items, even if the required items leave no room for one.
     boolean listsLongerItemsets =
         querySpace.maxLength() <= querySpace.scope().requiredItems().size();
-    return content.getSpace().equals(next.getSpace()) && !listsLongerItemsets
+    // The bounds of an itemset that lacks a required group may contradict each other.
+    return content.getSpace().equals(next.getSpace())
+            && !listsLongerItemsets
+            && next.getSpace().scope().requiredGroups().isEmpty()
         ? next.intersect(content)
         : next.restrictTo(querySpace).intersect(content.restrictTo(querySpace));
   }

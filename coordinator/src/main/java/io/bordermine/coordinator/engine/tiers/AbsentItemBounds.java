@@ -2,24 +2,28 @@ package io.bordermine.coordinator.engine.tiers;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.CutChanges;
-import io.bordermine.coordinator.engine.counts.SiteReport;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.protocol.RecentMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /**
- * The item counts of unreachable sites. A tier with required items has no vector of such a site,
- * which could otherwise add its whole window to every count. Confined to the event loop.
+ * The item counts of unreachable sites. A tier with required items or groups has no vector of such
+ * a site, which could otherwise add its whole window to every count. Confined to the event loop.
  */
 public final class AbsentItemBounds {
   /** Each site costs the decoding of a deep vector, and wide outages make bounds useless anyway. */
   private static final int MAX_SITE_COUNT = 32;
+
+  private static final int MAX_CACHED_GROUPS = 64;
 
   private final EngineContext context;
   private final Function<Site, Optional<Tier>> sources;
@@ -27,7 +31,23 @@ public final class AbsentItemBounds {
   private List<Site> sites = List.of();
   private boolean reading;
 
-  private record Bounds(SitePosition position, ToLongFunction<String> upperBounds) {}
+  /** {@code namedItems} are those whose bounds exceed that of an unknown item. */
+  private record Bounds(
+      SitePosition position,
+      ToLongFunction<String> upperBounds,
+      List<String> namedItems,
+      Map<ItemGroup, Long> groupBounds) {
+    /** An itemset that meets {@code group} has one of its items. */
+    long boundGroup(ItemGroup group) {
+      return groupBounds.computeIfAbsent(
+          group,
+          _ ->
+              namedItems.stream()
+                  .filter(group::containsItem)
+                  .mapToLong(upperBounds)
+                  .reduce(upperBounds.applyAsLong(""), Math::max));
+    }
+  }
 
   /** {@code sources} returns the tier with a site's best vector of all its baskets. */
   AbsentItemBounds(EngineContext context, Function<Site, Optional<Tier>> sources) {
@@ -48,25 +68,33 @@ public final class AbsentItemBounds {
 
   private void readBounds(Site site, TierCounts counts) {
     Contribution contribution = counts.getContribution(site);
+    SitePosition position = contribution.state().position();
     reading = true;
     context.continueWith(
         counts
             .createReportReader(contribution)
             .get()
-            .thenApply(SiteReport::boundItems)
-            .exceptionally(_ -> _ -> contribution.state().basketCount()),
-        upperBounds -> {
+            .thenApply(
+                report -> createBounds(position, report.boundItems(), report.listItemNames()))
+            .exceptionally(
+                _ -> createBounds(position, _ -> contribution.state().basketCount(), List.of())),
+        bounds -> {
           reading = false;
-          boundsBySite.put(site, new Bounds(contribution.state().position(), upperBounds));
+          boundsBySite.put(site, bounds);
           updateSites(sites);
         },
         _ -> reading = false);
   }
 
-  /** Lowers the insertions of {@code site} to the baskets that can have the required items. */
+  private static Bounds createBounds(
+      SitePosition position, ToLongFunction<String> upperBounds, List<String> namedItems) {
+    return new Bounds(position, upperBounds, namedItems, new RecentMap<>(MAX_CACHED_GROUPS));
+  }
+
+  /** Lowers the insertions of {@code site} to what an itemset in {@code scope} can gain. */
   public CutChanges limitChanges(
       CutChanges changes, Site site, SitePosition position, PlanScope scope) {
-    Bounds bounds = scope.requiredItems().isEmpty() ? null : boundsBySite.get(site);
+    Bounds bounds = scope.filtersBaskets() ? boundsBySite.get(site) : null;
     // In a date range, the insertions also bound the number of baskets.
     if (bounds == null
         || scope.mapping() != null
@@ -75,7 +103,11 @@ public final class AbsentItemBounds {
       return changes;
     }
     long maxCount =
-        scope.requiredItems().stream().mapToLong(bounds.upperBounds()).min().orElseThrow()
+        LongStream.concat(
+                    scope.requiredItems().stream().mapToLong(bounds.upperBounds()),
+                    scope.requiredGroups().stream().mapToLong(bounds::boundGroup))
+                .min()
+                .orElseThrow()
             + CutChanges.between(bounds.position(), position).inserted();
     return new CutChanges(
         Math.min(changes.inserted(), maxCount), changes.expired(), changes.basketChange());

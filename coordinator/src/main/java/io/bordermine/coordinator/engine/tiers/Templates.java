@@ -36,12 +36,10 @@ public final class Templates {
   /** Returns the snapshot from which the plan of {@code space} at {@code support} is predicted. */
   Optional<CompletableFuture<TierSnapshot>> findTemplate(SearchSpace space, double support) {
     // Rare required items, and the rare items of a category, are only in the deepest tier.
-    boolean needsDepth =
-        !space.scope().requiredItems().isEmpty() || space.scope().mapping() != null;
+    boolean needsDepth = space.scope().filtersBaskets() || space.scope().mapping() != null;
     return streamTemplates(space)
-        .filter(tier ->
-            !space.scope().requiredItems().isEmpty()
-                || tier.getSupport() * SUPPORT_MARGIN <= support)
+        .filter(
+            tier -> space.scope().filtersBaskets() || tier.getSupport() * SUPPORT_MARGIN <= support)
         .min(
             Comparator.comparing((Tier tier) -> !hasSameItems(tier, space))
                 .thenComparingDouble(tier -> needsDepth ? tier.getSupport() : -tier.getSupport()))
@@ -120,7 +118,7 @@ public final class Templates {
         .thenCombine(
             tier.getCounts().takeAnySnapshot(),
             (curve, snapshot) ->
-                TemplatePrediction.findSupport(snapshot, required)
+                TemplatePrediction.findScopeSupport(snapshot, space.scope())
                     .filter(_ -> curve.getProvenSize(curve.getLowestCompleteCount()) >= minRows)
                     .map(support -> support * findRankSupport(curve, minRows)));
   }

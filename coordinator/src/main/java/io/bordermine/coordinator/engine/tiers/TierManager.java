@@ -285,7 +285,7 @@ public final class TierManager {
   private void updateAbsentItemBounds() {
     boolean isNeeded =
         tiers.values().stream()
-            .anyMatch(tier -> !tier.getCounts().getSpace().scope().requiredItems().isEmpty());
+            .anyMatch(tier -> tier.getCounts().getSpace().scope().filtersBaskets());
     absentItemBounds.updateSites(
         isNeeded ? directory.getSites().stream().filter(Site::isUnreachable).toList() : List.of());
   }
