@@ -16,6 +16,8 @@ final class Clone {
   /** The fraction of the spread by which this clone follows a real commit. */
   final double commitOffset;
 
+  private final List<Runnable> deferredActions = new ArrayList<>();
+  private boolean paused;
   private Position head = Position.getDefaultInstance();
 
   Clone(String name, int siteIndex, RealSite realSite) {
@@ -31,6 +33,21 @@ final class Clone {
 
   boolean isOriginal() {
     return equals(realSite.clones.getFirst());
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+    List<Runnable> actions = List.copyOf(deferredActions);
+    deferredActions.clear();
+    actions.forEach(this::runWhenResumed);
+  }
+
+  void runWhenResumed(Runnable action) {
+    if (paused) {
+      deferredActions.add(action);
+    } else {
+      action.run();
+    }
   }
 
   void commitPosition(Position position) {

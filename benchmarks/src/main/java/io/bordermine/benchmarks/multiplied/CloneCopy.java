@@ -34,6 +34,7 @@ final class CloneCopy implements Uplink.Listener {
   private final Map<Long, Runnable> longPolls = new HashMap<>();
   private @Nullable Uplink uplink;
   private Uplink.@Nullable Link leaderLink;
+  private long recordedSentBytes;
 
   CloneCopy(Clone clone, int copyIndex, String node, NodeRuntime runtime, Uplink.Parents parents) {
     this.clone = clone;
@@ -46,6 +47,7 @@ final class CloneCopy implements Uplink.Listener {
   void setConnected(boolean connected) {
     if (connected && uplink == null) {
       uplink = new Uplink(runtime, parents, this);
+      recordedSentBytes = 0;
       uplink.start();
     } else if (!connected && uplink != null) {
       uplink.close();
@@ -73,6 +75,11 @@ final class CloneCopy implements Uplink.Listener {
 
   @Override
   public Heartbeat createHeartbeat() {
+    if (uplink != null) {
+      long sentBytes = uplink.getSentBytes();
+      clone.realSite.usage.recordSentBytes(sentBytes - recordedSentBytes);
+      recordedSentBytes = sentBytes;
+    }
     CopyStatus real = clone.realSite.findStatus(copyIndex);
     if (real == null) {
       return Heartbeat.getDefaultInstance();
@@ -86,6 +93,11 @@ final class CloneCopy implements Uplink.Listener {
 
   @Override
   public void onMessage(Uplink.Link link, DownstreamMessage message) {
+    clone.realSite.usage.recordReceivedBytes(message.getSerializedSize());
+    clone.runWhenResumed(() -> handleMessage(link, message));
+  }
+
+  private void handleMessage(Uplink.Link link, DownstreamMessage message) {
     leaderLink = link;
     if (message.hasRequest()) {
       handleRequest(link, message.getRequest());
@@ -178,6 +190,25 @@ final class CloneCopy implements Uplink.Listener {
 
     @Override
     public void sendOutcome(UpstreamMessage outcome) {
+      if (outcome.hasReply() && DistinctExcesses.isPlanStep(request)) {
+        runtime
+            .workers()
+            .execute(() -> {
+              Reply reply = DistinctExcesses.addExcesses(outcome.getReply(), clone.siteIndex);
+              runtime
+                  .loop()
+                  .execute(() -> queueOutcome(outcome.toBuilder().setReply(reply).build()));
+            });
+      } else {
+        queueOutcome(outcome);
+      }
+    }
+
+    private void queueOutcome(UpstreamMessage outcome) {
+      clone.runWhenResumed(() -> sendAsClone(outcome));
+    }
+
+    private void sendAsClone(UpstreamMessage outcome) {
       if (!equals(attempts.get(request.getId()))) {
         return;
       }

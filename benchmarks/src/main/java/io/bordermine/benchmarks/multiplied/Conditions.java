@@ -1,14 +1,38 @@
 package io.bordermine.benchmarks.multiplied;
 
+import java.util.Set;
+
 /**
  * What the driver sets at the multiplier.
  *
  * @param phase its name, for the coordinators' hosts
  * @param spreadMillis the clones of a real site repeat its commit within this time
- * @param offSiteCount this many sites, the last ones, are disconnected
+ * @param offSites these are disconnected
+ * @param pausedSites these handle no message, and send no reply
  * @param frozenProcess the id of the coordinator that its host should pause, or ""
  */
-public record Conditions(String phase, long spreadMillis, int offSiteCount, String frozenProcess) {
+public record Conditions(
+    String phase,
+    long spreadMillis,
+    Set<String> offSites,
+    Set<String> pausedSites,
+    String frozenProcess) {
   static final String PATH = "/conditions";
-  static final Conditions NONE = new Conditions("none", 0, 0, "");
+  static final Conditions NONE = new Conditions("none", 0, Set.of(), Set.of(), "");
+
+  Conditions withPhase(String name, long millis) {
+    return new Conditions(name, millis, offSites, pausedSites, frozenProcess);
+  }
+
+  Conditions withOffSites(Set<String> sites) {
+    return new Conditions(phase, spreadMillis, sites, pausedSites, frozenProcess);
+  }
+
+  Conditions withPausedSites(Set<String> sites) {
+    return new Conditions(phase, spreadMillis, offSites, sites, frozenProcess);
+  }
+
+  Conditions withFrozenProcess(String id) {
+    return new Conditions(phase, spreadMillis, offSites, pausedSites, id);
+  }
 }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
@@ -59,7 +60,7 @@ final class Multiplier implements Callable<Integer> {
         new ThreadEventLoop("acceptor"),
         connection -> new RealCopyHandler(topology, connection));
     network.bind(self.getBindHost(), self.nodePort());
-    applyConditions(topology, Conditions.NONE);
+    applyConditions(Conditions.NONE);
 
     HttpServer server =
         HttpServer.create(new InetSocketAddress(self.getBindHost(), self.url().getPort()), 0);
@@ -70,7 +71,7 @@ final class Multiplier implements Callable<Integer> {
         body -> {
           byte[] json = body.readAllBytes();
           if (json.length > 0) {
-            applyConditions(topology, JsonMapper.shared().readValue(json, Conditions.class));
+            applyConditions(JsonMapper.shared().readValue(json, Conditions.class));
           }
           return conditions;
         });
@@ -101,7 +102,8 @@ final class Multiplier implements Callable<Integer> {
             openNetwork(topology, node).withLinkLimit(topology.getLink(index), _ -> true);
         EventLoop loop = real.loop;
         var random = new SplittableRandom(2L * index + clone.copies.size());
-        var runtime = new NodeRuntime(loop, link, disk, loop, loop, loop, 1, random);
+        var runtime =
+            new NodeRuntime(loop, link, disk, loop, ForkJoinPool.commonPool(), loop, 1, random);
         clone.copies.add(new CloneCopy(clone, clone.copies.size(), node, runtime, parents));
       }
     }
@@ -120,13 +122,13 @@ final class Multiplier implements Callable<Integer> {
     return network;
   }
 
-  private void applyConditions(Topology topology, Conditions next) {
+  private void applyConditions(Conditions next) {
     conditions = next;
-    int connectedCount = topology.getSiteCount() - next.offSiteCount();
     for (RealSite real : realSites) {
       real.loop.execute(() -> {
         for (Clone clone : real.clones) {
-          clone.copies.forEach(copy -> copy.setConnected(clone.siteIndex < connectedCount));
+          clone.copies.forEach(copy -> copy.setConnected(!next.offSites().contains(clone.name)));
+          clone.setPaused(next.pausedSites().contains(clone.name));
         }
       });
     }

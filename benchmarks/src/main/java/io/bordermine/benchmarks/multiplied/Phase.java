@@ -22,7 +22,11 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
     /** The batches have the new items of a launch. */
     LAUNCH,
     /** The leader is paused from the fifth second on. */
-    FROZEN_LEADER
+    FROZEN_LEADER,
+    /** A file load, a slow site, two changes of the sites that are off, and later a launch. */
+    DAY_EVENTS,
+    /** The sites that are off fall a day behind, and return in the fifth second. */
+    BACKLOG
   }
 
   private static final Set<Trait> DAY = EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE);
@@ -37,6 +41,8 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
           new Phase("sites-off", 60, 30, 40, DAY),
           new Phase("150-commits", 60, 150, 40, DAY),
           new Phase("600-commits", 60, 600, 40, DAY),
+          new Phase("day", 90, 150, 40, EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.DAY_EVENTS)),
+          new Phase("backlog", 30, 30, 40, EnumSet.of(Trait.OUTAGE, Trait.BACKLOG)),
           new Phase("launch", 90, 150, 40, LAUNCH),
           new Phase("launch-slow", 60, 20, 40, LAUNCH),
           new Phase(
@@ -83,6 +89,11 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
 
   boolean hasTrait(Trait trait) {
     return traits.contains(trait);
+  }
+
+  /** Returns a fraction of the duration. */
+  long computeOffsetNanos(double fraction) {
+    return (long) (fraction * seconds * 1e9);
   }
 
   /** Returns the time between two commits of a site, or 0 if there are none. */

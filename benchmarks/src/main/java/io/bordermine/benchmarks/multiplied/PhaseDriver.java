@@ -10,9 +10,12 @@ import io.bordermine.workload.replay.QuerySample;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -46,6 +49,12 @@ final class PhaseDriver implements Callable<Integer> {
       description = "First wait until the tiers are unchanged for this many seconds. Default: 0.")
   private double settleSeconds;
 
+  @Option(
+      names = "--automatic-expiry",
+      paramLabel = "ZONE",
+      description = "The phase expiry waits for midnight in the cluster's time zone.")
+  private @Nullable ZoneId timeZone;
+
   @Option(names = "--check", description = "Afterwards recount a sample of each phase's results.")
   private boolean check;
 
@@ -69,7 +78,8 @@ final class PhaseDriver implements Callable<Integer> {
             seed,
             basketCount,
             Threshold.parseSupport(lowestSupport).fraction(),
-            queryTimeoutSeconds);
+            queryTimeoutSeconds,
+            timeZone == null ? null : LocalDate.now(timeZone).plusDays(1).atStartOfDay(timeZone));
     try (var client = new BordermineClient(settings)) {
       var batches = new GeneratedBatches(scenarios.createForRealSites());
       var writers = new RealSiteWriters(scenarios.createForRealSites(), batches, client);

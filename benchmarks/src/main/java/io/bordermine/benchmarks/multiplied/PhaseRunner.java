@@ -1,12 +1,10 @@
 package io.bordermine.benchmarks.multiplied;
 
 import io.bordermine.benchmarks.multiplied.Phase.Trait;
-import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ClusterFile;
-import io.bordermine.client.RequestBody;
-import io.bordermine.workload.generator.BatchKey;
+import io.bordermine.core.Validation;
 import io.bordermine.workload.history.History;
 import io.bordermine.workload.replay.AnalystPool;
 import io.bordermine.workload.replay.Features;
@@ -18,19 +16,25 @@ import io.bordermine.workload.replay.StatusMonitor;
 import io.bordermine.workload.replay.Tasks;
 import io.bordermine.workload.replay.ThresholdMix;
 import io.bordermine.workload.replay.WaitTable;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 
 /** Runs phases, and prints the report of each. A phase ends when its last query has ended. */
 final class PhaseRunner implements AutoCloseable {
-  /** Exceeds the coordinators' silence timeout of 10 s. */
-  private static final Duration OUTAGE_LEAD = Duration.ofSeconds(12);
-
   private static final Duration EVENT_DELAY = Duration.ofSeconds(5);
   private static final Duration EXPIRY_SPREAD = Duration.ofSeconds(5);
+
+  /** A site's automatic window notices midnight within this time. */
+  private static final Duration WINDOW_CHECK_DELAY = Duration.ofSeconds(5);
+
+  private static final Duration MAX_MIDNIGHT_WAIT = Duration.ofMinutes(30);
+
+  /** The time for the connected sites to report a day of changes. */
+  private static final Duration BACKLOG_LEAD = Duration.ofSeconds(30);
 
   /** One in this many results is kept for the recount. */
   private static final int RETENTION_INTERVAL = 150;
@@ -39,10 +43,10 @@ final class PhaseRunner implements AutoCloseable {
   private final ClientSettings settings;
   private final RealSiteWriters writers;
   private final BordermineClient client;
-  private final BordermineClient multiplier;
+  private final MultiplierClient multiplier;
+  private final SiteFaults faults;
   private final CoordinatorUsage coordinators;
   private final Features features;
-  private int offSiteCount;
 
   /** When the clones will have repeated all real commits. */
   private long spreadEndNanos = System.nanoTime();
@@ -53,16 +57,10 @@ final class PhaseRunner implements AutoCloseable {
     this.settings = settings;
     this.writers = writers;
     client = new BordermineClient(settings);
-    multiplier =
-        new BordermineClient(
-            new ClientSettings(
-                List.of(scenarios.topology().getControlUrl()),
-                Map.of(),
-                null,
-                null,
-                settings.retryTimeout()));
+    multiplier = new MultiplierClient(scenarios.topology(), settings.retryTimeout());
+    faults = new SiteFaults(multiplier, scenarios.topology().getSiteCount());
     coordinators = new CoordinatorUsage(cluster, settings);
-    setConditions("warm-up", 0, "");
+    multiplier.setPhase("warm-up", 0);
     features = Features.detectFeatures(client);
   }
 
@@ -74,9 +72,10 @@ final class PhaseRunner implements AutoCloseable {
     try (var analysts =
             new AnalystPool(scenarios.createForWarmUp(), features, settings, () -> "warm-up", 1);
         var status = new StatusMonitor(client)) {
-      analysts.lowerThreshold(ThresholdMix.STANDARD_SUPPORT.max(scenarios.lowestSupport()));
+      analysts.lowerThreshold(getStandardSupport());
       status.awaitSettledTier(settleSeconds);
       analysts.lowerThreshold(scenarios.lowestSupport());
+      multiplier.setPhase("none", 0);
       printReport("warm-up", startNanos, analysts.getSamples());
     }
   }
@@ -96,82 +95,122 @@ final class PhaseRunner implements AutoCloseable {
       if (phase.hasTrait(Trait.DAY_MIX)) {
         sideRequests.startRequests();
       }
-      if (phase.hasTrait(Trait.FROZEN_LEADER)) {
-        Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
-        setConditions(phase.name(), phase.getCommitPeriodMillis(), fetchLeader());
-      }
-      Tasks.sleepUntil(startNanos + (long) (phase.seconds() * 1e9));
+      String eventReport = runEvents(phase, startNanos);
+      Tasks.sleepUntil(startNanos + phase.computeOffsetNanos(1));
       // A download or a count request at the paused leader would wait for minutes.
-      setConditions(phase.name(), phase.getCommitPeriodMillis(), "");
+      multiplier.updateConditions(current -> current.withFrozenProcess(""));
       analysts.stopQueries(0);
       stop.countDown();
       Tasks.joinTask(writes);
       spreadEndNanos =
           System.nanoTime() + Duration.ofMillis(phase.getCommitPeriodMillis()).toNanos();
       sideRequests.stopRequests();
-      setConditions("none", phase.getCommitPeriodMillis(), "");
+      multiplier.setPhase("none", phase.getCommitPeriodMillis());
       printReport(phase.name(), startNanos, analysts.getSamples());
+      System.out.print(eventReport);
       sideRequests.getErrors().stream().limit(2).forEach(error -> System.out.println("  " + error));
       return analysts.getSamples();
     }
   }
 
+  /** Returns the lines that the events add to the report. */
+  private String runEvents(Phase phase, long startNanos) {
+    if (phase.hasTrait(Trait.DAY_EVENTS)) {
+      faults.runDay(phase, startNanos);
+    } else if (phase.hasTrait(Trait.FROZEN_LEADER)) {
+      Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
+      String leader = fetchLeader();
+      multiplier.updateConditions(current -> current.withFrozenProcess(leader));
+    } else if (phase.hasTrait(Trait.BACKLOG)) {
+      Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
+      return measureReturn();
+    }
+    return "";
+  }
+
+  /** Ends the outage, and times an exact answer with all sites at two thresholds. */
+  private String measureReturn() {
+    try (var analysts =
+        new AnalystPool(scenarios.createForWarmUp(), features, settings, () -> "return", 1)) {
+      long startNanos = System.nanoTime();
+      faults.endOutage();
+      StringBuilder text = new StringBuilder();
+      for (BigDecimal support : List.of(getStandardSupport(), scenarios.lowestSupport())) {
+        analysts.lowerThreshold(support);
+        QuerySample sample = analysts.getSamples().getLast();
+        text.append(
+            "  %s after the return: %s at %.2f s\n"
+                .formatted(
+                    ThresholdMix.formatSupport(support),
+                    sample.error() == null ? "exact" : sample.error(),
+                    (sample.completedNanos() - startNanos) / 1e9));
+      }
+      return text.toString();
+    }
+  }
+
+  private BigDecimal getStandardSupport() {
+    return ThresholdMix.STANDARD_SUPPORT.max(scenarios.lowestSupport());
+  }
+
   private void prepareConditions(Phase phase) {
-    int previousCount = offSiteCount;
-    offSiteCount =
-        phase.hasTrait(Trait.OUTAGE) ? Math.ceilDiv(scenarios.topology().getSiteCount(), 100) : 0;
-    if (offSiteCount != previousCount) {
-      setConditions("none", 0, "");
-      Tasks.sleepUntil(System.nanoTime() + OUTAGE_LEAD.toNanos());
+    faults.prepareOutage(phase.hasTrait(Trait.OUTAGE));
+    if (phase.hasTrait(Trait.BACKLOG)) {
+      Tasks.sleepUntil(spreadEndNanos);
+      multiplier.setPhase("none", 0);
+      writers.advanceByDay();
+      Tasks.sleepUntil(System.nanoTime() + BACKLOG_LEAD.toNanos());
     }
     if (phase.hasTrait(Trait.EXPIRY)) {
       // Clones at two positions would make each real site undo its expiry and count it again.
       Tasks.sleepUntil(spreadEndNanos);
-      setConditions(phase.name(), EXPIRY_SPREAD.toMillis(), "");
+      if (scenarios.midnight() != null) {
+        awaitMidnight(scenarios.midnight().toInstant());
+      }
+      multiplier.setPhase(phase.name(), EXPIRY_SPREAD.toMillis());
     } else {
-      setConditions(phase.name(), phase.getCommitPeriodMillis(), "");
+      multiplier.setPhase(phase.name(), phase.getCommitPeriodMillis());
     }
+  }
+
+  private static void awaitMidnight(Instant midnight) {
+    Duration delay = Duration.between(Instant.now(), midnight).minus(EVENT_DELAY);
+    Validation.checkRange(
+        "the seconds until the phase expiry", delay.toSeconds(), 0, MAX_MIDNIGHT_WAIT.toSeconds());
+    Tasks.sleepUntil(System.nanoTime() + delay.toNanos());
   }
 
   private void runWrites(Phase phase, CountDownLatch stop) {
     if (phase.hasTrait(Trait.EXPIRY)) {
       Tasks.sleepUntil(System.nanoTime() + EVENT_DELAY.toNanos());
-      writers.expireOldestDay();
+      if (scenarios.midnight() == null) {
+        writers.expireOldestDay();
+      } else {
+        Tasks.sleepUntil(System.nanoTime() + WINDOW_CHECK_DELAY.toNanos());
+      }
       Tasks.sleepUntil(System.nanoTime() + EXPIRY_SPREAD.toNanos());
-      setConditions(phase.name(), phase.getCommitPeriodMillis(), "");
+      multiplier.setPhase(phase.name(), phase.getCommitPeriodMillis());
     }
     if (phase.commitRate() > 0) {
-      writers.streamBatches(
-          phase.hasTrait(Trait.LAUNCH) ? BatchKey.Kind.RELEASE : BatchKey.Kind.REGULAR,
-          Duration.ofMillis(phase.getCommitPeriodMillis()),
-          stop);
+      writers.streamBatches(phase, stop);
     }
-  }
-
-  private void setConditions(String phase, long spreadMillis, String frozenProcess) {
-    var conditions = new Conditions(phase, spreadMillis, offSiteCount, frozenProcess);
-    multiplier.callCoordinator(
-        new ApiRequest("PUT", Conditions.PATH, RequestBody.ofJson(conditions)));
   }
 
   private String fetchLeader() {
     return StatusMonitor.fetchStatus(client).path("coordinator").asString();
   }
 
-  private String drainMultiplierUsage() {
-    return multiplier.callCoordinator(ApiRequest.createGet(Usage.PATH)).asString();
-  }
-
   private void resetUsage() {
     coordinators.drainSummary(fetchLeader());
-    drainMultiplierUsage();
+    multiplier.drainUsage();
   }
 
   private void printReport(String name, long startNanos, List<QuerySample> samples) {
     System.out.printf("== %s (%.0f s)%n", name, (System.nanoTime() - startNanos) / 1e9);
     System.out.print(WaitTable.formatSamples(samples, scenarios.lowestSupport()));
+    System.out.print(WaitTable.formatSlowestQueries(samples, startNanos));
     System.out.print(coordinators.drainSummary(fetchLeader()));
-    System.out.println("  multiplier: " + drainMultiplierUsage());
+    System.out.println("  multiplier: " + multiplier.drainUsage());
     System.out.println(
         "  tiers (floor, itemsets): "
             + StatusMonitor.fetchStatus(client)

@@ -26,6 +26,7 @@ final class RealSite {
 
   final EventLoop loop;
   final ReplyCache replies;
+  final Usage usage;
 
   /** The first one has the name of the real site, and relays what is not about a request. */
   final List<Clone> clones = new ArrayList<>();
@@ -39,6 +40,7 @@ final class RealSite {
   RealSite(String name, EventLoop loop, Supplier<Conditions> conditions, Usage usage) {
     this.loop = loop;
     this.conditions = conditions;
+    this.usage = usage;
     replies = new ReplyCache(loop, name, message -> sendMessage(PRIMARY_INDEX, message), usage);
   }
 

@@ -1,7 +1,9 @@
 package io.bordermine.benchmarks.multiplied;
 
+import io.bordermine.benchmarks.multiplied.Phase.Trait;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.workload.generator.BatchKey;
+import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.history.History;
 import io.bordermine.workload.replay.GeneratedBatches;
 import io.bordermine.workload.replay.Scenario;
@@ -15,6 +17,10 @@ import java.util.stream.IntStream;
 
 /** Writes to all real sites at once. The multiplier spreads the commits over time. */
 final class RealSiteWriters {
+  // Fractions of the phase `day`, as in a replay.
+  private static final double FILE_LOAD_START = 0.12;
+  private static final double LAUNCH_START = 0.5;
+
   private final List<SiteWriter> writers;
 
   RealSiteWriters(Scenario scenario, GeneratedBatches batches, BordermineClient client) {
@@ -32,14 +38,35 @@ final class RealSiteWriters {
     runOnAllSites(SiteWriter::expireOldestDay);
   }
 
-  /** Inserts a batch at each site in every {@code period}, until {@code stop} opens. */
-  void streamBatches(BatchKey.Kind kind, Duration period, CountDownLatch stop) {
+  /** Inserts the batches of one day at each site, and expires its oldest day. */
+  void advanceByDay() {
+    runOnAllSites(RealSiteWriters::insertDay);
+    expireOldestDay();
+  }
+
+  /** Inserts a batch at each site in every commit period, until {@code stop} opens. */
+  void streamBatches(Phase phase, CountDownLatch stop) {
     long startNanos = System.nanoTime();
+    long periodNanos = Duration.ofMillis(phase.getCommitPeriodMillis()).toNanos();
+    boolean day = phase.hasTrait(Trait.DAY_EVENTS);
+    long fileLoadOffset = phase.computeOffsetNanos(FILE_LOAD_START) / periodNanos * periodNanos;
     runOnAllSites(writer -> {
-      for (long due = startNanos; Tasks.waitUntil(due, stop); due += period.toNanos()) {
-        writer.insertNextBatch(kind);
+      for (long offset = 0; Tasks.waitUntil(startNanos + offset, stop); offset += periodNanos) {
+        if (day && offset == fileLoadOffset && writer.equals(writers.getFirst())) {
+          insertDay(writer);
+        }
+        boolean launched =
+            phase.hasTrait(Trait.LAUNCH)
+                || (day && offset >= phase.computeOffsetNanos(LAUNCH_START));
+        writer.insertNextBatch(launched ? BatchKey.Kind.RELEASE : BatchKey.Kind.REGULAR);
       }
     });
+  }
+
+  private static void insertDay(SiteWriter writer) {
+    for (int interval = 0; interval < Chain.DAY_INTERVALS; interval++) {
+      writer.insertNextBatch(BatchKey.Kind.REGULAR);
+    }
   }
 
   private void runOnAllSites(Consumer<SiteWriter> action) {

@@ -1,17 +1,26 @@
 package io.bordermine.benchmarks.multiplied;
 
 import io.bordermine.benchmarks.multiplied.Phase.Trait;
+import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.replay.Scenario;
 import io.bordermine.workload.replay.Scenario.Workload;
 import java.math.BigDecimal;
+import java.time.ZonedDateTime;
+import org.jspecify.annotations.Nullable;
 
-/** Expresses the benchmark's options as scenarios for the writers and analysts of a replay. */
+/**
+ * Expresses the benchmark's options as scenarios for the writers and analysts of a replay.
+ *
+ * @param midnight when the sites' automatic window expires a day; null if the writers do that
+ */
 record Scenarios(
     Topology topology,
     long seed,
     long basketCount,
     BigDecimal lowestSupport,
-    int queryTimeoutSeconds) {
+    int queryTimeoutSeconds,
+    @Nullable ZonedDateTime midnight) {
+  private static final int WINDOW_DAYS = Chain.WINDOW_INTERVALS / Chain.DAY_INTERVALS;
   private static final double THINK_SECONDS = 3;
   private static final int WARM_UP_TIMEOUT_SECONDS = 600;
 
@@ -51,7 +60,9 @@ record Scenarios(
         timeoutSeconds,
         0,
         outage,
-        Scenario.DEFAULT_FIRST_DATE,
-        false);
+        midnight == null
+            ? Scenario.DEFAULT_FIRST_DATE
+            : midnight.toLocalDate().minusDays(WINDOW_DAYS + 1L),
+        midnight != null);
   }
 }

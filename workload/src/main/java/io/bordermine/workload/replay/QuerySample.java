@@ -49,6 +49,16 @@ public record QuerySample(
     return answers.isEmpty() ? Map.of() : answers.getLast().line().stageMillis();
   }
 
+  /** Returns whether the last answer has a lagging site that is reachable. */
+  boolean hasReachableLag() {
+    return !answers.isEmpty()
+        && !answers
+            .getLast()
+            .line()
+            .unreachableSites()
+            .containsAll(answers.getLast().line().laggingSites());
+  }
+
   Query toQuery(Features features) {
     return new Query(
         request.getThreshold(),

@@ -143,9 +143,7 @@ final class TargetMeasures {
         Measure.ofShare(
             "",
             "answers with a reachable lagging site",
-            selectByLastLine(
-                    timed, line -> !line.unreachableSites().containsAll(line.laggingSites()))
-                .size(),
+            timed.stream().filter(QuerySample::hasReachableLag).count(),
             timed.size()));
     String target = scenario.workload() == Scenario.Workload.PEAK ? "R9" : "";
     measures.add(
