@@ -76,10 +76,7 @@ final class BatchUploader {
 
   String createRandomId(String source) {
     return StoredBatch.formatId(
-        settings.spread(),
-        source,
-        runId << Integer.SIZE | batchNumber.getAndIncrement(),
-        List.of());
+settings.spread(), source, runId << Integer.SIZE | batchNumber.getAndIncrement());
   }
 
   /** Makes {@code batches}, which have one site, the whole content of their dates. */
@@ -135,9 +132,8 @@ final class BatchUploader {
     long contentHash = input.sumColumn(SpooledInput.CONTENT_HASH, start, end);
     long epochDay = batch.date() == null ? 0 : batch.date().toEpochDay();
     long number = HashCommon.murmurHash3(contentHash + (epochDay << Integer.SIZE) + start);
-    List<Long> runHashes = new RunSamples(input).sampleRuns(start, end);
     LongFunction<String> batchIds =
-        next -> StoredBatch.formatId(settings.spread(), source, next, runHashes);
+        next -> StoredBatch.formatId(settings.spread(), source, next);
     while (true) {
       WriteReply reply = sendBatch(client, input, batchIds.apply(number), batch, false);
       long sentNumber = number;

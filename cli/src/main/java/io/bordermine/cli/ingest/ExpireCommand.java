@@ -96,7 +96,8 @@ public final class ExpireCommand implements Runnable {
     Map<String, ?> filters = date == null ? Map.of() : Map.of("fromDate", date, "toDate", date);
     BiFunction<BordermineClient, String, List<StoredBatch>> listSources =
         (siteClient, target) -> {
-          List<StoredBatch> batches = StoredBatch.listBatches(siteClient, target, filters);
+          List<StoredBatch> batches =
+ new ArrayList<>(StoredBatch.listBatches(siteClient, target, filters));
           batches.forEach(batch -> storedSources.add(batch.source()));
           batches.removeIf(batch -> !sources.contains(batch.source()));
           batches.forEach(batch ->

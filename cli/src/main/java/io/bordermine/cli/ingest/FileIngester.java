@@ -54,7 +54,12 @@ final class FileIngester {
       @Nullable String source,
       boolean replace,
       boolean replaceDates,
-      boolean additional) {}
+      boolean additional) {
+    /** Returns whether the user has stated that the input does not repeat another one. */
+    boolean isDeclaredDistinct() {
+      return source != null || additional;
+    }
+  }
 
   FileIngester(
       BordermineClient client,
@@ -107,9 +112,13 @@ final class FileIngester {
     }
   }
 
-  /** Loads the input, which was read from {@code file}, and returns its source. */
-  String ingestInput(Path file) {
-    String ownSource = settings.source != null ? settings.source : deriveSource(file);
+  /**
+   * Loads the input, which was read from {@code file}, and returns its source.
+   *
+   * @param commandSources the sources of the inputs that the user has named together with this one
+   */
+  String ingestInput(Path file, Set<String> commandSources) {
+    String ownSource = settings.source != null ? settings.source : deriveSource(file, input);
     Map<String, List<Partition>> partitionsBySite =
         settings.spread
             ? Map.of()
@@ -136,7 +145,7 @@ final class FileIngester {
       targetSites.forEach(site -> listings.computeIfAbsent(site, _ -> listBatches(client, site)));
     }
     List<StoredBatch> stored = listings.values().stream().flatMap(List::stream).toList();
-    Resolution resolution = resolveInput(ownSource, stored);
+    Resolution resolution = resolveInput(ownSource, stored, commandSources);
     Map<String, List<BatchPlanner.Batch>> spreadBatches =
         planBatches(settings.spread ? partitions : List.of(), resolution).stream()
             .collect(Collectors.groupingBy(BatchPlanner.Batch::site));
@@ -153,7 +162,7 @@ final class FileIngester {
           Resolution siteResolution =
               listings.containsKey(site)
                   ? resolution
-                  : resolveInput(resolution.source(), listBatches(client, site));
+                  : resolveInput(resolution.source(), listBatches(client, site), commandSources);
           return targets.stream()
               .flatMap(target ->
                   createRequests(
@@ -231,9 +240,9 @@ final class FileIngester {
         });
   }
 
-  private Resolution resolveInput(String source, List<StoredBatch> stored) {
+  private Resolution resolveInput(String source, List<StoredBatch> stored, Set<String> commandSources) {
     return new SourceResolver(input, partitions, settings, source, sites.size())
-        .resolveInput(stored.stream().filter(batch -> !batch.entry().staged()).toList());
+        .resolveInput(stored.stream().filter(batch -> !batch.entry().staged()).toList(), commandSources);
   }
 
   /**
@@ -242,12 +251,22 @@ final class FileIngester {
   private List<StoredBatch> listBatches(BordermineClient siteClient, String site) {
     LocalDate firstDate = partitions.getFirst().date();
     LocalDate lastDate = partitions.getLast().date();
-    return StoredBatch.listBatches(
-        siteClient,
-        site,
-        firstDate != null && lastDate != null && (input.hasIds() || settings.date == null)
+    Map<String, LocalDate> dates =
+        firstDate != null && lastDate != null
             ? Map.of("fromDate", firstDate, "toDate", lastDate)
-            : Map.of());
+            : Map.of();
+    List<StoredBatch> batches =
+        new ArrayList<>(
+            StoredBatch.listBatches(
+                siteClient, site, input.hasIds() || settings.date == null ? dates : Map.of()));
+    // The site itself compares dated receipts with the batches of other clients.
+    if (!settings.isDeclaredDistinct()
+        && (!input.hasIds() || dates.isEmpty())
+        && (settings.spread
+            || partitions.stream().anyMatch(partition -> site.equals(partition.site())))) {
+      batches.addAll(StoredBatch.listBatchesOfOtherClients(siteClient, site, dates));
+    }
+    return batches;
   }
 
   private List<BatchPlanner.Batch> planBatches(List<Partition> targets, Resolution resolution) {
@@ -295,7 +314,7 @@ final class FileIngester {
   }
 
   /** Names a file after its path, and a pipe after its first baskets. */
-  private String deriveSource(Path file) {
+  static String deriveSource(Path file, SpooledInput input) {
     if (InputFile.isStandardInput(file)
         || !(Files.isRegularFile(file) || Files.isDirectory(file))) {
       int end = Math.min(PIPE_NAMING_BASKETS, input.getBasketCount());

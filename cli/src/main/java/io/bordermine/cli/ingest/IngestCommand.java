@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +73,7 @@ public final class IngestCommand implements Runnable {
 
   @Option(
       names = "--additional",
-      description = "The receipts are not among their dates' baskets without ids.")
+      description = "The input repeats no loaded basket that ids cannot be compared with.")
   private boolean additional;
 
   @Option(
@@ -98,11 +100,13 @@ public final class IngestCommand implements Runnable {
         SiteRequests requests = new SiteRequests(client, parallelism);
         Arena arena = Arena.ofShared()) {
       List<Runnable> uploads = new ArrayList<>();
+      Set<String> commandSources = new HashSet<>();
       for (BasketReader reader :
           input.createReaders(files, new ScanContext(parsers, parserThreads, () -> false))) {
         SpooledInput baskets = readInput(reader, arena);
         Path file = reader.getPaths().getFirst();
-        uploads.add(() -> ingestInput(client, requests, file, baskets));
+        commandSources.add(FileIngester.deriveSource(file, baskets));
+        uploads.add(() -> ingestInput(client, requests, file, baskets, commandSources));
       }
       runUploads(uploads);
     } catch (IOException e) {
@@ -163,7 +167,7 @@ public final class IngestCommand implements Runnable {
   }
 
   private void ingestInput(
-      BordermineClient client, SiteRequests requests, Path file, SpooledInput baskets) {
+      BordermineClient client, SiteRequests requests, Path file, SpooledInput baskets, Set<String> commandSources) {
     var settings =
         new FileIngester.Settings(site, spread, date, source, replace, replaceDates, additional);
     var uploader = new BatchUploader(settings);
@@ -173,9 +177,12 @@ public final class IngestCommand implements Runnable {
       if (site != null && batchId != null) {
         ingester.ingestSingleBatch(site, batchId);
         reference = "batch " + batchId;
+      } else if (baskets.partitions().isEmpty()) {
+        reference = "empty input";
       } else {
-        reference =
-            baskets.partitions().isEmpty() ? "empty input" : "source " + ingester.ingestInput(file);
+        String usedSource = ingester.ingestInput(file, commandSources);
+        commandSources.add(usedSource);
+        reference = "source " + usedSource;
       }
     } catch (BordermineException e) {
       if (uploader.getInsertedCount() > 0) {

@@ -34,8 +34,7 @@ final class SourceResolver {
   private final BitSet present = new BitSet();
   private final BitSet presentWithoutIds = new BitSet();
   private final Map<LocalDate, BitSet> repeatsByDate = new TreeMap<>();
-  private final Map<Partition, String> unmatchedLegacySources = new LinkedHashMap<>();
-  private final Map<Partition, List<StoredBatch>> unrelatedBatches = new LinkedHashMap<>();
+  private final Set<StoredBatch> matchedBatches = new HashSet<>();
   private final Set<Partition> replacedPartitions = new HashSet<>();
   private final String ownSource;
   private String continuedSource;
@@ -71,29 +70,34 @@ final class SourceResolver {
     continuedSource = source;
   }
 
-  /** Throws if loading the input might count a basket of {@code stored} again. */
-  Resolution resolveInput(List<StoredBatch> stored) {
+  /**
+   * Throws if loading the input might count a basket of {@code stored} again.
+   *
+   * @param commandSources the sources of the inputs that the user has named together with this one
+   */
+  Resolution resolveInput(List<StoredBatch> stored, Set<String> commandSources) {
     List<StoredBatch> current = stored.stream().filter(batch -> !batch.isEmptied()).toList();
     Set<Partition> loadedPartitions = groupByPartition(current).keySet();
-    groupBatches(stored.stream().filter(StoredBatch::isEmptied).toList(), StoredBatch::source)
+    groupBatches(
+            stored.stream().filter(batch -> batch.hasSource() && batch.isEmptied()).toList(),
+            StoredBatch::source)
         .forEach(batches -> compareReplacedContent(batches, loadedPartitions));
     for (List<StoredBatch> batches :
         groupBatches(current, batch -> List.of(batch.source(), batch.hasIds()))) {
       String source = batches.getFirst().source();
-      if (settings.source() != null && !source.equals(ownSource)) {
+      if (source.isEmpty() || (settings.source() != null && !source.equals(ownSource))) {
         continue;
       }
       if (input.hasIds() && batches.getFirst().hasIds()) {
         compareReceipts(source, batches);
-
       } else {
         compareContent(source, batches);
       }
     }
-    if (!settings.additional()) {
-      checkLegacyBatches();
+    if (!settings.isDeclaredDistinct()) {
+      checkUnmatchedBatches(
+          current.stream().filter(batch -> !commandSources.contains(batch.source())).toList());
     }
-    unrelatedBatches.forEach(this::checkOverlap);
     return new Resolution(continuedSource, present, presentWithoutIds, repeatsByDate);
   }
 
@@ -152,21 +156,16 @@ final class SourceResolver {
       boolean legacyTable =
           partition.date() != null && group.stream().anyMatch(StoredBatch::datedLegacy);
       if (!related && !legacyTable) {
-        // The other sites have the rest of a source that was spread.
-        unrelatedBatches
-            .computeIfAbsent(partition, _ -> new ArrayList<>())
-            .addAll(group.getFirst().spread() && !settings.spread() ? batches : group);
         return;
       }
       BatchMatcher.Match match = contentMatcher.findBatches(group, partition, 1);
       if (match.complete()) {
         markBaskets(present, partition, match);
         markBaskets(presentWithoutIds, partition, match);
+        matchedBatches.addAll(group);
         continuedSource = source;
       } else if (related) {
         throw createConflictError("the input differs from", source);
-      } else {
-        unmatchedLegacySources.put(partition, source);
       }
     });
     if (contentMatcher.equalsPartition(batches, wholeInput)
@@ -215,27 +214,45 @@ final class SourceResolver {
     }
   }
 
-  /** Batches of 0.1.0 have no ids, so other baskets of their site and date may repeat theirs. */
-  private void checkLegacyBatches() {
-    unmatchedLegacySources.forEach((partition, source) -> {
-      if (present.nextClearBit(partition.start()) < partition.end()) {
+  /**
+   * Unless both have ids, nothing tells new baskets from an edited copy of a batch of their site
+   * and date. An input without a date may repeat a batch of any date.
+   */
+  private void checkUnmatchedBatches(List<StoredBatch> batches) {
+    for (StoredBatch batch : batches) {
+      Partition partition = findPartition(batch);
+      if (partition != null
+          && !(input.hasIds() && batch.hasIds())
+          && batch.entry().basketCount() > 0
+          && !matchedBatches.contains(batch)
+          && present.nextClearBit(partition.start()) < partition.end()) {
         throw Validation.createError(
             """
-            release 0.1.0 stored no receipt ids, so the baskets of %s may repeat those of the source %s.
-              If the input is the whole content of its sites and dates, pass --replace-dates
-              If none of its baskets has been loaded, pass --additional\
+            the input may repeat baskets of the %s (site %s, %s), because %s has no basket ids.
+              If none of its baskets has been loaded, pass --additional%s
+              If it replaces those baskets, %s\
             """
-                .formatted(partition.date(), source));
+                .formatted(
+                    batch.hasSource()
+                        ? "source " + batch.source()
+                        : "batch " + batch.entry().batchId(),
+                    batch.site(),
+                    batch.entry().date(),
+                    input.hasIds() ? "the earlier input" : "it",
+                    input.hasIds() ? "" : ", or --source with a new name",
+                    formatReplacementAdvice(partition, batch)));
       }
-    });
+    }
   }
 
-  private void checkOverlap(Partition partition, List<StoredBatch> batches) {
-    new RunSamples(input)
-        .findOverlap(batches, partition, present)
-        .ifPresent(batch -> {
-          throw createConflictError("the input repeats consecutive baskets of", batch.source());
-        });
+  private static String formatReplacementAdvice(Partition partition, StoredBatch batch) {
+    if (partition.date() != null && partition.site() != null) {
+      return "and is the whole content of its sites and dates, pass --replace-dates";
+    }
+    return "first run: bordermine expire "
+        + (batch.hasSource()
+            ? "--source " + batch.source()
+            : "--site " + batch.site() + " " + batch.entry().batchId());
   }
 
   private static void markBaskets(BitSet baskets, Partition partition, BatchMatcher.Match match) {

@@ -4,54 +4,43 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.client.BatchEntry;
 import io.bordermine.client.BordermineClient;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * An unexpired batch that {@code ingest} has written. Its id is {@code ingest.SOURCE.NUMBER}, or
- * {@code spread.SOURCE.NUMBER} with {@code --spread}. Without receipt ids, {@code _HASH} follows
- * for each {@linkplain RunSamples sampled run}. A staged part of {@code --replace-dates} ends with
- * {@code .PART}.
+ * An unexpired batch. One that {@code ingest} has written has the id {@code ingest.SOURCE.NUMBER},
+ * or {@code spread.SOURCE.NUMBER} with {@code --spread}. Release 0.2.0 appended {@code _HASH} up to
+ * three times. A staged part of {@code --replace-dates} ends with {@code .PART}.
  *
+ * @param source empty if another client has written it
  * @param runId the upper half of the number, which one run of an input with ids gives all its
  *     batches
- * @param legacy whether release 0.1.0 wrote it
- * @param datedLegacy whether it did so with a date, perhaps from a table with ids
+ * @param datedLegacy whether release 0.1.0 wrote it with a date, perhaps from a table with ids
  */
 record StoredBatch(
     String site,
     String source,
     boolean spread,
     String runId,
-    boolean legacy,
     boolean datedLegacy,
-    List<Long> runHashes,
     BatchEntry entry) {
   /** The starts of the ids, which the source follows. */
   private static final List<String> ID_PREFIXES = List.of("ingest.", "spread.", "v1.");
 
   private static final Pattern ID =
       Pattern.compile(
-          "(?<routing>ingest|spread)\\.(?<source>.+)\\.(?<run>[0-9a-f]{8})[0-9a-f]{8}(?<runs>(_[0-9a-f]{16})*)(\\.\\d{1,6})?");
+          "(?<routing>ingest|spread)\\.(?<source>.+)\\.(?<run>[0-9a-f]{8})[0-9a-f]{8}(_[0-9a-f]{16})*(\\.\\d{1,6})?");
   private static final Pattern LEGACY_ID =
       Pattern.compile(
-          "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(?<dates>(\\.(x|[\\d-]{10})){2})\\.\\d+\\.[0-9a-f]{16}(?<runs>(\\.[0-9a-f]{16}){0,3})");
+          "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(?<dates>(\\.(x|[\\d-]{10})){2})\\.\\d+(\\.[0-9a-f]{16}){1,4}");
 
-  static String formatId(boolean spread, String source, long number, List<Long> runHashes) {
-    return (spread ? "spread." : "ingest.")
-        + source
-        + "."
-        + HexFormat.of().toHexDigits(number)
-        + runHashes.stream()
-            .map(hash -> "_" + HexFormat.of().toHexDigits(hash))
-            .collect(Collectors.joining());
+  static String formatId(boolean spread, String source, long number) {
+    return (spread ? "spread." : "ingest.") + source + "." + HexFormat.of().toHexDigits(number);
   }
 
   /**
@@ -61,30 +50,32 @@ record StoredBatch(
       BordermineClient client, String site, Map<String, ?> filters) {
     Map<String, Object> parameters = new HashMap<>(filters);
     parameters.putIfAbsent("prefix", ID_PREFIXES);
-    List<StoredBatch> batches = new ArrayList<>();
-    for (BatchEntry entry : client.listBatches(site, parameters)) {
-      Matcher id = ID.matcher(entry.batchId());
-      boolean legacy = !id.matches();
-      if (!legacy || id.usePattern(LEGACY_ID).matches()) {
-        boolean datedLegacy = legacy && !id.group("dates").equals(".x.x");
-        List<Long> runHashes =
-            Arrays.stream(id.group("runs").split("[_.]", -1))
-                .skip(1)
-                .map(HexFormat::fromHexDigitsToLong)
-                .toList();
-        batches.add(
-            new StoredBatch(
-                site,
-                id.group("source"),
-                id.group("routing").equals("spread"),
-                legacy ? entry.batchId() : id.group("run"),
-                legacy,
-                datedLegacy,
-                runHashes,
-                entry));
-      }
+    return parseEntries(client, site, parameters).filter(StoredBatch::hasSource).toList();
+  }
+
+  static List<StoredBatch> listBatchesOfOtherClients(
+      BordermineClient client, String site, Map<String, ?> filters) {
+    return parseEntries(client, site, filters).filter(batch -> !batch.hasSource()).toList();
+  }
+
+  private static Stream<StoredBatch> parseEntries(
+      BordermineClient client, String site, Map<String, ?> filters) {
+    return client.listBatches(site, filters).stream().map(entry -> parseEntry(site, entry));
+  }
+
+  private static StoredBatch parseEntry(String site, BatchEntry entry) {
+    Matcher id = ID.matcher(entry.batchId());
+    boolean legacy = !id.matches();
+    if (legacy && !id.usePattern(LEGACY_ID).matches()) {
+      return new StoredBatch(site, "", false, entry.batchId(), false, entry);
     }
-    return batches;
+    return new StoredBatch(
+        site,
+        id.group("source"),
+        id.group("routing").equals("spread"),
+        legacy ? entry.batchId() : id.group("run"),
+        legacy && !id.group("dates").equals(".x.x"),
+        entry);
   }
 
   static List<StoredBatch> listSource(BordermineClient client, String site, String source) {
@@ -103,6 +94,10 @@ record StoredBatch(
 
   int size() {
     return entry.requestCount();
+  }
+
+  boolean hasSource() {
+    return !source.isEmpty();
   }
 
   boolean hasIds() {

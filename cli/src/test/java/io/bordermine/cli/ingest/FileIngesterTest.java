@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +42,10 @@ final class FileIngesterTest {
   private static final LocalDate DATE = LocalDate.of(2024, 3, 1);
   private static final Settings SPREAD = new Settings(null, true, null, null, false, false, false);
   private static final Settings SITE_A = new Settings("a", false, null, null, false, false, false);
+  private static final Settings ADDITIONAL_A =
+      new Settings("a", false, null, null, false, false, true);
+  private static final Settings ADDITIONAL_SPREAD =
+ new Settings(null, true, null, null, false, false, true);
   private static final Settings COLUMNS =
       new Settings(null, false, null, null, false, false, false);
   private static final Settings REPLACE = new Settings(null, false, null, null, true, false, false);
@@ -196,7 +201,6 @@ final class FileIngesterTest {
     assertBaskets("");
   }
 
-  /** The id ends with the hash that release 0.1.0 gives the run of the baskets 0 to 7. */
   @Test
   void renamedAndEditedFileOfTheFirstReleaseIsRefused() throws IOException {
     sites
@@ -206,8 +210,8 @@ final class FileIngesterTest {
             "v1.s.1.site.x.x.0.0000000000000000.ecc2b540dd7721a3",
             DATE,
             RequestBody.ofText(formatBaskets(0, 20).getBytes(UTF_8)));
-    assertRefused("consecutive baskets", "y.dat", "7 8\n" + formatBaskets(0, 19), SITE_A);
-    ingestText("z.dat", formatBaskets(30, 50), SITE_A);
+    assertRefused("--additional", "y.dat", "7 8\n" + formatBaskets(0, 19), SITE_A);
+    ingestText("z.dat", formatBaskets(30, 50), ADDITIONAL_A);
     assertBaskets(formatBaskets(0, 20) + formatBaskets(30, 50));
   }
 
@@ -251,7 +255,7 @@ final class FileIngesterTest {
                 .getClient()
                 .replaceDates("a", "ingest.y.0000000000000000", List.of(part, invalid)));
     assertBaskets("1\n");
-    ingestText("y.dat", "2\n", dated);
+    ingestText("y.dat", "2\n", new Settings("a", false, DATE, null, false, false, true));
     assertBaskets("1\n2\n");
   }
 
@@ -269,7 +273,7 @@ final class FileIngesterTest {
     for (int round = 0; round < 4; round++) {
       expireBatches("a");
       ingestText("day.csv", DAY, COLUMNS);
-      ingestText("x.dat", formatBaskets(0, 9), SPREAD);
+      ingestText("x.dat", formatBaskets(0, 9), ADDITIONAL_SPREAD);
       assertBaskets(DAY_BASKETS + formatBaskets(0, 9));
     }
   }
@@ -277,14 +281,14 @@ final class FileIngesterTest {
   @Test
   void reloadRestoresWhatOneSiteHasLost() throws Exception {
     ingestText("day.csv", DAY, COLUMNS);
-    ingestText("x.dat", formatBaskets(0, 9), SPREAD);
+    ingestText("x.dat", formatBaskets(0, 9), ADDITIONAL_SPREAD);
     sites.close();
     for (String node : List.of("primary", "replica")) {
       Files.move(directory.resolve(node, "a"), directory.resolve(node, "lost"));
     }
     startSites();
     assertEquals("2 baskets inserted, 1 already present", ingestText("day.csv", DAY, COLUMNS));
-    ingestText("x.dat", formatBaskets(0, 9), SPREAD);
+    ingestText("x.dat", formatBaskets(0, 9), ADDITIONAL_SPREAD);
     assertBaskets(DAY_BASKETS + formatBaskets(0, 9));
   }
 
@@ -347,9 +351,9 @@ final class FileIngesterTest {
     insertLegacyBatch("b", "x.dat-00000000.1.spread.x.x.0", formatBaskets(1000, 1200));
     insertLegacyBatch("c", "x.dat-00000000.1.spread.x.x.200", formatBaskets(1200, 1400));
     ingestText("one.csv", HEADER + formatReceipts(10, 20), COLUMNS);
-    assertRefused("0.1.0", "part.csv", HEADER + formatReceipts(11, 20), COLUMNS);
+    assertRefused("--additional", "part.csv", HEADER + formatReceipts(11, 20), COLUMNS);
     ingestText("all.csv", HEADER + formatReceipts(5, 35), COLUMNS);
-    ingestText("x.dat", formatBaskets(1000, 1500), SPREAD);
+    ingestText("x.dat", formatBaskets(1000, 1500), ADDITIONAL_SPREAD);
     for (boolean replace : List.of(false, true)) {
       assertRefused(
           "--additional",
@@ -423,6 +427,61 @@ final class FileIngesterTest {
     assertBaskets(first + second);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedFileWithRandomEditsIsRefused(boolean dated) throws IOException {
+    var settings = new Settings("a", false, dated ? DATE : null, null, false, false, false);
+    String text = formatBaskets(0, 900);
+    ingestText("x.dat", text, settings);
+    var random = new SplittableRandom(1);
+    for (int editCount : new int[] {900, 300, 30, 3, 1}) {
+      List<String> lines = new ArrayList<>(text.lines().toList());
+      random.ints(editCount, 0, lines.size()).forEach(index -> lines.set(index, "5000"));
+      assertRefused("--additional", "y.dat", String.join("\n", lines), settings);
+      Collections.shuffle(lines, random);
+      assertRefused("--additional", "y.dat", String.join("\n", lines), settings);
+    }
+    assertBaskets(text);
+  }
+
+  @Test
+  void fileWithoutIdsIsRefusedBesideAnotherClientsBatch() throws IOException {
+    sites.getClient().insertBatch("a", "till", DATE, RequestBody.ofText("1\n2".getBytes(UTF_8)));
+    assertRefused("the batch till", "x.dat", "2\n1\n", SITE_A);
+    assertRefused("the batch till", "x.csv", "receipt,item\n1,1\n2,2\n", SITE_A);
+    ingestText("x.dat", "3\n", new Settings("a", false, DATE.plusDays(1), null, false, false, false));
+    assertBaskets("1\n2\n3\n");
+  }
+
+  @Test
+  void fileWithoutIdsIsRefusedBesideReceipts() throws IOException {
+    ingestText("x.csv", HEADER + formatReceipts(0, 200), COLUMNS);
+    assertRefused("--additional", "x.dat", formatBaskets(1, 200), SITE_A);
+    assertBaskets(formatBaskets(0, 200));
+  }
+
+  @Test
+  void additionalFileCountsOnce() throws IOException {
+    ingestText("x.dat", formatBaskets(0, 200), SITE_A);
+    for (String name : List.of("y.dat", "y.dat", "copy.dat")) {
+      ingestText(name, formatBaskets(200, 400), ADDITIONAL_A);
+    }
+    ingestText("x.dat", formatBaskets(0, 200), SITE_A);
+    ingestText("y.dat", formatBaskets(200, 400), SITE_A);
+    assertBaskets(formatBaskets(0, 400));
+  }
+
+  @Test
+  void filesOfOneCommandAreAdditionalToEachOther() throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("--site=a", "--url=" + sites.getUrl()));
+    for (int count = 1; count <= 3; count++) {
+      Path file = directory.resolve(count + ".dat");
+      arguments.addFirst(Files.writeString(file, formatBaskets(count - 1, count)).toString());
+      CommandLine.populateCommand(new IngestCommand(), arguments.toArray(String[]::new)).run();
+      assertBaskets(formatBaskets(0, count));
+    }
+  }
+
   @Test
   void renamedFileWithANewFirstLineCountsOnce() throws IOException {
     String extended = "7 8\n" + formatBaskets(0, 900);
@@ -433,12 +492,18 @@ final class FileIngesterTest {
   }
 
   @Test
-  void hashesInStoredBatchIdsAreStable() throws IOException {
-    ingestText(
-        "x.dat", formatBaskets(0, 20), new Settings("a", false, null, "s", false, false, false));
-    assertEquals(
-        "ingest.s.99a343f65dade161_8d92fa6bd46a521e_0479bf9373fc316b_03d24739817b643e",
-        sites.getClient().readLog("a", 1).getFirst().batchId());
+  void batchOfTheSecondReleaseIsRecognized() throws IOException {
+    sites
+        .getClient()
+        .insertBatch(
+            "a",
+            "ingest.s.99a343f65dade161_8d92fa6bd46a521e_0479bf9373fc316b_03d24739817b643e",
+            DATE,
+            RequestBody.ofText(formatBaskets(0, 20).getBytes(UTF_8)));
+    ingestText("x.dat", formatBaskets(0, 25), createSourceSettings("s", false));
+    assertBaskets(formatBaskets(0, 25));
+    runExpire("--source=s", "--all-dates");
+    assertBaskets("");
   }
 
   @Test
@@ -452,11 +517,11 @@ final class FileIngesterTest {
   }
 
   @Test
-  void repetitiveBasketsAndOtherSitesAreNoOverlap() throws IOException {
+  void fileForAnotherSiteNeedsNoOption() throws IOException {
     String repetitive = "tea\njam\n".repeat(200);
     String first = formatBaskets(0, 50) + repetitive;
     ingestText("x.dat", first, SITE_A);
-    ingestText("y.dat", repetitive, SITE_A);
+    ingestText("y.dat", repetitive, ADDITIONAL_A);
     ingestText(
         "z.dat", formatBaskets(1, 50), new Settings("b", false, null, null, false, false, false));
     assertBaskets(first + repetitive + formatBaskets(1, 50));
@@ -494,7 +559,7 @@ final class FileIngesterTest {
   @Test
   void itemsKeepTheirPunctuation() throws IOException {
     ingestText("x.jsonl", "[\"a,b\",\"[c]\"]\n", SITE_A);
-    ingestText("y.jsonl", "[\"green \\\"tea\\\"\",\"é\"]\n", SITE_A);
+    ingestText("y.jsonl", "[\"green \\\"tea\\\"\",\"é\"]\n", ADDITIONAL_A);
     assertBaskets("[c] a,b\ngreen \"tea\" é\n");
   }
 
@@ -506,7 +571,7 @@ final class FileIngesterTest {
         var arena = Arena.ofShared()) {
       var reader = new BasketReader(file, InputSettings.DEFAULT, ScanContext.SEQUENTIAL);
       SpooledInput input = InputSpool.readInput(reader, settings.spread(), arena);
-      new FileIngester(sites.getClient(), requests, uploader, settings, input).ingestInput(file);
+      new FileIngester(sites.getClient(), requests, uploader, settings, input).ingestInput(file, Set.of());
     }
     return uploader.formatCounts();
   }
