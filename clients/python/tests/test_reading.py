@@ -78,6 +78,13 @@ def test_parquet_types_have_the_text_of_ingest(column: str, expected: str) -> No
     assert format_receipts(frame, item_column=column) == expected
 
 
+@pytest.mark.parametrize("name", ["quantity", "Qty", "Quantity Sold"])
+def test_quantity_column_applies_by_default(name: str) -> None:
+    frame = pd.DataFrame({"Bill": 1, "SKU": ["egg", "ham", "ham", "fig"], name: [2, 1, -1, 0]})
+    assert format_receipts(frame) == "egg"
+    assert format_receipts(frame, quantity_column="none") == "egg fig ham"
+
+
 def test_decimal_id_equals_integer_id() -> None:
     frame = pd.DataFrame({"Bill": [Decimal("10.000")], "SKU": [Decimal("0E-10")]})
     assert read_receipts(frame, ["Bill"], "SKU", {"site": "a"}) == {("a", None): [("10", ["0"])]}

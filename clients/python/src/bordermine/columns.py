@@ -26,6 +26,7 @@ _TYPE_NAME = (
 _REVERSAL_WORD = re.compile(
     r"return(?!able|ing)|refund|\bvoid|^isvoid|cancel|revers(al|ed)|storn|retour", re.IGNORECASE
 )
+_SMALL_INTEGER = re.compile(r"(\d{1,3}([.,]0+)?)?")
 _MAX_FLAG_VALUE_COUNT = 8
 
 _logger = logging.getLogger("bordermine")
@@ -57,7 +58,7 @@ class UnusedColumn:
         if is_date(self._cells[0]):
             raise self._create_error("has dates", f"date_column={self._name!r}")
 
-    def check_not_quantities(self, keys: Sequence[Hashable]) -> None:
+    def check_not_quantities(self) -> None:
         counts: Counter[str] = Counter()
         for cell, count in self._value_counts.items():
             if (number := parse_number(cell)) is not None:
@@ -65,12 +66,14 @@ class UnusedColumn:
                 counts["one"] += count if number == 1 else 0
         if 0 < counts["negative"] <= counts["positive"]:
             evidence = "negative numbers, which may be returns"
-        elif (0 < counts["zero"] < counts["one"] and 4 * counts["one"] >= len(self._cells)) or (
-            # Unlike a weekday or a line number, a quantity varies in a receipt, and is rarely 0.
-            0 < 2 * counts["zero"] < len(set(keys))
-            and all(cell.isdigit() and len(cell) <= 3 for cell in self._value_counts)
-            and self._different_item_count
-            and len(set(zip(keys, self._cells, strict=True))) > len(set(keys))
+        elif (
+            0 < counts["zero"] <= counts["positive"]
+            and any(cell != str(index) for index, cell in enumerate(self._cells))
+            # Weights have fractions too, but unlike prices they stand among many ones.
+            and (
+                all(map(_SMALL_INTEGER.fullmatch, self._value_counts))
+                or 4 * counts["one"] >= len(self._cells)
+            )
         ):
             evidence = "zeros among what may be quantities"
         else:

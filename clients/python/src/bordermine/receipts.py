@@ -80,7 +80,7 @@ def read_receipts(
         if "date_column" not in roles:
             column.check_not_dates()
         if "quantity_column" not in roles:
-            column.check_not_quantities(sale_keys)
+            column.check_not_quantities()
         column.check_not_key(sale_keys, basket_columns)
         if name not in options.get("where", {}):
             column.check_not_flag()

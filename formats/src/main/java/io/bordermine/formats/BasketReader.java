@@ -32,7 +32,6 @@ public final class BasketReader {
   private @Nullable List<Object> keyShape;
   private boolean hasPlainCells;
   private boolean hasBaskets;
-  private @Nullable BasketBatch lastBatch;
   private volatile @Nullable InputFile openFile;
 
   /** How the paths of one command relate. A directory is one table, unless it is the only path. */
@@ -206,13 +205,17 @@ public final class BasketReader {
       InputFile file, boolean datesUsed, ReceiptGrouper grouper, Consumer<BasketChunk> consumer)
       throws IOException {
     openFile = file;
-    lastBatch = null;
     FileLayout layout = detectLayout(file);
     ItemCheck itemCheck = new ItemCheck(settings, layout.grammar());
+    ItemGrammar grammar = layout.grammar();
+    boolean checksLabels = grammar != null && grammar.kind() != ItemGrammar.ItemKind.INTEGER;
+    var labelCheck = new InnerLabelCheck(layout.format());
     ChunkBuilder output =
         new ChunkBuilder(chunk -> {
           itemCheck.checkBatch(chunk.baskets());
-          lastBatch = chunk.baskets();
+          if (checksLabels) {
+            labelCheck.addBatch(chunk.baskets());
+          }
           consumer.accept(chunk);
         });
     output.setNullValue(settings.nullValue());
@@ -228,12 +231,7 @@ public final class BasketReader {
     if (details.isEmpty() && !settings.rowFilter().isEmpty()) {
       throw new InputException("--where needs a table with named columns");
     }
-    if (lastBatch != null
-        && layout.grammar() != null
-        && !layout.grammar().numeric()
-        && settings.footerRows() == null) {
-      LabelCheck.checkFooter(lastBatch);
-    }
+    labelCheck.checkLastBatch(settings.footerRows() == null);
     report.add(
         reportIndex,
         InputFile.getName(file.getPath())
@@ -346,7 +344,9 @@ public final class BasketReader {
           ' ',
           Objects.requireNonNullElse(settings.headerRows(), 0),
           List.of(),
-          format == null ? new ItemGrammar(InputFormat.FIMI, "", true) : null);
+          format == null
+              ? new ItemGrammar(InputFormat.FIMI, "", ItemGrammar.ItemKind.INTEGER)
+              : null);
     }
     return format == InputFormat.JSONL || format == InputFormat.PARQUET
         ? new FileLayout(format, ' ', 0, List.of())

@@ -116,6 +116,15 @@ final class CellValues {
     return true;
   }
 
+  static boolean hasDigit(String cell) {
+    for (int index = 0; index < cell.length(); index++) {
+      if (Character.isDigit(cell.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static List<String> splitCell(String cell, char separator) {
     List<String> parts = new ArrayList<>();
     for (var tokens = new StringTokenizer(cell, String.valueOf(separator));

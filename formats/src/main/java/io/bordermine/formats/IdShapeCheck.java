@@ -23,7 +23,7 @@ final class IdShapeCheck {
     if (!id.isEmpty() && CellValues.isNumber(id)) {
       numberCount++;
       trailingCount = 0;
-    } else if (id.chars().anyMatch(Character::isDigit) && (codesHaveSpaces || !id.contains(" "))) {
+    } else if (CellValues.hasDigit(id) && (codesHaveSpaces || !id.contains(" "))) {
       codeCount++;
       trailingCount = 0;
     } else {

@@ -3,7 +3,8 @@ package io.bordermine.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.counting.BasketBatch;
-import java.util.Arrays;
+import io.bordermine.formats.ItemGrammar.ItemKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,30 +32,25 @@ final class ItemCheck {
     numberCheck = new NumberDamageCheck(settings.exponentsAllowed());
   }
 
-  /** Decodes only the names that are neither integers nor plain words. */
+  /** Checks only the names that are neither integers nor plain words. */
   void checkBatch(BasketBatch batch) {
     byte[] bytes = batch.packedNames().getBytes();
-    if (hasOnlyDigits(bytes)) {
+    ItemKind kind = grammar == null ? ItemKind.CODE : grammar.kind();
+    if (kind != ItemKind.NAME && hasOnlyDigits(bytes)) {
       return;
     }
     int[] offsets = batch.packedNames().getOffsets();
+    List<String> names = new ArrayList<>();
     // Two checks compare names: an exponent with the integers, and Booleans with all others.
-    if ((grammar != null && grammar.numeric())
-        || offsets.length <= MAX_BOOLEAN_SPELLING_COUNT + 1) {
-      checkItems(Arrays.asList(batch.itemNames()));
-      return;
-    }
+    boolean checksAll =
+        kind == ItemKind.INTEGER || offsets.length <= MAX_BOOLEAN_SPELLING_COUNT + 1;
     for (int index = 1; index < offsets.length; index++) {
-      if (!isPlainWord(bytes, offsets[index - 1], offsets[index])) {
-        String name =
-            new String(bytes, offsets[index - 1], offsets[index] - offsets[index - 1], UTF_8);
-        if (name.contains("e+")) {
-          checkItems(Arrays.asList(batch.itemNames()));
-          return;
-        }
-        checkItem(name);
+      if (checksAll || !isPlainWord(bytes, offsets[index - 1], offsets[index])) {
+        names.add(
+            new String(bytes, offsets[index - 1], offsets[index] - offsets[index - 1], UTF_8));
       }
     }
+    checkItems(names);
   }
 
   private static boolean hasOnlyDigits(byte[] bytes) {
@@ -66,18 +62,15 @@ final class ItemCheck {
     return true;
   }
 
-  /**
-   * Returns whether a name is ASCII letters and digits, with hyphens only after a first letter, and
-   * no null marker.
-   */
+  /** Returns whether a name is an ASCII word or code that is no null marker and has no factor. */
   private static boolean isPlainWord(byte[] bytes, int start, int end) {
     for (int index = start; index < end; index++) {
       int letter = bytes[index] | 0x20;
+      boolean digit = bytes[index] >= '0' && bytes[index] <= '9';
       if ((letter < 'a' || letter > 'z')
-          && (bytes[index] < '0' || bytes[index] > '9')
           && (index == start
-              || bytes[start] <= '9'
-              || (bytes[index] != '-' && bytes[index] != '_'))) {
+              || (bytes[index - 1] | 0x20) == 'x'
+              || !(digit || bytes[index] == '-' || bytes[index] == '_'))) {
         return false;
       }
     }

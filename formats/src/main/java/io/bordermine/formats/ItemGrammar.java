@@ -2,15 +2,18 @@ package io.bordermine.formats;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an item may be in a file whose format is detected. The whole file must fit, because
  * detection sees only its first lines.
  *
  * @param forbiddenCharacters would separate or quote items in another reading
- * @param numeric whether every item is an integer
  */
-record ItemGrammar(InputFormat format, String forbiddenCharacters, boolean numeric) {
+record ItemGrammar(InputFormat format, String forbiddenCharacters, ItemKind kind) {
+  static final String QUANTITY_ADVICE =
+      "convert the file to one item a row with a column for --quantity-column";
+
   private static final Pattern COMMENT = Pattern.compile("#|%|//|--");
 
   /** Punctuation, a negative or fractional number, a date, a time, or a label with a number. */
@@ -18,65 +21,84 @@ record ItemGrammar(InputFormat format, String forbiddenCharacters, boolean numer
       Pattern.compile(
           "\\p{Punct}+|-\\d+|[-$€£]?\\d+[.,]\\d\\d? ?[€%]?|.*:[\\d.]*|(\\d{4}([-/.])\\d\\d?\\2\\d\\d?|\\d\\d?([-/.])\\d\\d?\\3\\d{4})([ T].*)?");
 
+  /** A number that is a factor, or that an operator or brackets attach to the rest. */
+  private static final Pattern QUANTITY =
+      Pattern.compile(
+          "(?i)\\d\\d? ?(x( .*|[a-z]{2,})?|[*×@=].*)|(.*[ \\d])?x ?\\d\\d?|.*([*×@=] ?[\\d.]+|#\\d\\d?|[(\\[]\\d\\d?[)\\]])");
+
   /** Starts with a bracket or quote, or closes a bracket that it has not opened. */
   private static final Pattern FRAGMENT = Pattern.compile("[\\[{(].*|'.*'|[^\\[{(]*[\\]})]");
+
+  /** What most items of a file are. Integers and names do not mix. */
+  enum ItemKind {
+    INTEGER,
+    NAME,
+    CODE
+  }
 
   /** Returns the grammar of a file that starts with {@code rows}. */
   static ItemGrammar createGrammar(InputFormat format, List<TextRow> rows) {
     int numericCount = 0;
+    int nameSurplus = 0;
     boolean severalCells = false;
     for (TextRow row : rows) {
       numericCount += row.isNumeric() ? 1 : 0;
       severalCells |= row.cells().size() > 1;
+      for (String value : row.getValues()) {
+        nameSurplus += CellValues.hasDigit(value) ? -1 : 1;
+      }
     }
     return new ItemGrammar(
         format,
         format == InputFormat.FIMI ? ",;|\" " : severalCells ? ";|" : ",;|",
-        numericCount > 2 && 2 * numericCount > rows.size());
+        numericCount > 2 && 2 * numericCount > rows.size()
+            ? ItemKind.INTEGER
+            : nameSurplus >= 0 ? ItemKind.NAME : ItemKind.CODE);
   }
 
   void checkItem(String item) {
-    boolean alphanumeric = true;
+    String problem = findProblem(item);
+    if (problem != null) {
+      throw new ItemException(
+          item,
+          "%s %s, or pass --input-format %s if it is one item"
+              .formatted(CellValues.quoteValue(item), problem, format));
+    }
+  }
+
+  private @Nullable String findProblem(String item) {
     for (int index = 0; index < item.length(); index++) {
       char character = item.charAt(index);
-      if (!Character.isLetterOrDigit(character)
-          && (character != ' ' || format == InputFormat.FIMI)) {
-        alphanumeric = false;
-        if (character < ' ' || forbiddenCharacters.indexOf(character) >= 0) {
-          throw createError(item, describeCharacter(character));
-        }
+      if (character < ' ' || forbiddenCharacters.indexOf(character) >= 0) {
+        return describeCharacter(character);
       }
     }
-    if (!alphanumeric && !Character.isLetterOrDigit(item.charAt(0))) {
-      var comment = COMMENT.matcher(item);
-      if (comment.lookingAt()) {
-        throw createError(
-            item,
-            "starts like a comment; pass --comment-prefix '"
-                + comment.group()
-                + "' to skip such lines");
-      }
+    boolean integer = CellValues.isNumber(item);
+    boolean word =
+        Character.isLetter(item.charAt(0)) && Character.isLetter(item.charAt(item.length() - 1));
+    if (kind == ItemKind.INTEGER ? integer : word) {
+      return null;
     }
-    char edge =
-        Character.isLetterOrDigit(item.charAt(0)) ? item.charAt(item.length() - 1) : item.charAt(0);
-    if (!alphanumeric && "[]{}()'".indexOf(edge) >= 0 && FRAGMENT.matcher(item).matches()) {
-      throw createError(
-          item, "is part of a printed list, or a heading; convert the file to JSON lines");
+    var comment = COMMENT.matcher(item);
+    if (comment.lookingAt()) {
+      return "starts like a comment; pass --comment-prefix '%s' to skip such lines"
+          .formatted(comment.group());
     }
-    if ((numeric && !CellValues.isNumber(item))
-        || (!alphanumeric
-            && (!Character.isLetter(item.charAt(item.length() - 1))
-                || Character.isDigit(item.charAt(0)))
-            && NO_CODE.matcher(item).matches())) {
-      throw createError(
-          item,
-          (item.contains(":")
-                  ? "has a colon, like a utility, a quantity, a time or a label"
-                  : numeric
-                      ? "is not an integer, unlike the other items"
-                      : "is punctuation, an amount or a date")
-              + "; remove such values, skip a title or footer with --header-rows N or --footer-rows N");
+    if (integer ? kind == ItemKind.NAME : QUANTITY.matcher(item).matches()) {
+      return "has a number that may be a quantity or an id; " + QUANTITY_ADVICE;
     }
+    if (FRAGMENT.matcher(item).matches()) {
+      return "is part of a printed list, or a heading; convert the file to JSON lines";
+    }
+    if (kind != ItemKind.INTEGER && !NO_CODE.matcher(item).matches()) {
+      return null;
+    }
+    return (item.contains(":")
+            ? "has a colon, like a utility, a quantity, a time or a label"
+            : kind == ItemKind.INTEGER
+                ? "is not an integer, unlike the other items"
+                : "is punctuation, an amount or a date")
+        + "; remove such values, skip a title or footer with --header-rows N or --footer-rows N";
   }
 
   private String describeCharacter(char character) {
@@ -91,12 +113,5 @@ record ItemGrammar(InputFormat format, String forbiddenCharacters, boolean numer
                   ? "has a CSV separator or a quote; pass --input-format basket-csv if spaces do not separate items"
                   : "may be several items; pass --item-separator '" + character + "'";
     };
-  }
-
-  private ItemException createError(String item, String problem) {
-    return new ItemException(
-        item,
-        "%s %s, or pass --input-format %s if it is one item"
-            .formatted(CellValues.quoteValue(item), problem, format));
   }
 }

@@ -1,6 +1,5 @@
 package io.bordermine.formats;
 
-import io.bordermine.counting.BasketBatch;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -9,8 +8,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rejects a title, header or footer among rows that are baskets. It fits the grammar of a basket,
- * so the evidence is statistical; journal/input-detection.md has the error rates.
+ * Rejects a title or header above rows that are baskets. It fits the grammar of a basket, so the
+ * evidence is statistical; journal/input-detection.md has the error rates.
  */
 final class LabelCheck {
   private static final int SIGNIFICANT_ROW_COUNT = 20;
@@ -19,12 +18,13 @@ final class LabelCheck {
       Pattern.compile(
           "(?i)\\b(report|export|exported|generated|summary|sales|baskets|transactions|receipts|orders|purchases|dataset|total|rows)\\b");
 
-  /** A letter, a number, a capital initial and a space. */
-  private static final List<Pattern> FEATURES =
+  /** A letter, a number, a capitalized word, a capital initial and a space. */
+  static final List<Pattern> FEATURES =
       List.of(
           Pattern.compile("\\p{L}"),
           Pattern.compile("(^| )\\d[\\d./-]*( |$)|:"),
           Pattern.compile("^\\p{Lu}\\p{Ll}"),
+          Pattern.compile("^\\p{Lu}"),
           Pattern.compile(" "));
 
   private LabelCheck() {}
@@ -59,25 +59,6 @@ final class LabelCheck {
     }
   }
 
-  static void checkFooter(BasketBatch lastBatch) {
-    List<TextRow> rows =
-        IntStream.range(
-                Math.max(0, lastBatch.getBasketCount() - TextSample.MAX_LINE_COUNT),
-                lastBatch.getBasketCount())
-            .mapToObj(basket -> new TextRow(basket, Preview.decodeItems(lastBatch, basket)))
-            .toList();
-    TextRow row = rows.getLast();
-    if (rows.size() > MIN_ROW_COUNT
-        && isIsolatedText(rows, rows.size() - 1)
-        && (hasLabelWords(row)
-            || (String.join(" ", row.getValues()).contains(" ")
-                && findContrast(row, rows.subList(0, rows.size() - 1)) != null))) {
-      throw new InputException(
-          "the last line, %s, may be a footer; pass --footer-rows N to skip the last N lines, or --footer-rows 0 if it is a basket"
-              .formatted(CellValues.formatValues(row.getValues())));
-    }
-  }
-
   private static boolean isOnlyPaddedRow(TextRow row, List<TextRow> rows) {
     return rows.size() > MIN_ROW_COUNT
         && rows.stream()
@@ -86,7 +67,7 @@ final class LabelCheck {
             .equals(List.of(row));
   }
 
-  private static boolean hasLabelWords(TextRow row) {
+  static boolean hasLabelWords(TextRow row) {
     List<String> words =
         row.getValues().stream().filter(value -> !CellValues.isNumber(value)).toList();
     return !words.isEmpty()

@@ -1,18 +1,25 @@
 package io.bordermine.formats;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Rejects sample rows that have columns: in a basket, the position of an item has no meaning. */
 final class ShapeCheck {
   private static final int MIN_ROW_COUNT = 3;
   private static final int SIGNIFICANT_ROW_COUNT = 5;
   private static final int MAX_RECEIPT_LINE_WIDTH = 8;
+  private static final Pattern NUMBERED_NAME =
+      Pattern.compile("(?:\\d\\d?\\W*)?(\\p{L}(?:\\D*\\p{L})?)(?:[\\W_]*\\d\\d?\\D*)?");
 
   private ShapeCheck() {}
 
@@ -68,154 +75,153 @@ final class ShapeCheck {
   static void checkBaskets(
       List<TextRow> rows, String separator, boolean splitStated, InputFormat format) {
     checkNotNumberMatrix(rows, format);
-    if (rows.size() < MIN_ROW_COUNT) {
-      return;
+    String problem = rows.size() < MIN_ROW_COUNT ? null : findColumn(rows, separator, format);
+    if (problem == null && !splitStated && rows.size() >= MIN_ROW_COUNT) {
+      problem = findGroupedLines(rows);
     }
-    String alternative = "pass --input-format " + format + " only if every value is an item";
-    int width = rows.get(rows.size() / 2).getValues().size();
-    long equalWidthCount = rows.stream().filter(row -> row.getValues().size() == width).count();
-    boolean rectangular = width > 1 && equalWidthCount >= 0.9 * rows.size();
-    if (!splitStated) {
-      checkNotOneItemALine(rows, alternative);
+    if (problem != null) {
+      throw new InputException(
+          problem + ", or pass --input-format " + format + " only if every value is an item");
     }
-    if (!rectangular) {
-      checkNoItemCount(rows, alternative);
-    }
-    checkNoIds(rows, rectangular && width <= MAX_RECEIPT_LINE_WIDTH, separator, alternative);
-    checkNoZeroPadding(rows, rectangular, alternative);
-    checkNotTable(rows, rectangular, format, separator, alternative);
-    checkNoAttributes(rows, format, alternative);
   }
 
-  private static void checkNoItemCount(List<TextRow> rows, String alternative) {
-    for (int column = 0; column < MIN_ROW_COUNT; column++) {
-      int index = column;
+  /** Describes a position that has a meaning, and the remedy. */
+  private static @Nullable String findColumn(
+      List<TextRow> rows, String separator, InputFormat format) {
+    List<List<String>> baskets = rows.stream().map(TextRow::getValues).toList();
+    int width = baskets.get(rows.size() / 2).size();
+    boolean rectangular =
+        width > 1
+            && baskets.stream().filter(row -> row.size() == width).count() >= 0.9 * rows.size();
+    if (hasNumberedItems(baskets)) {
+      return "the items differ by a number, which may be a quantity; "
+          + ItemGrammar.QUANTITY_ADVICE;
+    }
+    for (int column : rectangular ? new int[0] : new int[] {1, 2, 3}) {
       if (rows.stream()
           .allMatch(row ->
-              row.getCell(index).equals(String.valueOf(row.getValues().size() - index - 1)))) {
-        throw new InputException(
-            "value %d of each line is the number of values after it; remove the values up to it, or %s"
-                .formatted(column + 1, alternative));
+              row.getCell(column - 1).equals(String.valueOf(row.getValues().size() - column)))) {
+        return "value %d of each line is the number of values after it; remove the values up to it"
+            .formatted(column);
       }
     }
-  }
-
-  private static void checkNoIds(
-      List<TextRow> rows, boolean runsPossible, String separator, String alternative) {
-    List<String> ids = getColumn(rows, 0);
-    if (isIdColumn(ids, rows, runsPossible)) {
-      throw new InputException(
-          "the first value of each line may be a basket id; pass --separator %s %s, or %s"
-              .formatted(
-                  separator,
-                  rows.getFirst().lineNumber() > 1
-                      ? "with --basket-column and --item-column"
-                      : "--header-rows 0 --basket-column 1"
-                          + (Set.copyOf(ids).size() < rows.size() ? " --item-column 2" : ""),
-                  alternative));
-    }
-    List<String> lastValues = rows.stream().map(row -> row.getValues().getLast()).toList();
-    if (lastValues.stream().allMatch(CellValues::isNumber) && isIdColumn(lastValues, rows, false)) {
-      throw new InputException(
-          "the last value of each line may be a basket id; remove it, or " + alternative);
-    }
-  }
-
-  private static void checkNoZeroPadding(
-      List<TextRow> rows, boolean rectangular, String alternative) {
-    if (rows.stream().allMatch(row -> row.getValues().getLast().equals("0"))
+    if (baskets.stream().allMatch(row -> row.getLast().equals("0"))
         || (rectangular
-            && rows.stream()
-                .anyMatch(row ->
-                    row.cells()
-                        .subList(Math.max(0, row.cells().size() - 2), row.cells().size())
-                        .equals(List.of("0", "0"))))) {
-      throw new InputException(
-          "zeros end or pad the lines; pass --null-value 0, or " + alternative);
+            && baskets.stream().anyMatch(row -> row.indexOf("0") < row.lastIndexOf("0")))) {
+      return "zeros end or pad the lines; pass --null-value 0";
     }
-  }
-
-  private static void checkNotTable(
-      List<TextRow> rows,
-      boolean rectangular,
-      InputFormat format,
-      String separator,
-      String alternative) {
-    int width = rows.get(rows.size() / 2).getValues().size();
-    boolean distinct =
-        rows.stream().map(TextRow::cells).distinct().count()
-            >= Math.max(SIGNIFICANT_ROW_COUNT, 0.8 * rows.size());
-    boolean hasNumberColumn =
-        rectangular
-            && width <= MIN_ROW_COUNT
-            && (isNumberColumn(rows, 0) || isNumberColumn(rows, width - 1));
-    if (format == InputFormat.BASKET_CSV
-        ? rectangular || hasGaps(rows)
-        : distinct && hasNumberColumn) {
-      throw new InputException(
-          "the rows have equal lengths or gaps, like a table; pass --separator "
-              + separator
-              + " with --basket-column and --item-column for one item a"
-              + " row (column numbers with --header-rows 0), or --one-hot or --quantity-matrix for a named column"
-              + " for each item; "
-              + alternative
-              + " whatever its column");
+    // A sorted attribute of FIMI data has one position too, but its rows are wide.
+    boolean hasAttributes =
+        (format == InputFormat.FIMI || rows.stream().allMatch(TextRow::isNumeric))
+            && !(rectangular && width <= MIN_ROW_COUNT);
+    if (isColumn(
+        baskets, List::getFirst, rectangular && width <= MAX_RECEIPT_LINE_WIDTH, hasAttributes)) {
+      return "the first value of each line may be a basket id, or another column, like a table; pass --separator %s %s"
+          .formatted(
+              separator,
+              rows.getFirst().lineNumber() > 1
+                  ? "with --basket-column and --item-column"
+                  : "--header-rows 0 --basket-column 1" + (rectangular ? " --item-column 2" : ""));
+    }
+    if (format == InputFormat.BASKET_CSV && (rectangular || hasGaps(rows))) {
+      return "the rows have equal lengths or gaps, like a table; pass --basket-column and --item-column for one item a"
+          + " row (column numbers with --header-rows 0), or --one-hot or --quantity-matrix for a named column for each item";
+    }
+    if (isColumn(baskets, List::getLast, false, hasAttributes)) {
+      return "the last value of each line never has another position, like a table column; remove it";
     }
     List<String> first = rows.getFirst().cells();
-    if (format == InputFormat.BASKET_CSV
-        && first.size() > 1
-        && IntStream.range(0, first.size())
-            .allMatch(index -> first.get(index).equals(String.valueOf(index)))
-        && rows.stream().allMatch(row -> row.cells().size() == first.size())) {
-      throw new InputException(
-          "the first line numbers the columns; pass --header-rows 1, or " + alternative);
-    }
+    return format == InputFormat.BASKET_CSV
+            && first.size() > 1
+            && first.equals(IntStream.range(0, first.size()).mapToObj(String::valueOf).toList())
+            && rows.stream().allMatch(row -> row.cells().size() == first.size())
+        ? "the first line numbers the columns; pass --header-rows 1"
+        : null;
   }
 
-  /** Rejects values that describe a basket or its items, such as a store, a date or quantities. */
-  private static void checkNoAttributes(
-      List<TextRow> rows, InputFormat format, String alternative) {
-    if (rows.stream().map(TextRow::cells).distinct().count() > MIN_ROW_COUNT
-        && rows.stream()
-            .allMatch(row ->
-                !row.isNumeric() && row.getValues().stream().anyMatch(CellValues::isNumber))) {
-      throw new InputException(
-          "each line has both text and a number, which may be an id or a quantity; convert the file to one item a row, or "
-              + alternative);
+  /** Returns whether the values at one position count up, or never have another position. */
+  private static boolean isColumn(
+      List<List<String>> baskets,
+      Function<List<String>, String> getValue,
+      boolean runsPossible,
+      boolean hasAttributes) {
+    if (baskets.stream().anyMatch(basket -> basket.size() < 2)) {
+      return false;
     }
-    // In FIMI text and among numbers, a sorted attribute has one position too, but not the length
-    // of a date.
-    boolean anyValue =
-        format == InputFormat.BASKET_CSV && !rows.stream().allMatch(TextRow::isNumeric);
-    if (anyValue
-        || getColumn(rows, 0).stream().allMatch(id -> id.matches("20\\d\\d[01]\\d[0-3]\\d"))) {
-      checkNoOuterColumn(rows, "first", List::getFirst, alternative);
-      checkNoOuterColumn(rows, "last", List::getLast, alternative);
+    List<String> values = baskets.stream().map(getValue).toList();
+    Set<String> distinct = new LinkedHashSet<>(values);
+    List<String> others =
+        baskets.stream().flatMap(List::stream).filter(value -> !distinct.contains(value)).toList();
+    boolean exclusive = others.size() == baskets.stream().mapToInt(row -> row.size() - 1).sum();
+    boolean significant = distinct.size() >= SIGNIFICANT_ROW_COUNT;
+    long[] numbers = distinct.stream().mapToLong(ShapeCheck::parseLastDigits).toArray();
+    long runCount =
+        IntStream.range(0, values.size())
+            .filter(index -> index == 0 || !values.get(index).equals(values.get(index - 1)))
+            .count();
+    boolean inRuns =
+        runsPossible
+            && distinct.size() == runCount
+            && values.stream().allMatch(CellValues::hasDigit);
+    boolean idsPossible = distinct.size() > 1 && (inRuns || distinct.size() == values.size());
+    if (idsPossible
+        && IntStream.range(1, numbers.length)
+            .allMatch(index -> numbers[index] == numbers[index - 1] + 1)
+        && (exclusive || significant)) {
+      return true;
     }
+    if (distinct.size() == values.size()) {
+      // Unlike ids, the items of a few random baskets are all distinct only by chance.
+      return exclusive && significant && 2 * Set.copyOf(others).size() <= others.size();
+    }
+    return exclusive
+        && (idsPossible
+            || (Set.copyOf(baskets).size() >= SIGNIFICANT_ROW_COUNT
+                && (hasAttributes
+                    ? values.getLast().matches("20\\d\\d[01]\\d[0-3]\\d")
+                    : runsPossible || 2 * distinct.size() <= values.size() + 1)));
+  }
+
+  private static long parseLastDigits(String value) {
+    String digits = value.replaceAll("\\D", "");
+    return Long.parseLong("0" + digits.substring(Math.max(0, digits.length() - 18)));
+  }
+
+  /** Returns whether a third of the values are names that recur with another small number. */
+  private static boolean hasNumberedItems(List<List<String>> baskets) {
+    Map<String, Set<String>> spellings = new HashMap<>();
+    List<String> names = new ArrayList<>();
+    for (List<String> basket : baskets) {
+      Set<String> basketNames = new HashSet<>();
+      for (String value : Set.copyOf(basket)) {
+        Matcher numbered = NUMBERED_NAME.matcher(value);
+        String name = numbered.matches() ? numbered.group(1) : value;
+        if (!basketNames.add(name)) {
+          return false;
+        }
+        spellings.computeIfAbsent(name, _ -> new HashSet<>()).add(value);
+        names.add(name);
+      }
+    }
+    spellings.values().removeIf(values -> values.size() == 1);
+    return spellings.size() > 1
+        && 3 * names.stream().filter(spellings::containsKey).count() >= names.size();
   }
 
   /** Rejects lines of one value each, if the values are joined items or empty lines group them. */
-  private static void checkNotOneItemALine(List<TextRow> rows, String alternative) {
-    if (rows.stream().allMatch(row -> row.getValues().size() == 1)) {
-      List<String> values = rows.stream().map(row -> row.getValues().getFirst()).toList();
-      ItemCheck.checkNotJoined(values, values::contains, MIN_ROW_COUNT);
-      long gapCount =
-          IntStream.range(1, rows.size())
-              .filter(index -> rows.get(index).lineNumber() > rows.get(index - 1).lineNumber() + 1)
-              .count();
-      if (gapCount > 1 && gapCount < rows.size() - 1) {
-        throw new InputException(
-            "empty lines may separate baskets of one item a line; write one basket a line, or "
-                + alternative);
-      }
+  private static @Nullable String findGroupedLines(List<TextRow> rows) {
+    if (rows.stream().anyMatch(row -> row.getValues().size() > 1)) {
+      return null;
     }
-  }
-
-  private static boolean isNumberColumn(List<TextRow> rows, int column) {
-    Set<String> values = Set.copyOf(getColumn(rows, column));
-    return values.stream().allMatch(CellValues::isNumber)
-        && rows.stream().flatMap(row -> row.cells().stream()).filter(values::contains).count()
-            == rows.size();
+    List<String> values = rows.stream().map(row -> row.getValues().getFirst()).toList();
+    ItemCheck.checkNotJoined(values, values::contains, MIN_ROW_COUNT);
+    long gapCount =
+        IntStream.range(1, rows.size())
+            .filter(index -> rows.get(index).lineNumber() > rows.get(index - 1).lineNumber() + 1)
+            .count();
+    return gapCount > 1 && gapCount < rows.size() - 1
+        ? "empty lines may separate baskets of one item a line; write one basket a line"
+        : null;
   }
 
   /** Returns whether most rows have an empty cell before a value, which padding never is. */
@@ -225,34 +231,6 @@ final class ShapeCheck {
                 .filter(row -> row.cells().subList(0, row.getValues().size()).contains(""))
                 .count()
         >= rows.size();
-  }
-
-  /**
-   * Rejects a first or last value, such as a store or a remark, that never has another position.
-   */
-  private static void checkNoOuterColumn(
-      List<TextRow> rows,
-      String position,
-      Function<List<String>, String> getOuterValue,
-      String alternative) {
-    List<List<String>> baskets =
-        rows.stream().map(TextRow::getValues).filter(values -> values.size() > 1).toList();
-    if (baskets.size() < rows.size() || Set.copyOf(baskets).size() < SIGNIFICANT_ROW_COUNT) {
-      return;
-    }
-    // The first row may be a header, or lack the column.
-    Set<String> outerValues =
-        baskets.stream().skip(1).map(getOuterValue).collect(Collectors.toSet());
-    if (2 * outerValues.size() <= baskets.size()
-        && baskets.stream().skip(1).flatMap(List::stream).filter(outerValues::contains).count()
-            == baskets.size() - 1) {
-      throw new InputException(
-          "the %s value of each line, such as %s, never has another position, like a column of a table; remove it, or %s"
-              .formatted(
-                  position,
-                  CellValues.quoteValue(getOuterValue.apply(baskets.getLast())),
-                  alternative));
-    }
   }
 
   /** Rejects rows of equal length, most of which repeat a number. */
@@ -271,42 +249,6 @@ final class ShapeCheck {
               + format
               + " if the numbers are items");
     }
-  }
-
-  /** An id has digits, and is consecutive or, in receipt lines, constant in runs of rows. */
-  private static boolean isIdColumn(List<String> ids, List<TextRow> rows, boolean runsPossible) {
-    Set<String> distinctIds = new HashSet<>();
-    boolean consecutive = true;
-    long previousNumber = -1;
-    for (int index = 0; index < ids.size(); index++) {
-      String digits = ids.get(index).replaceAll("\\D", "");
-      boolean repeated = index > 0 && ids.get(index).equals(ids.get(index - 1));
-      if (rows.get(index).getValues().size() < 2
-          || (digits.isEmpty() && runsPossible)
-          || (repeated ? !runsPossible : !distinctIds.add(ids.get(index)))) {
-        return false;
-      }
-      long number = Long.parseLong("0" + digits.substring(Math.max(0, digits.length() - 18)));
-      consecutive &= index == 0 || repeated || number == previousNumber + 1;
-      previousNumber = number;
-    }
-    boolean disjoint =
-        rows.stream().flatMap(row -> row.cells().stream()).filter(distinctIds::contains).count()
-            == ids.size();
-    boolean significant = distinctIds.size() >= SIGNIFICANT_ROW_COUNT;
-    // Unlike ids, the items of a few random baskets are all distinct only by chance.
-    boolean itemsRecur =
-        2
-                * rows.stream()
-                    .flatMap(row -> row.getValues().stream())
-                    .filter(cell -> !distinctIds.contains(cell))
-                    .distinct()
-                    .count()
-            <= rows.stream().mapToInt(row -> row.getValues().size() - 1).sum();
-    return distinctIds.size() > 1
-        && (consecutive
-            ? disjoint || significant
-            : disjoint && (distinctIds.size() < ids.size() || (significant && itemsRecur)));
   }
 
   private static List<String> getColumn(List<TextRow> rows, int column) {

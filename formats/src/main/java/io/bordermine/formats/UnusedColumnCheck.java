@@ -25,6 +25,8 @@ final class UnusedColumnCheck {
       Pattern.compile(
           "(?i)return(?!able|ing)|refund|\\bvoid|^isvoid|cancel|revers(al|ed)|storn|retour");
 
+  private static final Pattern SMALL_INTEGER = Pattern.compile("(\\d{1,3}([.,]0+)?)?");
+
   /** A column with more distinct values is no flag. */
   private static final int MAX_FLAG_VALUE_COUNT = 8;
 
@@ -65,11 +67,27 @@ final class UnusedColumnCheck {
 
     long zeroCount;
     long oneCount;
-    long integerCount;
+    boolean isRowIndex = true;
+
+    /** Whether a value is not an integer below 1,000. */
+    boolean hasOtherValues;
 
     Column(int index, String name) {
       this.index = index;
       this.name = name;
+    }
+
+    void addNumber(String cell, long rowIndex) {
+      isRowIndex = isRowIndex && cell.equals(Long.toString(rowIndex));
+      hasOtherValues = hasOtherValues || !SMALL_INTEGER.matcher(cell).matches();
+      if (CellValues.isNegative(cell)) {
+        negativeCount++;
+      } else if (isPositive(cell)) {
+        positiveCount++;
+        oneCount += cell.equals("1") || cell.equals("1.0") ? 1 : 0;
+      } else if (cell.startsWith("0")) {
+        zeroCount++;
+      }
     }
   }
 
@@ -102,15 +120,8 @@ final class UnusedColumnCheck {
       values[index] = value;
       column.hasDates |=
           basketCount == 0 && dateMissing && cell.length() >= 6 && DateParser.isDate(cell);
-      column.integerCount +=
-          !cell.isEmpty() && cell.length() <= 3 && CellValues.isNumber(cell) ? 1 : 0;
-      if (CellValues.isNegative(cell)) {
-        column.negativeCount++;
-      } else if (isPositive(cell)) {
-        column.positiveCount++;
-        column.oneCount += cell.equals("1") || cell.equals("1.0") ? 1 : 0;
-      } else if (cell.startsWith("0")) {
-        column.zeroCount++;
+      if (quantityMissing) {
+        column.addNumber(cell, rowCount - 1);
       }
       if (column.valueCounts.size() <= MAX_FLAG_VALUE_COUNT) {
         column.valueCounts.computeIfAbsent(cell, _ -> new long[1])[0]++;
@@ -148,18 +159,13 @@ final class UnusedColumnCheck {
         throw createError(column, "has dates", "--date-column '" + column.name + "'");
       }
       boolean hasReturns = column.negativeCount > 0 && column.positiveCount >= column.negativeCount;
+      // Weights have fractions too, but unlike prices they stand among many ones.
       boolean hasZeroQuantities =
           column.zeroCount > 0
-              && column.oneCount > column.zeroCount
-              && 4 * column.oneCount >= rowCount;
-      // Unlike a weekday or a line number, a quantity varies within a basket, and is rarely 0.
-      hasZeroQuantities |=
-          column.zeroCount > 0
-              && 2 * column.zeroCount < basketCount
-              && column.integerCount == rowCount
-              && column.differentPairCount > 0
-              && column.differentItemCount > 0;
-      if (quantityMissing && (hasReturns || hasZeroQuantities)) {
+              && column.positiveCount >= column.zeroCount
+              && !column.isRowIndex
+              && (!column.hasOtherValues || 4 * column.oneCount >= rowCount);
+      if (hasReturns || hasZeroQuantities) {
         throw new InputException(
             ("the column '%s' has %s; pass --quantity-column '%1$s'"
                     + " to count only items with a positive sum in their basket, or --quantity-column none")

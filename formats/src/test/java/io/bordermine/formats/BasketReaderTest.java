@@ -20,18 +20,23 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BasketReaderTest {
   private static final String EXPECTED = "[[jam, tea], [tea], [jam, rye, tea]]";
   private static final String RECEIPT_ROWS = "1,tea\n3,rye\n1,jam\n2,tea\n3,jam\n3,tea\n3,tea\n";
+
+  private static final String NAMED_BASKETS =
+      "tea jam\ntea jam rye\nrye\ntea oil\njam rye oil\ntea\n";
 
   @TempDir Path directory;
 
@@ -120,7 +125,7 @@ final class BasketReaderTest {
         Arguments.of("a.csv", "\"tea jam\"\n\"tea\"\n", "--item-separator"),
         Arguments.of("a.csv", "tid,item\n1,tea / jam\n2,tea\n", "--item-separator '/'"),
         Arguments.of("a.txt", "tea\njam\n\ntea\n\nrye\njam\n", "empty lines"),
-        Arguments.of("a.txt", "tea 2 jam 1\ntea 1\nrye 3\njam 1 rye 1\n", "both text and a number"),
+        Arguments.of("a.txt", "tea 2 jam 1\ntea 1\nrye 3\njam 1 rye 1\n", "may be a quantity"),
         Arguments.of("a.txt", "50 1\n50 2\n60 1\n70 3\n50 3\n", "like a table"),
         Arguments.of("a.txt", "5 6 0\n5 0 0\n6 7 5\n", "--null-value 0"),
         Arguments.of(
@@ -198,6 +203,75 @@ final class BasketReaderTest {
     assertRejected("line 501: '" + item, () -> readBaskets(file, InputSettings.DEFAULT));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s=%d", "%s*%d", "%s@%d", "%s#%d", "%s(%d)", "%s (%d)", "%s[%d]", "%s x%d", "%s x %d",
+        "%s×%d", "%s %d", "%s-%d", "%s_%d", "%s/%d", "%s%d", "%s %d pcs", "%2$dx %1$s", "%2$dx%1$s",
+        "%2$d x %1$s", "%2$d*%1$s", "%2$d %1$s", "%2$dX %1$s"
+      })
+  void rejectsQuantityBesideItem(String pattern) throws IOException {
+    for (String separator : List.of(" ", ",")) {
+      for (int minQuantity = 1; minQuantity <= 2; minQuantity++) {
+        StringBuilder text = new StringBuilder();
+        int tokenCount = 0;
+        for (String basket : NAMED_BASKETS.lines().toList()) {
+          StringJoiner line = new StringJoiner(separator, "", "\n");
+          for (String item : basket.split(" ", -1)) {
+            int quantity = 1 + tokenCount++ % 5 % 3;
+            line.add(quantity < minQuantity ? item : pattern.formatted(item, quantity));
+          }
+          text.append(line);
+        }
+        Path file = writeFile("a", text.toString());
+        assertRejected("--quantity-column", () -> readBaskets(file, createSettings(null, 0)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,' ',Second till",
+    "1,' ',Monday",
+    "1,',',second till",
+    "1,',',Store north~Store south",
+    "40,' ',second till",
+    "40,' ',SECOND",
+    "40,',','first,second,third~first,second,third'",
+    "90000,' ',Kasse zwei"
+  })
+  void rejectsTitleBetweenBaskets(int repeatCount, String separator, String titles)
+      throws IOException {
+    // A title in lower case stands out only where many items recur.
+    String variety = repeatCount == 1 ? "" : " a b c d e f g h i j k l m n o p";
+    String baskets =
+        NAMED_BASKETS
+            .replace("jam rye oil", "jam" + variety + " rye oil")
+            .replace(" ", separator)
+            .repeat(repeatCount);
+    Path file = writeFile("a", baskets + titles.replace("~", "\n" + baskets) + "\n" + baskets);
+    assertRejected(
+        "line " + (6 * repeatCount + 1) + ": ", () -> readBaskets(file, InputSettings.DEFAULT));
+    var stated =
+        createSettings(separator.equals(" ") ? InputFormat.FIMI : InputFormat.BASKET_CSV, null);
+    assertEquals(Files.readAllLines(file).size(), readBaskets(file, stated).size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "salt",
+        "salt leek",
+        "tea 7up",
+        "tea b12 wd-40",
+        "tea Quark",
+        "tea 4x4-tyre xbox360"
+      })
+  void rareBasketIsNoTitleOrQuantity(String basket) throws IOException {
+    Path file = writeFile("a", NAMED_BASKETS.repeat(40) + basket + "\n" + NAMED_BASKETS);
+    assertEquals(247, readBaskets(file, InputSettings.DEFAULT).size());
+  }
+
   @Test
   void optionsResolveAmbiguity() throws IOException {
     Path titled = writeFile("a.csv", "Items\ntea,jam\n");
@@ -245,7 +319,7 @@ final class BasketReaderTest {
         "tea\njam\nrye\noil\n",
         "Tea\ntea\njam\ntea jam\n",
         "Oil\nTea Jam\nTea\nRye\n",
-        "age=30\na b\na\nb\n"
+        "age=low\na b\na\nb\n"
       })
   void rareFirstBasketIsNoTitle(String text) throws IOException {
     assertEquals(4, readBaskets(writeFile("a.dat", text), InputSettings.DEFAULT).size());

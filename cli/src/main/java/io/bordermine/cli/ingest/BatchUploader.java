@@ -76,7 +76,7 @@ final class BatchUploader {
 
   String createRandomId(String source) {
     return StoredBatch.formatId(
-settings.spread(), source, runId << Integer.SIZE | batchNumber.getAndIncrement());
+        settings.spread(), source, runId << Integer.SIZE | batchNumber.getAndIncrement());
   }
 
   /** Makes {@code batches}, which have one site, the whole content of their dates. */
@@ -132,8 +132,7 @@ settings.spread(), source, runId << Integer.SIZE | batchNumber.getAndIncrement()
     long contentHash = input.sumColumn(SpooledInput.CONTENT_HASH, start, end);
     long epochDay = batch.date() == null ? 0 : batch.date().toEpochDay();
     long number = HashCommon.murmurHash3(contentHash + (epochDay << Integer.SIZE) + start);
-    LongFunction<String> batchIds =
-        next -> StoredBatch.formatId(settings.spread(), source, next);
+    LongFunction<String> batchIds = next -> StoredBatch.formatId(settings.spread(), source, next);
     while (true) {
       WriteReply reply = sendBatch(client, input, batchIds.apply(number), batch, false);
       long sentNumber = number;

@@ -97,7 +97,7 @@ public final class ExpireCommand implements Runnable {
     BiFunction<BordermineClient, String, List<StoredBatch>> listSources =
         (siteClient, target) -> {
           List<StoredBatch> batches =
- new ArrayList<>(StoredBatch.listBatches(siteClient, target, filters));
+              new ArrayList<>(StoredBatch.listBatches(siteClient, target, filters));
           batches.forEach(batch -> storedSources.add(batch.source()));
           batches.removeIf(batch -> !sources.contains(batch.source()));
           batches.forEach(batch ->

@@ -240,9 +240,11 @@ final class FileIngester {
         });
   }
 
-  private Resolution resolveInput(String source, List<StoredBatch> stored, Set<String> commandSources) {
+  private Resolution resolveInput(
+      String source, List<StoredBatch> stored, Set<String> commandSources) {
     return new SourceResolver(input, partitions, settings, source, sites.size())
-        .resolveInput(stored.stream().filter(batch -> !batch.entry().staged()).toList(), commandSources);
+        .resolveInput(
+            stored.stream().filter(batch -> !batch.entry().staged()).toList(), commandSources);
   }
 
   /**

@@ -167,7 +167,11 @@ public final class IngestCommand implements Runnable {
   }
 
   private void ingestInput(
-      BordermineClient client, SiteRequests requests, Path file, SpooledInput baskets, Set<String> commandSources) {
+      BordermineClient client,
+      SiteRequests requests,
+      Path file,
+      SpooledInput baskets,
+      Set<String> commandSources) {
     var settings =
         new FileIngester.Settings(site, spread, date, source, replace, replaceDates, additional);
     var uploader = new BatchUploader(settings);

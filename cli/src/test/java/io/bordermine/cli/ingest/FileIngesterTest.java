@@ -45,7 +45,7 @@ final class FileIngesterTest {
   private static final Settings ADDITIONAL_A =
       new Settings("a", false, null, null, false, false, true);
   private static final Settings ADDITIONAL_SPREAD =
- new Settings(null, true, null, null, false, false, true);
+      new Settings(null, true, null, null, false, false, true);
   private static final Settings COLUMNS =
       new Settings(null, false, null, null, false, false, false);
   private static final Settings REPLACE = new Settings(null, false, null, null, true, false, false);
@@ -449,7 +449,8 @@ final class FileIngesterTest {
     sites.getClient().insertBatch("a", "till", DATE, RequestBody.ofText("1\n2".getBytes(UTF_8)));
     assertRefused("the batch till", "x.dat", "2\n1\n", SITE_A);
     assertRefused("the batch till", "x.csv", "receipt,item\n1,1\n2,2\n", SITE_A);
-    ingestText("x.dat", "3\n", new Settings("a", false, DATE.plusDays(1), null, false, false, false));
+    ingestText(
+        "x.dat", "3\n", new Settings("a", false, DATE.plusDays(1), null, false, false, false));
     assertBaskets("1\n2\n3\n");
   }
 
@@ -518,7 +519,7 @@ final class FileIngesterTest {
 
   @Test
   void fileForAnotherSiteNeedsNoOption() throws IOException {
-    String repetitive = "tea\njam\n".repeat(200);
+    String repetitive = "101\n102\n".repeat(200);
     String first = formatBaskets(0, 50) + repetitive;
     ingestText("x.dat", first, SITE_A);
     ingestText("y.dat", repetitive, ADDITIONAL_A);
@@ -571,7 +572,8 @@ final class FileIngesterTest {
         var arena = Arena.ofShared()) {
       var reader = new BasketReader(file, InputSettings.DEFAULT, ScanContext.SEQUENTIAL);
       SpooledInput input = InputSpool.readInput(reader, settings.spread(), arena);
-      new FileIngester(sites.getClient(), requests, uploader, settings, input).ingestInput(file, Set.of());
+      new FileIngester(sites.getClient(), requests, uploader, settings, input)
+          .ingestInput(file, Set.of());
     }
     return uploader.formatCounts();
   }
