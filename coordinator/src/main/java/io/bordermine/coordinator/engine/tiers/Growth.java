@@ -19,6 +19,7 @@ import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Takes the steps of one tier, one at a time. */
 final class Growth {
@@ -41,6 +43,8 @@ final class Growth {
   /** An expansion rarely names more candidates. A step that would fit then needs no preparation. */
   private static final int MAX_USUAL_CANDIDATES = 128;
 
+  private static final Duration MIN_LOGGED_STEP_TIME = Duration.ofSeconds(1);
+
   private static final float[] NO_ESTIMATES = {};
 
   private final EngineContext context;
@@ -49,6 +53,7 @@ final class Growth {
   private final SiteAdvancer advancer;
   private final Listener listener;
   private Phase phase = new Idle();
+  private StepTimer timer;
   private Priority priority = Priority.BACKGROUND;
   private int maxExpansions = MAX_EXPANSIONS;
 
@@ -94,6 +99,7 @@ final class Growth {
     this.counts = counts;
     this.advancer = advancer;
     this.listener = listener;
+    timer = new StepTimer(context::nanoTime);
     if (!counts.getSettled().equals(counts.getPlan().getVersion())) {
       phase =
           new Advancing(createBarrier(this::isAtSettledVersion), NO_ESTIMATES, Optional.empty());
@@ -101,7 +107,11 @@ final class Growth {
   }
 
   private SoftBarrier createBarrier(Predicate<Site> isPending) {
-    return new SoftBarrier(context, counts.getContributions().keySet(), isPending);
+    return new SoftBarrier(
+        context,
+        counts.getContributions().keySet(),
+        isPending,
+        () -> timer.endStage("half of the baskets"));
   }
 
   boolean isIdle() {
@@ -148,6 +158,7 @@ final class Growth {
   /** Plans a step toward {@code goal} and takes it. */
   void startStep(StepPlanner.Goal goal, ItemTrend earlierTrend, StepStrategy strategy) {
     phase = new Planning();
+    timer = new StepTimer(context::nanoTime);
     continueWith(
         counts.inspect((sums, snapshot) -> {
           ItemTrend trend = earlierTrend.addSample(sums, snapshot, context.nanoTime());
@@ -157,6 +168,7 @@ final class Growth {
               TierStatistics.compute(sums, snapshot, goal.support(), goal.widening(), trend));
         }),
         outcome -> {
+          timer.endStage("deciding");
           listener.onDecision(outcome.decision(), outcome.statistics());
           if (!(outcome.decision() instanceof StepPlanner.Step step)) {
             phase = new Idle();
@@ -245,6 +257,9 @@ final class Growth {
   }
 
   private void extendPlan(Supplier<PlanDelta> planner, BiConsumer<SharedPlan, PlanDelta> action) {
+    if (phase instanceof Predicting) {
+      timer.endStage("sampling");
+    }
     phase = new Planning();
     SharedPlan base = counts.getPlan();
     continueWith(
@@ -257,14 +272,7 @@ final class Growth {
         extension -> {
           SharedPlan plan = extension.getKey();
           PlanDelta delta = extension.getValue();
-          int polledCount = plan.getPlan().size() - base.getPlan().size();
-          LOGGER.debug(
-              "Quota support {}: polling {} and expanding {} itemsets ({} bytes, {})",
-              delta.quotaSupport(),
-              polledCount,
-              delta.expandedIndexes().length,
-              plan.getChain().getDeltasList().getLast().size(),
-              priority);
+          timer.endStage("planning");
           context.metrics().expansionSteps().increment();
 
           action.accept(plan, delta);
@@ -358,7 +366,7 @@ final class Growth {
     if (phase instanceof Preparing preparing && preparing.barrier().isPassed()) {
       // One dense part of the plan must not make all later steps small.
       maxExpansions = Math.min(MAX_EXPANSIONS, STEP_RATIO * maxExpansions);
-      LOGGER.debug("Quota support {}: prepared", preparing.plan().getVersion().quotaSupport());
+      timer.endStage("all prepared");
       advancer.markPrepared(preparing.plan().getVersion());
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }
@@ -366,9 +374,26 @@ final class Growth {
         && advancing.barrier().isPassed()
         && counts.prepareNewestBounds()) {
       advancing.preparation().ifPresent(Call::cancel);
+      logStep();
       counts.settleVersion();
       phase = new Idle();
     }
+  }
+
+  private void logStep() {
+    timer.endStage("all counted");
+    SharedPlan plan = counts.getPlan();
+    LOGGER
+        .atLevel(
+            timer.getElapsedTime().compareTo(MIN_LOGGED_STEP_TIME) < 0 ? Level.DEBUG : Level.INFO)
+        .log(
+            "Added {} to {} itemsets with quota support {} ({} bytes, {}): {}",
+            plan.getVersion().size() - counts.getSettled().size(),
+            counts.getSettled().size(),
+            (float) plan.getVersion().quotaSupport(),
+            plan.getChain().getDeltasList().getLast().size(),
+            priority,
+            timer.describeStages());
   }
 
   /** A site that is already behind catches up by itself, and no step waits for it. */

@@ -17,12 +17,21 @@ final class SoftBarrier {
   private final EngineContext context;
   private final long startNanos;
   private final Predicate<Site> isPending;
+  private final Runnable onMajority;
   private final List<Site> remainingSites;
   private long arrivedBaskets;
   private OptionalLong deadlineNanos = OptionalLong.empty();
 
-  /** A site that is not pending at some call of {@link #isPassed} is no longer waited for. */
-  SoftBarrier(EngineContext context, Collection<Site> sites, Predicate<Site> isPending) {
+  /**
+   * A site that is not pending at some call of {@link #isPassed} is no longer waited for. {@code
+   * onMajority} runs once the sites with half of the baskets have arrived.
+   */
+  SoftBarrier(
+      EngineContext context,
+      Collection<Site> sites,
+      Predicate<Site> isPending,
+      Runnable onMajority) {
+    this.onMajority = onMajority;
     this.context = context;
     this.startNanos = context.nanoTime();
     this.isPending = isPending;
@@ -38,6 +47,7 @@ final class SoftBarrier {
     List<Site> awaited = remainingSites.stream().filter(site -> !site.isUnreachable()).toList();
     long now = context.nanoTime();
     if (deadlineNanos.isEmpty() && SiteDirectory.countVerifiedBaskets(awaited) < arrivedBaskets) {
+      onMajority.run();
       deadlineNanos =
           OptionalLong.of(
               startNanos
