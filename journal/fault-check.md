@@ -375,7 +375,7 @@ Disclosure, the audit log, the coordinators' backup and the p-values were not ch
 | **Approximate answers had unsound bounds** (a count of 5,044, "at most 1,626"). A tier subtracted a site whose history was reclaimed, and then borrowed the equal vector of its parent. The cached bounds assumed that the counts were still in the sums. | Reading `AbsentSites.Key` | Fixed. `BorrowedVectorTest` failed in 11 of 40 seeds, and then in none of 120. |
 | **An exact cut fell from 5 to 4.** The coordinator moved, `confirm-cut` ran while one site was off, and the coordinator returned to its former host. That site's echo alone proved the old disk. | `CoordinatorScenario`, seed 7100305 | Narrowed: half the sites must echo. It remains possible if half the sites were off at `confirm-cut` and the former disk was kept. |
 | A count request got `SITE_UNREACHABLE` without a site, when the leader was paused after the last reply. | `FaultHistoryTest`, seed 7101 | Fixed. `ProgressTest` |
-| An undated batch got a date four weeks in the past, after five successive wrong clocks. | `MembershipFaultsTest`, seed 7100292, at a3fc7c7a | Traced with seed 7500030 at e969ab8: the coordinator's clock was corrected as the primary's went wrong, and a batch came 0.2 s later, before the site's next reading. The median then had two wrong clocks. Not fixed; the injector should leave a heartbeat between them. |
+| An undated batch got a date four weeks in the past, after five successive wrong clocks. | `MembershipFaultsTest`, seed 7100292, at a3fc7c7a | Traced with seed 7500030 at e969ab8: the coordinator's clock was corrected as the primary's went wrong, and a batch came 0.2 s later, before the site's next reading. The median then had two wrong clocks. Fixed later without changing the injector; see site-clocks.md. |
 | A new leader asks one site again for its forecast. It costs time only. | 10 of 500 seeds of `newLeaderAppliesTheForecastsOfItsPredecessor` | Open |
 
 ### Method

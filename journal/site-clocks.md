@@ -20,6 +20,16 @@ The rejected rules were refuted by reasoning; `AutomaticWindowTest` has the case
 
 The replica's clock travels in each replication reply, and a write needs the replica anyway.
 
+Only one clock has to be wrong at a time for the median to see two: the coordinator's reading is up to 5 s old, or older
+without a leader. Seed 7500030 of `MembershipFaultsTest` corrected the coordinator's clock as the primary's went wrong, and a batch came
+0.2 s later.
+
+| Remedy | Verdict |
+|---|---|
+| Let the injector wait a heartbeat between two wrong clocks | Changes the test; a partition keeps a reading stale for any time |
+| Compare the primary's clock as it was when the coordinator's reading arrived | Fails in the mirrored order: the primary is corrected, and then the replica goes wrong |
+| If no two clocks agree within a day, take the one nearest to the trusted reading (chosen) | Two wrong readings still win if they are within a day of each other |
+
 ## Expiry after a shutdown
 
 "Trust the clock whenever the coordinator agrees" deletes the window when both take a wrong time from one source, or

@@ -133,7 +133,8 @@ final class ClockMonitor {
   /**
    * Returns the median of the primary's, the replica's and the coordinator's clocks, which one
    * wrong clock cannot move. The trusted reading decides where the site's two clocks contradict the
-   * coordinator's, because they may share a fault, and between the two while it is unknown.
+   * coordinator's, because they may share a fault, and between the two while it is unknown. It also
+   * decides if all three differ, because a reading may be from before the correction of its clock.
    */
   long estimateCurrentMillis() {
     long own = loop.currentTimeMillis();
@@ -143,6 +144,11 @@ final class ClockMonitor {
       long millis = agreesWith(Source.REPLICA, own) ? own : selectNearerToTrusted(own, replica);
       // An early date would expire the batch as soon as the clocks are corrected.
       return millis < getTrustedMillis() - MAX_JUMP_MILLIS ? getTrustedMillis() : millis;
+    }
+    if (!agreesWith(Source.REPLICA, own)
+        && !agreesWith(Source.COORDINATOR, own)
+        && !agreesWith(Source.COORDINATOR, replica)) {
+      return selectNearerToTrusted(selectNearerToTrusted(own, replica), coordinator.getAsLong());
     }
     long median = clocks.computeMedianMillis();
     return agreesWith(Source.COORDINATOR, median)

@@ -133,6 +133,26 @@ class AutomaticWindowTest {
   }
 
   @Test
+  void outdatedReadingOfACorrectedClockDoesNotOutvoteTheRightOne() {
+    int[] skewsHours = {-9000, -700, 700, 9000};
+    for (int outdatedHours : skewsHours) {
+      for (int hours : skewsHours) {
+        if (hours != outdatedHours) {
+          site = SimulatedSite.startPair(90);
+          setClocks(0, 0);
+          setClocks(0, outdatedHours);
+          for (Node node : List.of(site.primary, site.replica)) {
+            node.machine.setClockSkew(Duration.ofHours(hours));
+            site.runSeconds(1);
+            assertDatedToday(node.machine.getHost() + "_" + outdatedHours + "_" + hours);
+            node.machine.setClockSkew(Duration.ZERO);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void recordOfAWrongClockMisdatesNoBatchAfterTheStoredReadingIsLost() {
     setClocks(87_600, 0);
     assertDatedToday("wrong-clock");
