@@ -425,6 +425,17 @@ paths:
     post:
       tags: [coordinator]
       summary: Accept the stored cut without waiting for absent sites (administrator)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                formerDisksDeleted:
+                  type: boolean
+                  default: false
+                  description: States that no former host keeps a coordinator's data directory
       responses:
         "200":
           description: The membership

@@ -82,12 +82,61 @@ that echo a known id clear that; an unknown id turns it into logged doubt; if al
 
 At first one site's echo sufficed, because a leadership on another disk has to hear from every site. A later seed of the simulation showed the gap:
 `confirm-cut` lets it publish without some, and one of those may be the first to report. Half the sites must now echo, which meets any majority. More
-than half would end answers after a restart with one of two sites off. No rule closes the gap if `confirm-cut` ran with half the sites off, so the manual
-says to delete the former host's disk then, and the scenario does.
-
-What remains: a leadership that publishes and dies before any site has stored its id, followed by a return to a former host; and a site that was
-added on a lost disk, and is added again while it is off and after the first answer.
+than half would end answers after a restart with one of two sites off. The section on fencing closes the rest.
 
 The changed timing made seed 13 of the restore scenario find an older fault. A count at an answer's cut from before a restore was bounded
 with the restored site's vector, and got the upper bound -7. Membership versions repeat when the membership log is lost, so the count now compares
 chain hashes before it uses a vector.
+
+## Fencing former hosts
+
+Three cases were left, and writing their tests found a fourth. All four tests of `MonotonicCutTest` failed first.
+
+| Case | Cause |
+|---|---|
+| `confirm-cut` with half the sites off, then a return to a former host | The absent half alone proves the former disk |
+| A leader publishes before any site has stored its id, then such a return | The echo was only hoped for. Sites also echoed ids that they held in memory only. |
+| The absent half is retired, then such a return | The same as the first, without `confirm-cut` |
+| An addition is lost with the disks, and repeated while the site is off | The doubt ended with the first answer |
+
+The first three have one cause: the restart has a read quorum (both copies of half the sites), but nothing waited for a write quorum.
+A leader in doubt now confirms no site until most sites have durably stored its id. The log keeps the members from the start of the doubt, so
+retirements do not shrink the quorum, and the majority must also hold among the current members, because an old disk may lack sites that
+the former host knows. Confirmations before the fence are not logged: the former host could publish in between, and they would outlive that.
+The sites write the id in place, so that full disks do not block a reboot; a torn write gives no echo, which is safe.
+
+### Why a statement is unavoidable
+
+Let Q be a set of sites with which a restarted coordinator answers, and R a disjoint set with which `confirm-cut` succeeds on another host.
+In history A the coordinator stops, R goes off, and it restarts. In history B it stops, Q is off, a copy of its disk runs elsewhere,
+`confirm-cut` truthfully says that this disk is the latest, and a site of R is published higher. Then R goes off, Q returns, and the first host
+restarts. Its disk, its memory and all of Q are equal in A and B. So it answers in both, and in B the cut falls. Either every Q meets
+every R, or something outside the system excludes B. Hence the refusal, and `--former-disks-deleted` as that outside knowledge.
+
+### Two sites
+
+With Q and R both exactly half, one of them has to give way, and release 0.2.0 documented both for two sites.
+
+| Option | Verdict |
+|---|---|
+| Q is a strict majority | A process restart with one of two sites off ends all answers |
+| The half with the first site wins | The same, for one of the two sites |
+| A lease: half suffice after a short downtime, and `confirm-cut` waits longer | Safety by timing, and an upgrade takes longer than any useful lease |
+| R is a strict majority | A plain reboot with one of two sites off needs the new option |
+| R may be half if the machine has not changed (chosen) | History B needs a second machine, because a start replaces its own machine's witness |
+
+The machine's id on the disk alone is wrong after an old disk is restored on a former host. So the sites store it too, set it only for a
+fenced leader, and clear it when a leader on another machine reaches them. The sites' record alone is wrong after a fence by statement,
+which the other half has missed. Both must agree. Clones with an equal machine id and host name defeat this, only for exactly half.
+
+### Repeated additions
+
+A coordinator cannot tell a new site from one that a lost disk had added, while that site is off. Making every added site uncertain would
+end all answers whenever a site is added too early. The log therefore remembers for good that it was once in doubt, which only a proven first
+start rules out, and only then is an added site uncertain. That also removed the leader's in-memory set of confirmed sites.
+
+### What is still assumed
+
+- A disk of release 0.2.0 has no ids, so its witness alone proves it. Otherwise an upgrade would wait for half the sites.
+- The fence needs one copy of a site, because a dead copy must not stop queries. If that copy later returns with an old disk, and the
+  other copy never heard the leader, the site echoes the former id.

@@ -46,6 +46,9 @@ public interface ClusterStateStore {
    */
   void reportEvidence(List<CopyStatus> copies);
 
+  /** Reports that every member has given its position, so no further echo is awaited. */
+  void abandonEchoes();
+
   /** Returns which nodes hold the copies of {@code site}; empty if it is not a member. */
   Optional<SiteAssignment> findAssignment(String site);
 
@@ -66,13 +69,16 @@ public interface ClusterStateStore {
    * @param uncertainSites the members that a lost disk may have published above {@code published}.
    *     Nothing may be published until each of them has reported its position.
    * @param diskProven whether sites have shown, after the start of the term, that no entry was lost
+   * @param formerDisksFenced whether no disk on a former host can be taken for the current one.
+   *     Until then all members are uncertain, and none may be confirmed.
    */
   record LeaderState(
       long term,
       Membership membership,
       Cut published,
       Set<String> uncertainSites,
-      boolean diskProven) {
+      boolean diskProven,
+      boolean formerDisksFenced) {
     public boolean possiblyStale() {
       return !uncertainSites.isEmpty();
     }

@@ -21,6 +21,10 @@ public record CoordinatorServices(
   public static CoordinatorServices start(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
     store.setFoundingSites(context.cluster().foundingSites());
+    String host = context.cluster().createEndpoint(context.processId()).getHost();
+    if (listPeers(context).stream().allMatch(peer -> peer.getHost().equals(host))) {
+      store.setMachineId(context.platform().getMachineId());
+    }
     NodeRuntime runtime = context.platform().createRuntime("engine");
     EngineSettings settings = context.tuning().engine();
     var log = new ReplyLog(runtime, settings.tuning().logSegmentBytes(), context.metrics());

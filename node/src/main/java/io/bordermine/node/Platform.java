@@ -22,6 +22,9 @@ public interface Platform {
     return Optional.empty();
   }
 
+  /** Returns an id of this machine that survives a reboot; 0 if it has none. */
+  long getMachineId();
+
   /** Opens the store of one of three coordinators. Ratis cannot run in the simulation. */
   CoordinatorStore openReplicatedStore(
       NodeRuntime runtime, String id, List<NodeEndpoint> peers, List<SiteNodes> initialSites)

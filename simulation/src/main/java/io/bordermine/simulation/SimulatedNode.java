@@ -20,6 +20,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private final SimulatedDisk sharedMemory;
   private @Nullable SimulatedProcess process;
+  private long machineId = 1;
   private Duration clockSkew = Duration.ZERO;
   private Duration maxWorkerDelay = Duration.ofMillis(10);
 
@@ -47,6 +48,15 @@ public final class SimulatedNode {
   /** Returns the disk behind {@link #mountSharedMemory}. */
   public SimulatedDisk getSharedMemory() {
     return sharedMemory;
+  }
+
+  public long getMachineId() {
+    return machineId;
+  }
+
+  /** A new {@code machineId} stands for another machine under the same host name. */
+  public void setMachineId(long machineId) {
+    this.machineId = machineId;
   }
 
   /** Starts a new process. The runtimes of earlier processes stay inert. */

@@ -150,14 +150,23 @@ final class MembershipCommands {
   @Command(
       name = "confirm-cut",
       description =
-          "Lets restarted coordinators answer before every site has reported. If a coordinator's disk was lost or restored, the cut of an absent site can go backwards.")
+          "States that no coordinator's disk was lost, restored or outdated, so that restarted coordinators answer before every site has reported. If that is false, a cut can go backwards.")
   static final class ConfirmCut implements Runnable {
     @Mixin private ConnectionOptions connection;
+
+    @Option(
+        names = "--former-disks-deleted",
+        description =
+            "Also state that no former host keeps a coordinator's data directory. Needed if too few sites run to reveal such a directory as outdated.")
+    private boolean formerDisksDeleted;
 
     @Override
     public void run() {
       connection.callCoordinator(
-          new ApiRequest("POST", "/v1/membership/confirm-cut", RequestBody.ofJson(Map.of())));
+          new ApiRequest(
+              "POST",
+              "/v1/membership/confirm-cut",
+              RequestBody.ofJson(Map.of("formerDisksDeleted", formerDisksDeleted))));
       System.out.println("The stored cut is confirmed.");
     }
   }

@@ -56,9 +56,7 @@ public record MembershipApi(
   public void registerRoutes(Routes routes) {
     routes.get("/v1/membership", Access.ANALYST, createHandler(_ -> membership.readMembership()));
     routes.post(
-        "/v1/membership/confirm-cut",
-        Access.ADMINISTRATOR,
-        createHandler(_ -> membership.confirmCut()));
+        "/v1/membership/confirm-cut", Access.ADMINISTRATOR, createHandler(this::confirmCut));
     routes.put(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::addSite));
     routes.delete(
         SITE_PATH,
@@ -81,6 +79,17 @@ public record MembershipApi(
               snapshot.sites().stream().map(MembershipApi::describeSite).toList(),
               snapshot.events().stream().map(MembershipApi::describeChange).toList()));
     });
+  }
+
+  private CompletableFuture<MembershipService.Snapshot> confirmCut(Context context)
+      throws IOException {
+    if (context.contentLength() <= 0 && context.header("Transfer-Encoding") == null) {
+      return membership.confirmCut(false);
+    }
+    RequestParameters parameters = RequestParameters.readBody(context);
+    boolean formerDisksDeleted = parameters.getBoolean("formerDisksDeleted");
+    parameters.rejectUnknownNames();
+    return membership.confirmCut(formerDisksDeleted);
   }
 
   private CompletableFuture<MembershipService.Snapshot> addSite(Context context)

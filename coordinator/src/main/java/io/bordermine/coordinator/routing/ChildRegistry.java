@@ -76,11 +76,16 @@ public final class ChildRegistry {
         .filter(assignment ->
             status.getHealth() != CopyHealth.REPLICATING
                 || status.hasNewerAssignment()
-                || (assignment.getRememberLeadership()
-                    && status.getLastLeadershipId() != assignment.getLeadershipId())
+                || (assignment.getRememberLeadership() && !isEchoed(assignment, status))
                 || status.getInquiryId() != assignment.getInquiryId()
                 || status.getEpoch() != assignment.getEpoch())
         .ifPresent(copy.link()::sendAssignment);
+  }
+
+  private static boolean isEchoed(SiteAssignment assignment, CopyStatus status) {
+    return status.getLastLeadershipId() == assignment.getLeadershipId()
+        && (!assignment.getFormerDisksFenced()
+            || status.getCoordinatorMachineId() == assignment.getCoordinatorMachineId());
   }
 
   /** Returns the copies of {@code site} that have ever connected, ordered by node id. */

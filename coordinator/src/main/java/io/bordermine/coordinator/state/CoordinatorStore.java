@@ -62,6 +62,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private final List<Subscription> subscriptions = new ArrayList<>();
   private volatile @Nullable LeaderTerm leaderTerm;
   private volatile Set<String> foundingSites = Set.of();
+  private volatile long machineId;
   private boolean membershipComplete;
 
   private record Subscription(Executor executor, Listener listener) {}
@@ -175,6 +176,20 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     });
   }
 
+  @Override
+  public void abandonEchoes() {
+    loop.execute(() -> {
+      if (leaderTerm != null) {
+        leaderTerm.abandonEchoes();
+      }
+    });
+  }
+
+  /** Sets the id of the machine that all coordinators run on; 0 if there is none. */
+  public void setMachineId(long machineId) {
+    this.machineId = machineId;
+  }
+
   /** Sets the sites that the cluster was created with. Its first start waits for most of them. */
   public void setFoundingSites(List<String> sites) {
     foundingSites = Set.copyOf(sites);
@@ -231,9 +246,13 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     return runAsLeader((current, result) -> current.submitCommand(createChange, result));
   }
 
+  CompletableFuture<Void> recordStatement(boolean formerDisksDeleted) {
+    return CompletableFuture.runAsync(
+        () -> requireTerm().recordStatement(formerDisksDeleted), loop);
+  }
+
   CompletableFuture<Void> confirmCut() {
-    return submitCommand(
-        state -> StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList()));
+    return runAsLeader(LeaderTerm::confirmCut);
   }
 
   CompletableFuture<Set<String>> listUncertainMembers() {
@@ -307,6 +326,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
               log,
               term,
               random.nextLong() | 1,
+              () -> machineId,
               proof,
               () -> announceLeadership(subscriptions));
       leaderTerm.start();

@@ -73,9 +73,14 @@ public final class MembershipService {
   /**
    * Accepts the stored cut as the last published one at the uncertain sites that are absent. Those
    * that run get {@link #CONFIRMATION_TIMEOUT} to report their positions first.
+   *
+   * @param formerDisksDeleted the operator's statement that no former host has a coordinator's
+   *     disk. Without it, the command fails unless enough sites run to fence such a disk.
    */
-  public CompletableFuture<Snapshot> confirmCut() {
-    return waitForRunningSites(loop.nanoTime() + CONFIRMATION_TIMEOUT.toNanos())
+  public CompletableFuture<Snapshot> confirmCut(boolean formerDisksDeleted) {
+    return store
+        .recordStatement(formerDisksDeleted)
+        .thenCompose(_ -> waitForRunningSites(loop.nanoTime() + CONFIRMATION_TIMEOUT.toNanos()))
         .thenCompose(_ -> store.confirmCut())
         .thenCompose(_ -> readMembership());
   }
@@ -83,7 +88,12 @@ public final class MembershipService {
   private CompletableFuture<Void> waitForRunningSites(long deadlineNanos) {
     return store
         .listUncertainMembers()
-        .thenCombine(engine.getStatus(), this::expectsReport)
+        .thenCombine(
+            engine.getStatus(),
+            (uncertainSites, status) -> {
+              abandonEchoesIfMostSitesRun(status);
+              return expectsReport(uncertainSites, status);
+            })
         .thenCompose(expected ->
             expected && loop.nanoTime() - deadlineNanos < 0
                 ? createDelay(FAILOVER_CHECK_INTERVAL)
@@ -91,13 +101,27 @@ public final class MembershipService {
                 : CompletableFuture.completedFuture(null));
   }
 
-  /** Running sites may not yet have connected to a coordinator that has just started. */
+  /** Sites with one running copy cannot prove the disk, but they can fence the other disks. */
+  private void abandonEchoesIfMostSitesRun(EngineStatus status) {
+    long connectedCount = status.sites().stream().filter(MembershipService::isConnected).count();
+    if (!isReconnecting() && 2 * connectedCount > status.sites().size()) {
+      store.abandonEchoes();
+    }
+  }
+
   private boolean expectsReport(Set<String> uncertainSites, EngineStatus status) {
-    boolean connecting = getLeadershipMillis() < RECONNECTION_TIME.toMillis();
     return status.sites().stream()
         .filter(site -> uncertainSites.contains(site.site()))
-        .anyMatch(site ->
-            connecting || site.copies().stream().anyMatch(EngineStatus.NodeStatus::connected));
+        .anyMatch(site -> isReconnecting() || isConnected(site));
+  }
+
+  /** Running sites may not yet have connected to a coordinator that has just started. */
+  private boolean isReconnecting() {
+    return getLeadershipMillis() < RECONNECTION_TIME.toMillis();
+  }
+
+  private static boolean isConnected(EngineStatus.SiteStatus site) {
+    return site.copies().stream().anyMatch(EngineStatus.NodeStatus::connected);
   }
 
   private CompletableFuture<Void> createDelay(Duration delay) {

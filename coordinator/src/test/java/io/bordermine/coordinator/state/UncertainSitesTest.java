@@ -26,8 +26,12 @@ class UncertainSitesTest {
 
   private SingleStoreFixture createPublishedFixture() throws IOException {
     var fixture = new SingleStoreFixture(1, 2, memory);
-    // The engine confirms the sites before its first answer.
-    fixture.publishCut(createCut(2, 0));
+    fixture.store.setFoundingSites(List.copyOf(ALL_SITES));
+    long leadershipId = fixture.echoedLeadershipId;
+    fixture.store.reportEvidence(
+        StoreFixtures.createEchoes(2, leadershipId).stream()
+            .map(echo -> echo.toBuilder().setFirstLeadershipId(leadershipId).build())
+            .toList());
     fixture.publishCut(createCut(2, 5));
     return fixture;
   }
@@ -72,6 +76,7 @@ class UncertainSitesTest {
     fixture.waitFor(StoreFixtures.saveCatalog(fixture.store, new byte[1]));
     fixture.restartStore();
     assertEquals(ALL_SITES, fixture.getState().uncertainSites());
+    fixture.store.reportEvidence(StoreFixtures.createEchoes(2, fixture.echoedLeadershipId));
     fixture.waitFor(fixture.store.confirmCut());
     assertEquals(Set.of(), fixture.getState().uncertainSites());
   }

@@ -54,4 +54,9 @@ record SystemPlatform(
   public Optional<Disk> openSharedMemory(String processId) {
     return SharedMemory.openDirectory(clusterId + "/" + processId);
   }
+
+  @Override
+  public long getMachineId() {
+    return MachineIdentity.readMachineId();
+  }
 }

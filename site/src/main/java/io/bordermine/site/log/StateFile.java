@@ -47,7 +47,7 @@ public record StateFile(Disk disk, String name) {
   }
 
   /** Needs no free space if the size is unchanged, but a power loss may corrupt the file. */
-  void overwriteContent(byte[] content) throws IOException {
+  public void overwriteContent(byte[] content) throws IOException {
     writeFile(name, content);
     disk.syncDirectory();
   }

@@ -1,45 +1,81 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.StateFile;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * The last leadership of the coordinators that this node has heard. A coordinator that does not
+ * The last leadership of the coordinators that this node has stored. A coordinator that does not
  * know it has an outdated disk; see journal/uncertain-sites.md. Confined to the event loop.
  */
 final class LeadershipRecord {
+  private static final Content EMPTY = new Content(0, 0);
+  private static final int CONTENT_BYTES = 2 * Long.BYTES;
+
   private final DiskQueue queue;
   private final StateFile file;
-  private long leadershipId;
+  private final Runnable onChange;
+  private Content stored = EMPTY;
 
-  LeadershipRecord(Disk disk, DiskQueue queue) {
+  /** The fields of the same names in {@link CopyStatus}. */
+  private record Content(long leadershipId, long machineId) {}
+
+  LeadershipRecord(Disk disk, DiskQueue queue, Runnable onChange) {
     this.queue = queue;
+    this.onChange = onChange;
     file = new StateFile(disk, "leadership");
   }
 
   /** An unreadable file gives the id 0, which coordinators take for no evidence. */
   void startRecovery() {
-    queue.submitTask(
-        () -> {
-          byte[] content = file.readContent();
-          return content == null ? 0L : ByteBuffer.wrap(content).getLong();
-        },
-        storedId -> leadershipId = leadershipId == 0 ? storedId : leadershipId,
-        _ -> {});
+    queue.submitTask(this::readContent, content -> stored = content, _ -> {});
   }
 
-  long getLeadershipId() {
-    return leadershipId;
+  void describeLeadership(CopyStatus.Builder status) {
+    status.setLastLeadershipId(stored.leadershipId).setCoordinatorMachineId(stored.machineId);
   }
 
-  /** A full disk must not stop the node, so the id is then kept in memory only. */
-  void setLeadershipId(long id) {
-    if (id != leadershipId) {
-      leadershipId = id;
-      byte[] content = ByteBuffer.allocate(Long.BYTES).putLong(id).array();
-      queue.submitAction(() -> file.writeContent(content), () -> {}, _ -> {});
+  /** After a failed write, the leader sees the former echo and repeats {@code message}. */
+  void storeLeadership(SiteAssignment message) {
+    if (!applyMessage(stored, message).equals(stored)) {
+      queue.submitTask(
+          () -> updateFile(message),
+          content -> {
+            stored = content;
+            onChange.run();
+          },
+          _ -> {});
     }
+  }
+
+  private static Content applyMessage(Content content, SiteAssignment message) {
+    long machineId = message.getCoordinatorMachineId();
+    return new Content(
+        message.getLeadershipId(),
+        message.getFormerDisksFenced() || machineId == content.machineId ? machineId : 0);
+  }
+
+  /** Writes in place, so that a full disk does not delay a coordinator's start. */
+  private Content updateFile(SiteAssignment message) throws IOException {
+    Content next = applyMessage(readContent(), message);
+    file.overwriteContent(
+        ByteBuffer.allocate(CONTENT_BYTES)
+            .putLong(next.leadershipId)
+            .putLong(next.machineId)
+            .array());
+    return next;
+  }
+
+  private Content readContent() throws IOException {
+    byte[] bytes = file.readContent();
+    if (bytes == null || bytes.length != CONTENT_BYTES) {
+      return EMPTY;
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return new Content(buffer.getLong(), buffer.getLong());
   }
 }

@@ -56,7 +56,8 @@ final class RoleController {
     this.writes = writes;
     settings = copy.settings();
     file = new AssignmentFile(copy.runtime().disk());
-    leadership = new LeadershipRecord(copy.runtime().disk(), copy.queue());
+    leadership =
+        new LeadershipRecord(copy.runtime().disk(), copy.queue(), copy.state()::notifyListeners);
     survey = new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), settings.getSite());
   }
 
@@ -85,7 +86,7 @@ final class RoleController {
   void announceAssignment(SiteAssignment message) {
     coordinatorEpoch = message.getEpoch();
     if (message.getRememberLeadership()) {
-      leadership.setLeadershipId(message.getLeadershipId());
+      leadership.storeLeadership(message);
     }
     if (inquiryId != message.getInquiryId()) {
       inquiryId = message.getInquiryId();
@@ -111,7 +112,13 @@ final class RoleController {
       publishedRecord = published;
     }
     SiteAssignment assignment =
-        message.toBuilder().clearPublished().clearLeadershipId().clearRememberLeadership().build();
+        message.toBuilder()
+            .clearPublished()
+            .clearLeadershipId()
+            .clearRememberLeadership()
+            .clearCoordinatorMachineId()
+            .clearFormerDisksFenced()
+            .build();
     if (supersedesAssignment(assignment, announced)) {
       announced = assignment;
       if (settings.isSpareIn(getAssignment())) {
@@ -159,7 +166,7 @@ final class RoleController {
   void describeAssignment(CopyStatus.Builder status) {
     status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
     status.setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
-    status.setLastLeadershipId(leadership.getLeadershipId());
+    leadership.describeLeadership(status);
     if (!status.hasCommitted()
         && phase != Phase.UPDATING_DISK
         && hasHistory()

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One absent site or one partitioned aggregator does not end all answers. */
 class CoordinatorAvailabilityTest extends SimulatedClusterTest {
@@ -26,14 +28,20 @@ class CoordinatorAvailabilityTest extends SimulatedClusterTest {
     assertEquals(Map.of("tea", 4L), client.queryCounts("0.1"));
   }
 
-  @Test
-  void firstStartDoesNotWaitForAnAbsentSite() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstStartDoesNotWaitForAnAbsentSite(boolean coordinatorRestarts) {
     startCluster(3);
     List<SimulatedNode> machines = new ArrayList<>(List.of(cluster.getLeader().machine));
     cluster.sites.forEach(site -> site.nodes().forEach(copy -> machines.add(copy.machine)));
     machines.forEach(SimulatedNode::losePower);
     machines.forEach(machine -> machine.getDisk().wipe());
     runSeconds(10);
+    if (coordinatorRestarts) {
+      cluster.startIfStopped(machines.getFirst());
+      runSeconds(1);
+      machines.getFirst().crash();
+    }
     machines.subList(0, machines.size() - 2).forEach(cluster::startIfStopped);
     runSeconds(10);
     assertEquals(Optional.empty(), cluster.getLeader().getEngine().findProblem());
@@ -52,7 +60,7 @@ class CoordinatorAvailabilityTest extends SimulatedClusterTest {
         assertThrows(BordermineException.class, () -> client.queryCounts("0.1")).toString();
     assertTrue(failure.contains("site-002") && failure.contains("cluster confirm-cut"), failure);
     cluster.simulation.waitFor(
-        cluster.getLeader().getMembership().confirmCut(), SimulatedCluster.TIMEOUT);
+        cluster.getLeader().getMembership().confirmCut(false), SimulatedCluster.TIMEOUT);
     runSeconds(1);
     assertEquals(Optional.empty(), cluster.getLeader().getEngine().findProblem());
   }

@@ -36,10 +36,8 @@ final class CoordinatorScenario {
   /** For each coordinator, an earlier disk, and the host that it has last moved away from. */
   private final Map<Coordinator, SimulatedDisk.Snapshot> backups = new HashMap<>();
 
-  private final Map<Coordinator, Host> formerHosts = new HashMap<>();
+  private final Map<Coordinator, HostSnapshot> formerHosts = new HashMap<>();
   private final Map<String, Long> highestSequences = new HashMap<>();
-
-  private record Host(SimulatedDisk.Snapshot disk, SimulatedDisk.Snapshot memory) {}
 
   CoordinatorScenario(long seed) {
     var shape = SimulatedCluster.Shape.createFlat(1 + (int) (seed % 3));
@@ -154,27 +152,20 @@ final class CoordinatorScenario {
         .orElse(0L);
   }
 
-  /**
-   * An operator may confirm the cut if no absent site was published above the stored position.
-   * While half the sites are absent, a former host's disk must be deleted first.
-   */
+  /** An operator may confirm the cut if no absent site was published above the stored position. */
   private void confirmCutIfSafe() {
     Coordinator leader = cluster.getLeader();
-    long runningCount =
-        cluster.sites.stream()
-            .filter(
-                site -> isRunning(site) && leader.getStore().findAssignment(site.id()).isPresent())
-            .count();
     if (cluster.sites.stream()
         .allMatch(site ->
             (isRunning(site) && !addedSites.contains(site))
                 || getStoredSequence(leader, site)
                     >= highestSequences.getOrDefault(site.id(), 0L))) {
-      if (2 * runningCount <= cluster.sites.size()) {
+      boolean formerDisksDeleted = random.nextInt(4) == 0;
+      if (formerDisksDeleted) {
         formerHosts.clear();
       }
       cluster.simulation.waitUntil(
-          leader.getMembership().confirmCut()::isDone, SimulatedCluster.TIMEOUT);
+          leader.getMembership().confirmCut(formerDisksDeleted)::isDone, SimulatedCluster.TIMEOUT);
     }
   }
 
@@ -233,20 +224,18 @@ final class CoordinatorScenario {
   /** Returns whether the stopped coordinator has gone back to an earlier disk. */
   private boolean changeDisk(Coordinator coordinator) {
     SimulatedDisk disk = coordinator.machine.getDisk();
-    SimulatedDisk memory = coordinator.machine.getSharedMemory();
-    var current = new Host(disk.takeSnapshot(), memory.takeSnapshot());
     return switch (random.nextInt(4)) {
       case 0 -> {
-        SimulatedDisk.Snapshot backup = backups.put(coordinator, current.disk());
+        SimulatedDisk.Snapshot backup = backups.put(coordinator, disk.takeSnapshot());
         Optional.ofNullable(backup).ifPresent(disk::restoreSnapshot);
         yield backup != null;
       }
       case 1 -> {
-        Host former = formerHosts.put(coordinator, current);
-        memory.wipe();
+        HostSnapshot former =
+            formerHosts.put(
+                coordinator, HostSnapshot.leaveHost(coordinator.machine, random.nextLong()));
         if (former != null) {
-          disk.restoreSnapshot(former.disk());
-          memory.restoreSnapshot(former.memory());
+          former.restoreHost(coordinator.machine);
         }
         yield former != null;
       }

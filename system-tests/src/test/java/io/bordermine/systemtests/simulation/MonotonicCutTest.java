@@ -1,13 +1,18 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
@@ -15,8 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A coordinator's old disk never makes a cut go backwards at a site that is off. */
@@ -40,6 +48,39 @@ class MonotonicCutTest extends SimulatedClusterTest {
 
   private void stopSite(int index) {
     cluster.sites.get(index).nodes().forEach(copy -> copy.machine.crash());
+  }
+
+  private void startSite(int index) {
+    cluster.sites.get(index).nodes().forEach(copy -> cluster.startIfStopped(copy.machine));
+  }
+
+  private HostSnapshot moveCoordinator() {
+    HostSnapshot formerHost = HostSnapshot.leaveHost(getCoordinator(), 2);
+    restartCoordinator();
+    return formerHost;
+  }
+
+  /** Returns whether the coordinator has accepted the command. */
+  private boolean tryConfirmCut(boolean formerDisksDeleted) {
+    CompletableFuture<?> result =
+        cluster.getLeader().getMembership().confirmCut(formerDisksDeleted);
+    cluster.simulation.waitUntil(result::isDone, SimulatedCluster.TIMEOUT);
+    return !result.isCompletedExceptionally();
+  }
+
+  /** The history check then rejects a cut that is below an earlier one. */
+  private void tryQuery() {
+    runSeconds(15);
+    var _ = client.runQuery("0.1", AllowLag.UNREACHABLE);
+  }
+
+  private void queryFormerHostWithoutSouth(HostSnapshot formerHost) {
+    formerHost.restoreHost(getCoordinator());
+    stopSite(SOUTH_INDEX);
+    cluster.simulation.getNetwork().setDropFilter(_ -> false);
+    restartNorth();
+    restartCoordinator();
+    tryQuery();
   }
 
   private void restartCoordinator() {
@@ -101,7 +142,7 @@ class MonotonicCutTest extends SimulatedClusterTest {
     stopSite(2);
     cluster.simulation.runFor(Duration.ofSeconds(delaySeconds).plusMillis(5));
     cluster.simulation.waitFor(
-        cluster.getLeader().getMembership().confirmCut(), SimulatedCluster.TIMEOUT);
+        cluster.getLeader().getMembership().confirmCut(false), SimulatedCluster.TIMEOUT);
     stopSite(SOUTH_INDEX);
     restartCoordinator();
     runSeconds(10);
@@ -129,19 +170,14 @@ class MonotonicCutTest extends SimulatedClusterTest {
   @ValueSource(booleans = {false, true})
   void formerHostDoesNotTrustItsDisk(boolean northRestarts) {
     startAndPublish();
-    getCoordinator().crash();
-    SimulatedDisk.Snapshot disk = getCoordinator().getDisk().takeSnapshot();
-    SimulatedDisk.Snapshot memory = getCoordinator().getSharedMemory().takeSnapshot();
-    getCoordinator().getSharedMemory().wipe();
-    restartCoordinator();
+    HostSnapshot formerHost = moveCoordinator();
     publishAtSouth();
     getCoordinator().crash();
     stopSite(SOUTH_INDEX);
     if (northRestarts) {
       restartNorth();
     }
-    getCoordinator().getDisk().restoreSnapshot(disk);
-    getCoordinator().getSharedMemory().restoreSnapshot(memory);
+    formerHost.restoreHost(getCoordinator());
     restartCoordinator();
     assertWaitingForSite();
     restartCoordinator();
@@ -150,7 +186,7 @@ class MonotonicCutTest extends SimulatedClusterTest {
 
   private void restartNorth() {
     stopSite(0);
-    cluster.sites.getFirst().nodes().forEach(copy -> cluster.startIfStopped(copy.machine));
+    startSite(0);
   }
 
   @Test
@@ -162,5 +198,132 @@ class MonotonicCutTest extends SimulatedClusterTest {
     restartCoordinator();
     runSeconds(10);
     assertEquals(1, getPublishedSequence(SOUTH_INDEX));
+  }
+
+  @Test
+  void confirmationWithHalfTheSitesOffDoesNotLetAFormerHostLowerTheCut() {
+    startAndPublish();
+    stopSite(0);
+    HostSnapshot formerHost = moveCoordinator();
+    client.insertBatch(SOUTH_INDEX, "jam");
+    runSeconds(1);
+    assertFalse(tryConfirmCut(false));
+    tryQuery();
+    queryFormerHostWithoutSouth(formerHost);
+  }
+
+  @Test
+  void confirmationWithHalfTheSitesOffNeedsAStatementOnAnotherMachine() {
+    startAndPublish();
+    stopSite(0);
+    var _ = moveCoordinator();
+    for (int restart = 0; restart < 2; restart++) {
+      runSeconds(1);
+      assertFalse(tryConfirmCut(false));
+      getCoordinator().losePower();
+      restartCoordinator();
+    }
+    runSeconds(1);
+    assertTrue(tryConfirmCut(true));
+    runSeconds(1);
+    assertEquals(1, getPublishedSequence(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, true", "3, 1, true", "3, 2, false", "4, 2, true"})
+  void confirmationAfterARebootNeedsHalfTheSites(int siteCount, int absentCount, boolean expected) {
+    startCluster(siteCount);
+    IntStream.range(0, absentCount).forEach(this::stopSite);
+    getCoordinator().losePower();
+    restartCoordinator();
+    runSeconds(1);
+    assertEquals(expected, tryConfirmCut(false));
+  }
+
+  @Test
+  void rebootDoesNotWaitForFullSiteDisksOrSecondCopies() {
+    startAndPublish();
+    for (Site site : cluster.sites) {
+      site.replica().machine.crash();
+      site.primary().machine.getDisk().setFull(true);
+    }
+    for (boolean reboots : new boolean[] {false, true}) {
+      if (reboots) {
+        getCoordinator().losePower();
+      }
+      restartCoordinator();
+      runSeconds(15);
+      assertEquals(1, getPublishedSequence(SOUTH_INDEX));
+    }
+  }
+
+  @Test
+  void additionOfAnAbsentSiteDelaysNothingIfNoDiskWasEverInDoubt() {
+    startAndPublish();
+    Site west = cluster.createSite();
+    client.history.startAbsenceAtOrigin(west);
+    addSite(west);
+    runSeconds(1);
+    assertEquals(0, getPublishedSequence(2));
+  }
+
+  @Test
+  void leaderWhoseIdNoSiteHasStoredDoesNotLetAFormerHostLowerTheCut() {
+    startAndPublish();
+    cluster.simulation.getNetwork().setDropFilter(MonotonicCutTest::isAssignment);
+    HostSnapshot formerHost = moveCoordinator();
+    client.insertBatch(SOUTH_INDEX, "jam");
+    tryQuery();
+    queryFormerHostWithoutSouth(formerHost);
+  }
+
+  private static boolean isAssignment(SimulatedNetwork.Message message) {
+    return message.source().startsWith("coordinator-")
+        && message.service().equals(Uplink.SERVICE)
+        && assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload())).hasAssignment();
+  }
+
+  @Test
+  void retirementOfTheAbsentHalfDoesNotLetAFormerHostLowerTheCut() {
+    startAndPublish();
+    client.history.startAbsence(cluster.sites.getFirst());
+    stopSite(0);
+    HostSnapshot formerHost = moveCoordinator();
+    client.insertBatch(SOUTH_INDEX, "jam");
+    runSeconds(1);
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().retireSite(cluster.sites.getFirst().id()),
+        SimulatedCluster.TIMEOUT);
+    tryQuery();
+    queryFormerHostWithoutSouth(formerHost);
+  }
+
+  @Test
+  void repeatedAdditionOfAnAbsentSiteDoesNotLowerItsSequence() {
+    startCluster(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
+    Site south = cluster.createSite();
+    client.history.startAbsence(south);
+    startSite(SOUTH_INDEX);
+    List<SimulatedNode> machines =
+        cluster.coordinators.stream().map(coordinator -> coordinator.machine).toList();
+    var backups = machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
+    addSite(south);
+    cluster.waitUntilHealthy();
+    publishAtSouth();
+    stopSite(SOUTH_INDEX);
+    machines.forEach(SimulatedNode::losePower);
+    for (int index = 0; index < machines.size(); index++) {
+      machines.get(index).getDisk().restoreSnapshot(backups.get(index));
+      cluster.startIfStopped(machines.get(index));
+    }
+    runSeconds(30);
+    client.queryCounts("0.1");
+    addSite(south);
+    assertWaitingForSite();
+  }
+
+  private void addSite(Site site) {
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().addSite(site.toSiteNodes()), SimulatedCluster.TIMEOUT);
   }
 }

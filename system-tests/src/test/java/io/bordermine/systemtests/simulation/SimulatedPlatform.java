@@ -40,4 +40,9 @@ record SimulatedPlatform(SimulatedNode machine, NodeRuntime runtime, @Nullable R
       throws IOException {
     return requireNonNull(raft).openStore(machine, runtime, peers, initialSites);
   }
+
+  @Override
+  public long getMachineId() {
+    return machine.getMachineId();
+  }
 }

@@ -30,6 +30,7 @@ public final class CutPublisher {
   private final Set<Site> unconfirmedSites = new LinkedHashSet<>();
 
   private Cut published = Cut.EMPTY;
+  private boolean formerDisksFenced;
   private long term;
   private long cutTimeMillis;
 
@@ -44,6 +45,7 @@ public final class CutPublisher {
   /** Follows the directory. Publications in progress stay in force at the {@code previousSites}. */
   public void updateMembership(ClusterStateStore.LeaderState state, Set<Site> previousSites) {
     term = state.term();
+    formerDisksFenced = state.formerDisksFenced();
     published =
         SiteDirectory.createCut(
             directory.getSites(),
@@ -85,11 +87,13 @@ public final class CutPublisher {
   }
 
   public boolean isUncertain(Site site) {
-    return uncertainSites.contains(site);
+    return uncertainSites.contains(site) && !site.hasVerifiedLogEnd();
   }
 
+  /** Returns the sites that an answer waits for; all if they have only to store the leader's id. */
   public List<Site> getUncertainSites() {
-    return List.copyOf(uncertainSites);
+    List<Site> silent = uncertainSites.stream().filter(this::isUncertain).toList();
+    return silent.isEmpty() ? List.copyOf(uncertainSites) : silent;
   }
 
   /** Raises the published cut at each uncertain site that has been verified far enough. */
@@ -102,8 +106,13 @@ public final class CutPublisher {
             .flatMap(site -> site.getCopies().stream().filter(site::isReachable))
             .map(SiteCopy::status)
             .toList());
-    confirmSites(uncertainSites.stream().filter(Site::hasVerifiedLogEnd).toList());
-    for (Site site : uncertainSites) {
+    List<Site> reported = uncertainSites.stream().filter(Site::hasVerifiedLogEnd).toList();
+    if (formerDisksFenced) {
+      confirmSites(reported);
+    } else if (reported.size() == uncertainSites.size()) {
+      store.abandonEchoes();
+    }
+    for (Site site : uncertainSites.stream().filter(this::isUncertain).toList()) {
       prober.preferNewestCopy(site);
       prober.markChanged(site);
     }

@@ -5,30 +5,37 @@ import io.bordermine.coordinator.state.model.LeadershipHistory;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.CopyStatus;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
- * At which sites one leadership knows the last published position. Confined to the event loop. See
- * journal/uncertain-sites.md.
+ * At which sites one leadership knows the last published position. Confined to the event loop,
+ * except for {@link #isFenced}. See journal/uncertain-sites.md.
  *
  * <p>A possibly stale leader logs its doubt, so that it binds every later leader. A witnessed one
- * keeps it in memory until the sites' echoes decide between the other two cases.
+ * keeps it in memory until the sites' echoes decide between the other two cases. A doubt is
+ * resolved only after the disks on former hosts are fenced, which means that none can be proven.
  */
 final class CutCertainty {
-  /** The sites whose positions this leadership has confirmed. */
-  private final Set<String> confirmedSites = new HashSet<>();
-
-  private LogProof proof;
+  private final long leadershipId;
+  private final LongSupplier machineId;
+  private final boolean logPredatesEchoes;
+  private volatile LogProof proof;
+  private volatile boolean fenced;
   private boolean provenByEchoes;
 
-  CutCertainty(LogProof logProof, LeadershipHistory history) {
+  CutCertainty(LogProof logProof, ClusterState state, long leadershipId, LongSupplier machineId) {
+    this.leadershipId = leadershipId;
+    this.machineId = machineId;
+    LeadershipHistory history = state.getLeaderships();
+    logPredatesEchoes =
+        state.isInitialized() && history.ids().isEmpty() && !history.possiblyIncomplete();
     proof = logProof == LogProof.COMPLETE && history.awaitingEcho() ? LogProof.WITNESSED : logProof;
     if (proof == LogProof.WITNESSED && history.ids().isEmpty()) {
-      // The log is from a release whose sites echo nothing.
+      // No site can echo an id of this log.
       proof = LogProof.COMPLETE;
     }
   }
@@ -41,9 +48,13 @@ final class CutCertainty {
     return provenByEchoes;
   }
 
+  boolean isFenced(ClusterState state) {
+    return fenced
+        || (proof == LogProof.COMPLETE && state.getLeaderships().fencingSites().isEmpty());
+  }
+
   boolean isUncertain(ClusterState state, String site) {
-    return state.getUncertainSites().contains(site)
-        || (proof != LogProof.COMPLETE && !confirmedSites.contains(site));
+    return proof != LogProof.COMPLETE || state.getUncertainSites().contains(site);
   }
 
   Set<String> listUncertainMembers(ClusterState state) {
@@ -58,45 +69,64 @@ final class CutCertainty {
   }
 
   void recordEchoes(ClusterState state, List<CopyStatus> reports) {
+    var echoes = new SiteEchoes(state, reports);
     if (proof == LogProof.WITNESSED) {
-      proof = state.getLeaderships().evaluateEchoes(state, reports);
+      proof = echoes.evaluateDisk();
       provenByEchoes = proof == LogProof.COMPLETE;
+    } else if (proof == LogProof.COMPLETE && !isFenced(state)) {
+      fenced = echoes.isFenced(leadershipId, machineId.getAsLong());
+    }
+  }
+
+  /** No earlier leadership has published, so no other disk has a higher cut. */
+  void recordFirstStart() {
+    if (proof == LogProof.WITNESSED) {
+      proof = LogProof.COMPLETE;
+    }
+  }
+
+  void abandonEchoes() {
+    if (proof == LogProof.WITNESSED) {
+      proof = LogProof.POSSIBLY_STALE;
+    }
+  }
+
+  /** The sites of an earlier release store no id, so only the operator can vouch for its log. */
+  void recordStatement(boolean formerDisksDeleted) {
+    if (formerDisksDeleted || logPredatesEchoes) {
+      abandonEchoes();
+      fenced = true;
     }
   }
 
   /** Adds this leader's doubt to {@code change}, which applies to {@code state}. */
   void describeDoubt(ClusterState state, StateChange.Builder change) {
-    if (state.getLeaderships().awaitingEcho() != (proof == LogProof.WITNESSED)) {
+    LeadershipHistory history = state.getLeaderships();
+    if (history.awaitingEcho() != (proof == LogProof.WITNESSED)) {
       change.setAwaitingEcho(proof == LogProof.WITNESSED);
+    }
+    boolean confirming = change.getConfirmedSitesCount() > 0;
+    if (confirming) {
+      change.setMachineId(machineId.getAsLong());
     }
     if (proof == LogProof.POSSIBLY_STALE) {
       ClusterState next = state.applyChange(change.build());
       Set<String> confirmed = Set.copyOf(change.getConfirmedSitesList());
       next.streamKnownSites()
-          .filter(site -> !next.getUncertainSites().contains(site))
-          .filter(site -> !confirmed.contains(site) && !confirmedSites.contains(site))
+          .filter(site -> !next.getUncertainSites().contains(site) && !confirmed.contains(site))
           .forEach(change::addUncertainSites);
+      change.setPossiblyIncomplete(true);
+      if (!confirming && history.fencingSites().isEmpty()) {
+        change.addAllFencingSites(
+            (state.isInitialized() ? state : next).getMembership().getSites());
+      }
     }
   }
 
-  /**
-   * Takes note of a durable {@code change}, whose result is {@code state}.
-   *
-   * @param publication whether the change publishes cuts, and is no command
-   */
-  void recordChange(ClusterState state, StateChange change, boolean publication) {
-    confirmedSites.addAll(change.getConfirmedSitesList());
-    if (proof == LogProof.COMPLETE || !listUncertainMembers(state).isEmpty()) {
-      return;
-    }
-    boolean confirming = change.getConfirmedSitesCount() > 0;
-    if (!publication && confirming) {
-      proof = LogProof.COMPLETE;
-    } else if (proof == LogProof.WITNESSED) {
-      // The members have reported without proving the disk, so the retired sites stay uncertain.
-      proof = LogProof.POSSIBLY_STALE;
-    } else if (publication && !confirming && !state.getLeaderships().awaitingEcho()) {
-      // Until this first answer, an added site may have repeated an addition that a disk lost.
+  /** Takes note of a durable {@code change}, whose result is {@code state}. */
+  void recordChange(ClusterState state, StateChange change) {
+    if (change.getPossiblyIncomplete() && state.isInitialized()) {
+      // The log now holds the doubt.
       proof = LogProof.COMPLETE;
     }
   }

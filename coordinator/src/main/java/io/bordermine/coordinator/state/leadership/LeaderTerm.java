@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ public final class LeaderTerm {
   private final StateLog log;
   private final long term;
   private final long leadershipId;
+  private final LongSupplier machineId;
   private final CutCertainty certainty;
   private final Runnable onStateChange;
   private final Queue<Command> commands = new ArrayDeque<>();
@@ -46,6 +48,7 @@ public final class LeaderTerm {
   private List<CompletableFuture<Void>> inFlight = List.of();
   private boolean loggingLeadership;
   private volatile boolean leadershipAnnounced;
+  private boolean loggingFirstStart;
   private boolean ended;
 
   private record Command(
@@ -61,14 +64,16 @@ public final class LeaderTerm {
       StateLog log,
       long term,
       long leadershipId,
+      LongSupplier machineId,
       LogProof proof,
       Runnable onStateChange) {
     this.loop = loop;
     this.log = log;
     this.term = term;
     this.leadershipId = leadershipId;
+    this.machineId = machineId;
     this.onStateChange = onStateChange;
-    certainty = new CutCertainty(proof, log.getState().getLeaderships());
+    certainty = new CutCertainty(proof, log.getState(), leadershipId, machineId);
     leadershipAnnounced = proof == LogProof.POSSIBLY_STALE;
   }
 
@@ -77,6 +82,8 @@ public final class LeaderTerm {
     return assignment.toBuilder()
         .setLeadershipId(leadershipId)
         .setRememberLeadership(leadershipAnnounced)
+        .setCoordinatorMachineId(machineId.getAsLong())
+        .setFormerDisksFenced(certainty.isFenced(log.getState()))
         .build();
   }
 
@@ -116,24 +123,60 @@ public final class LeaderTerm {
   /** Uses the last heartbeats of the reachable copies to rule out a lost publication. */
   public void recordEvidence(List<CopyStatus> reports, Set<String> foundingSites) {
     ClusterState state = log.getState();
-    LogProof previous = certainty.getProof();
-    certainty.recordEchoes(state, reports);
-    announceProofChange(previous);
+    updateCertainty(() -> certainty.recordEchoes(state, reports));
     List<String> uncertainFounders =
         foundingSites.stream().filter(state.getUncertainSites()::contains).sorted().toList();
     if (!uncertainFounders.isEmpty()
-        && commands.isEmpty()
+        && !loggingFirstStart
         && FirstStart.isProven(state, foundingSites, leadershipId, reports)) {
+      loggingFirstStart = true;
+      updateCertainty(certainty::recordFirstStart);
+      CompletableFuture<Void> result = new CompletableFuture<>();
       submitCommand(
-          _ -> StateChange.newBuilder().addAllConfirmedSites(uncertainFounders),
-          new CompletableFuture<>());
+          _ ->
+              StateChange.newBuilder()
+                  .addAllConfirmedSites(uncertainFounders)
+                  .setPossiblyIncomplete(false),
+          result);
+      Tasks.addCallbacks(result, loop, _ -> {}, _ -> loggingFirstStart = false);
     }
   }
 
-  private void announceProofChange(LogProof previous) {
-    if (previous == LogProof.WITNESSED && certainty.getProof() != previous) {
+  /** Treats a witnessed log as possibly stale, so that the sites may store this leadership's id. */
+  public void abandonEchoes() {
+    updateCertainty(certainty::abandonEchoes);
+  }
+
+  /** Records what the operator of {@code confirm-cut} has stated about former hosts. */
+  public void recordStatement(boolean formerDisksDeleted) {
+    updateCertainty(() -> certainty.recordStatement(formerDisksDeleted));
+  }
+
+  private void updateCertainty(Runnable update) {
+    boolean wasWitnessed = certainty.getProof() == LogProof.WITNESSED;
+    boolean wasFenced = certainty.isFenced(log.getState());
+    update.run();
+    if (wasWitnessed != (certainty.getProof() == LogProof.WITNESSED)
+        || wasFenced != certainty.isFenced(log.getState())) {
       logLeadership();
       onStateChange.run();
+    }
+  }
+
+  /** Confirms every site at its stored position. */
+  public void confirmCut(CompletableFuture<Void> result) {
+    if (certainty.isFenced(log.getState())) {
+      submitCommand(
+          state -> StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList()),
+          result);
+    } else {
+      result.completeExceptionally(
+          new BordermineException(
+              ErrorCode.SITE_UNREACHABLE,
+              "half of the sites or more have not reported, so a coordinator's data directory on a"
+                  + " former host could later be taken for the current one. Start more sites. Or"
+                  + " delete those directories, if there are any, and repeat the command with"
+                  + " --former-disks-deleted (formerDisksDeleted)"));
     }
   }
 
@@ -148,7 +191,8 @@ public final class LeaderTerm {
         state.getMembership(),
         state.getPublishedCut(),
         certainty.listUncertainMembers(state),
-        certainty.isProvenByEchoes());
+        certainty.isProvenByEchoes(),
+        certainty.isFenced(state));
   }
 
   /** Completes when this coordinator has led at some time after the call. */
@@ -268,9 +312,7 @@ public final class LeaderTerm {
 
   private void confirmChange(
       StateChange change, List<CompletableFuture<Void>> results, boolean publication) {
-    LogProof previous = certainty.getProof();
-    certainty.recordChange(log.getState(), change, publication);
-    announceProofChange(previous);
+    updateCertainty(() -> certainty.recordChange(log.getState(), change));
     if (change.getEventsCount() > 0) {
       logLeadership();
     }

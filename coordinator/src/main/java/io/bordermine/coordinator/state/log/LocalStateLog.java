@@ -112,6 +112,7 @@ public final class LocalStateLog implements StateLog {
                 > 0;
     if (!irreplaceable
         && !change.hasDocuments()
+        && !change.hasPossiblyIncomplete()
         && change.getPositionsCount()
                 + change.getUncertainSitesCount()
                 + change.getConfirmedSitesCount()

@@ -53,17 +53,28 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
   }
 
   private StateChange.Builder addConfiguredSites(List<SiteNodes> sites) {
-    return StateChange.newBuilder()
-        .addEvents(
-            state.isInitialized()
-                ? createEvent(
-                    "add",
-                    "",
-                    "added "
-                        + sites.stream().map(SiteNodes::site).toList()
-                        + " from the configuration")
-                : createEvent("create", "", "created the cluster with " + sites.size() + " sites"))
-        .addAllSites(sites.stream().map(site -> site.toRecord(getNextVersion(), 0)).toList());
+    StateChange.Builder change =
+        StateChange.newBuilder()
+            .addEvents(
+                state.isInitialized()
+                    ? createEvent(
+                        "add",
+                        "",
+                        "added "
+                            + sites.stream().map(SiteNodes::site).toList()
+                            + " from the configuration")
+                    : createEvent(
+                        "create", "", "created the cluster with " + sites.size() + " sites"))
+            .addAllSites(sites.stream().map(site -> site.toRecord(getNextVersion(), 0)).toList());
+    return markRepeatableAddition(change, sites.stream().map(SiteNodes::site).toList());
+  }
+
+  /** A lost disk may have added {@code sites} before, and published them. */
+  private StateChange.Builder markRepeatableAddition(
+      StateChange.Builder change, List<String> sites) {
+    return state.getLeaderships().possiblyIncomplete()
+        ? change.addAllUncertainSites(sites)
+        : change;
   }
 
   public StateChange.Builder addSite(SiteNodes nodes) {
@@ -80,7 +91,8 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
     }
     Optional<MembershipEvent> retirement = state.findRetirement(site);
     if (retirement.isEmpty()) {
-      return updateSite("add", "added", nodes.toRecord(getNextVersion(), 0));
+      return markRepeatableAddition(
+          updateSite("add", "added", nodes.toRecord(getNextVersion(), 0)), List.of(site));
     }
     SiteAssignment retired = retirement.get().getRetiredAssignment();
     List<String> copyIds = List.of(retired.getPrimary().getId(), retired.getReplica().getId());

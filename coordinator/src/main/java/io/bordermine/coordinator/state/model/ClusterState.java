@@ -157,12 +157,11 @@ public final class ClusterState {
 
   public StateChange toSnapshot() {
     StateChange.Builder snapshot =
-        StateChange.newBuilder()
+        leaderships
+            .toSnapshot()
             .addAllEvents(members.events)
             .addAllSites(members.sites)
             .addAllUncertainSites(uncertainSites)
-            .addAllLeadershipIds(leaderships.ids())
-            .setAwaitingEcho(leaderships.awaitingEcho())
             .setDocuments(documents.toSnapshot());
     for (int index = 0; index < positions.length; index++) {
       snapshot.addSiteIndexes(index).addPositions(Positions.encode(positions[index]));

@@ -1,0 +1,72 @@
+package io.bordermine.coordinator.state.leadership;
+
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.LogProof;
+import io.bordermine.coordinator.state.wire.SiteRecord;
+import io.bordermine.protocol.wire.CopyStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The leadership ids that the reachable copies have stored. The quorum of {@link #evaluateDisk}
+ * intersects that of {@link #isFenced}, so two disks are never both taken for the current one.
+ */
+record SiteEchoes(ClusterState state, List<CopyStatus> reports) {
+  /** Returns what the echoes show about a witnessed log. */
+  LogProof evaluateDisk() {
+    List<Long> knownIds = state.getLeaderships().ids();
+    if (reports.stream()
+        .filter(report -> report.getLastLeadershipId() != 0)
+        .filter(report -> state.findSite(report.getSite()).isPresent())
+        .anyMatch(report -> !knownIds.contains(report.getLastLeadershipId()))) {
+      return LogProof.POSSIBLY_STALE;
+    }
+    List<String> sites = state.getMembership().getSites();
+    return 2 * countSites(sites, 2, report -> report.getLastLeadershipId() != 0) >= sites.size()
+        ? LogProof.COMPLETE
+        : LogProof.WITNESSED;
+  }
+
+  /**
+   * Returns whether so many sites have stored {@code leadershipId} that no other disk passes {@link
+   * #evaluateDisk}. That disk may have the members from before the doubt, or the current ones.
+   *
+   * <p>Exactly half suffice if they and the log last saw a fenced leader on {@code machineId}. No
+   * other machine has a valid witness then, and this process has replaced the local one.
+   */
+  boolean isFenced(long leadershipId, long machineId) {
+    Predicate<CopyStatus> stored = report -> report.getLastLeadershipId() == leadershipId;
+    Predicate<CopyStatus> storedOnSameMachine =
+        stored.and(report -> report.getCoordinatorMachineId() == machineId);
+    boolean sameMachine =
+        machineId != 0 && List.of(0L, machineId).contains(state.getLeaderships().machineId());
+    return Stream.of(state.getLeaderships().fencingSites(), state.getMembership().getSites())
+        .allMatch(sites ->
+            2 * countSites(sites, 1, stored) > sites.size()
+                || (sameMachine && 2 * countSites(sites, 2, storedOnSameMachine) >= sites.size()));
+  }
+
+  private long countSites(List<String> sites, int minCopyCount, Predicate<CopyStatus> condition) {
+    Map<String, Long> copyCountsBySite =
+        reports.stream()
+            .filter(condition.and(this::isAssignedCopy))
+            .collect(Collectors.groupingBy(CopyStatus::getSite, Collectors.counting()));
+    return sites.stream()
+        .filter(site -> copyCountsBySite.getOrDefault(site, 0L) >= minCopyCount)
+        .count();
+  }
+
+  private boolean isAssignedCopy(CopyStatus report) {
+    return state
+        .findSite(report.getSite())
+        .map(SiteRecord::getAssignment)
+        .filter(assignment -> report.getEpoch() == assignment.getEpoch())
+        .filter(assignment ->
+            List.of(assignment.getPrimary().getId(), assignment.getReplica().getId())
+                .contains(report.getNode()))
+        .isPresent();
+  }
+}

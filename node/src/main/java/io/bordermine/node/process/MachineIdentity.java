@@ -1,0 +1,29 @@
+package io.bordermine.node.process;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/** Identifies whose {@link SharedMemory} a process uses, across reboots. */
+final class MachineIdentity {
+  private MachineIdentity() {}
+
+  /** Returns a hash of the machine id, the host name and the user, or 0 if one is unknown. */
+  static long readMachineId() {
+    try {
+      String machineId = Files.readString(Path.of("/etc/machine-id"));
+      String identity =
+          machineId
+              + Files.readString(Path.of("/proc/sys/kernel/hostname"))
+              + System.getProperty("user.name");
+      return machineId.isBlank()
+          ? 0
+          : UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8))
+              .getLeastSignificantBits();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}
