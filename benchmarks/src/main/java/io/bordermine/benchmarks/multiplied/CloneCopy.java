@@ -190,21 +190,6 @@ final class CloneCopy implements Uplink.Listener {
 
     @Override
     public void sendOutcome(UpstreamMessage outcome) {
-      if (outcome.hasReply() && DistinctExcesses.isPlanStep(request)) {
-        runtime
-            .workers()
-            .execute(() -> {
-              Reply reply = DistinctExcesses.addExcesses(outcome.getReply(), clone.siteIndex);
-              runtime
-                  .loop()
-                  .execute(() -> queueOutcome(outcome.toBuilder().setReply(reply).build()));
-            });
-      } else {
-        queueOutcome(outcome);
-      }
-    }
-
-    private void queueOutcome(UpstreamMessage outcome) {
       clone.runWhenResumed(() -> sendAsClone(outcome));
     }
 

@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ForkJoinPool;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
@@ -102,8 +101,7 @@ final class Multiplier implements Callable<Integer> {
             openNetwork(topology, node).withLinkLimit(topology.getLink(index), _ -> true);
         EventLoop loop = real.loop;
         var random = new SplittableRandom(2L * index + clone.copies.size());
-        var runtime =
-            new NodeRuntime(loop, link, disk, loop, ForkJoinPool.commonPool(), loop, 1, random);
+        var runtime = new NodeRuntime(loop, link, disk, loop, loop, loop, 1, random);
         clone.copies.add(new CloneCopy(clone, clone.copies.size(), node, runtime, parents));
       }
     }
