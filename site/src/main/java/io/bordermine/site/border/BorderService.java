@@ -293,6 +293,7 @@ public final class BorderService {
               .setEpoch(state.epoch())
               .setProblem(state.problem())
               .setItemsetCapacity(runner.budget.getItemsetCapacity())
+              .setStateStartMillis(runner.startMillis)
               .setLoggedSequence(state.loggedSequence());
       if (state.committed() != null) {
         status.setCommitted(Positions.encode(state.committed()));

@@ -63,8 +63,10 @@ final class Forecasts {
     BatchSet batches = selectOldestDate(window.listBatches(range.getTo().getSequence()));
     long basketCount = countBaskets(batches.streamKeys());
     SparseVector vector = SparseVector.EMPTY;
+    long minWindowBaskets = MAX_SHARE_DIVISOR * basketCount;
+    boolean isWindowShort = Positions.decode(range.getTo()).getBasketCount() < minWindowBaskets;
     if (basketCount >= (long) MIN_SMALL_BATCHES * copy.getTuning().smallBatchBaskets()
-        && basketCount <= Positions.decode(range.getTo()).getBasketCount() / MAX_SHARE_DIVISOR) {
+        && !isWindowShort) {
       vector = localCounts.prepareExpiry(batches, context);
     }
     ByteString counts = DenseDecrements.encode(SparseVector.EMPTY.subtract(vector));
@@ -72,15 +74,17 @@ final class Forecasts {
         counts.isEmpty()
             ? 0
             : ByteBuffer.wrap(Digests.createSha256().digest(counts.toByteArray())).getLong() | 1;
-    if (id != 0) {
-      forecasts.put(id, new Forecast(batches, basketCount, counts));
+    if (id == 0) {
+      return Reply.newBuilder()
+          .addRanges(
+              range.toBuilder()
+                  .clearForecastId()
+                  .setBasketCount(isWindowShort ? minWindowBaskets : 0));
     }
+    forecasts.put(id, new Forecast(batches, basketCount, counts));
     return Reply.newBuilder()
-        .addRanges(
-            range.toBuilder()
-                .setForecastId(id)
-                .setBasketCount(id == 0 ? 0 : vector.values()[Plan.ROOT]))
-        .setCounts(counts);
+        .addRanges(range.toBuilder().setForecastId(id).setBasketCount(vector.values()[Plan.ROOT]))
+        .setCounts(id == range.getForecastId() ? ByteString.EMPTY : counts);
   }
 
   /** Returns the forecast that {@code range} names, if most of its baskets expire in that range. */

@@ -22,6 +22,7 @@ final class TaskRunner {
   final PlanRegistry registry;
   final PlanMaintenance maintenance;
 
+  final long startMillis;
   private final PlanOperations operations;
   private final Lookups lookups;
   private final ScopeFilters filters;
@@ -43,6 +44,7 @@ final class TaskRunner {
     filters = shared.filters;
     lookups = new Lookups(copy, registry);
     forecasts = new Forecasts(copy);
+    startMillis = runtime.loop().currentTimeMillis();
   }
 
   /** Starts any task but a probe, on the event loop. The log must contain {@code range}. */

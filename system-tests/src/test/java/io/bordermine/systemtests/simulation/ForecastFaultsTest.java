@@ -11,12 +11,14 @@ import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Nightly expiries, whose counts the sites send ahead, under random faults. */
 class ForecastFaultsTest {
   private static final int NIGHT_COUNT = 8;
+  private static final int MIN_WINDOW_BASKETS = 200;
 
   @Test
   void everyPromiseHoldsWhenRefreshesUseForecasts() {
@@ -31,6 +33,36 @@ class ForecastFaultsTest {
     SeededRuns.runSeeds(8, ForecastFaultsTest::runFailover);
   }
 
+  @Test
+  void restartedSitesAreAskedForTheirForecastsAgain() {
+    SeededRuns.runSeeds(3, seed -> runExpiryAfter(seed, 3, ForecastFaultsTest::restartSites));
+  }
+
+  @Test
+  void newLeaderAsksTheSitesThatRestartedBeforeItsTerm() {
+    SeededRuns.runSeeds(
+        3,
+        seed ->
+            runExpiryAfter(
+                seed,
+                3,
+                cluster -> {
+                  cluster.coordinators.forEach(coordinator -> coordinator.machine.crash());
+                  restartSites(cluster);
+                  cluster.coordinators.forEach(
+                      coordinator -> cluster.startIfStopped(coordinator.machine));
+                  cluster.simulation.runFor(Duration.ofSeconds(30));
+                }));
+  }
+
+  private static void restartSites(SimulatedCluster cluster) {
+    for (SimulatedCluster.Site site : cluster.sites) {
+      site.nodes().forEach(node -> node.machine.crash());
+      site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+  }
+
   /** Only large plans get forecasts, and only for dates with more than a few small batches. */
   private static Shape drawShape(SplittableRandom random) {
     return Stream.generate(() -> Shape.drawRandom(random, 3, 100_000))
@@ -41,7 +73,42 @@ class ForecastFaultsTest {
         .orElseThrow();
   }
 
+  /** Refreshes make the cleaner move the forecasts. */
   private static CheckReport.Totals runFailover(long seed) {
+    return runExpiryAfter(
+        seed,
+        100,
+        cluster -> {
+          long forecastCount = countForecasts(cluster);
+          cluster.getLeader().machine.losePower();
+          cluster.simulation.runFor(Duration.ofSeconds(10));
+          assertEquals(forecastCount, countForecasts(cluster));
+        });
+  }
+
+  /** A site declines a forecast while its oldest day exceeds a twentieth of its window. */
+  private static void fillWindow(
+      SimulatedCluster cluster, RecordingClient client, SimulatedCluster.Site site) {
+    long basketCount =
+        client.history.writes.stream()
+            .filter(write -> write.site().equals(site.id()))
+            .mapToLong(write -> write.basketCount())
+            .sum();
+    if (basketCount < MIN_WINDOW_BASKETS) {
+      client.insertBatch(
+          cluster.sites.indexOf(site), (MIN_WINDOW_BASKETS - basketCount) + "x item-0");
+      client.queryCounts("0.05");
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private static long countForecasts(SimulatedCluster cluster) {
+    return cluster.sumCounter("bordermine.cross.site.replies", "task", "forecast");
+  }
+
+  /** Checks that an expiry after {@code fault} uses every site's forecast. */
+  private static CheckReport.Totals runExpiryAfter(
+      long seed, int batchCount, Consumer<SimulatedCluster> fault) {
     Shape drawn = drawShape(new SplittableRandom(~seed));
     NodeTuning tuning =
         new NodeTuning(
@@ -58,17 +125,13 @@ class ForecastFaultsTest {
     workload.loadWindows(cluster.sites);
     cluster.sites.forEach(site -> workload.loadOldDates(site, NIGHT_COUNT));
     client.queryCounts("0.05");
-    // These refreshes make the cleaner move the forecasts.
-    for (int batch = 0; batch < 100; batch++) {
+    for (int batch = 0; batch < batchCount; batch++) {
       client.insertBatch(batch % 3, "item-0");
       client.queryCounts("0.05");
       cluster.simulation.runFor(Duration.ofMillis(500));
     }
-    long forecastCount = cluster.sumCounter("bordermine.cross.site.replies", "task", "forecast");
-    cluster.getLeader().machine.losePower();
-    cluster.simulation.runFor(Duration.ofSeconds(10));
-    assertEquals(
-        forecastCount, cluster.sumCounter("bordermine.cross.site.replies", "task", "forecast"));
+    cluster.sites.forEach(site -> fillWindow(cluster, client, site));
+    fault.accept(cluster);
     cluster.sites.forEach(workload::expireOldestDate);
     cluster.simulation.runFor(Duration.ofSeconds(1));
     client.queryCounts("0.05");

@@ -1,12 +1,14 @@
 package io.bordermine.coordinator.engine.storage;
 
+import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.ForecastHeader;
+import java.util.Objects;
 
 /** The negated counts of a site's oldest day. Confined to the event loop. */
 public final class StoredForecast {
   final long tierId;
-  final ForecastHeader header;
+  ForecastHeader header;
   SiteVector changes;
 
   StoredForecast(long tierId, ForecastHeader header, SiteVector changes) {
@@ -22,6 +24,12 @@ public final class StoredForecast {
   /** Returns whether the forecast's baskets have expired at {@code position}. */
   public boolean isObsoleteAt(SitePosition position) {
     return position.expiredBaskets() >= header.getObsoleteAt();
+  }
+
+  /** Returns whether {@code copy} has computed the forecast, and has not restarted since. */
+  public boolean isHeldBy(SiteCopy copy) {
+    return Objects.equals(
+        header.getHoldersMap().get(copy.getNode()), copy.status().getStateStartMillis());
   }
 
   /** Returns where the counts are now. Cleaning the log moves them. */

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.routing.CountChanges;
+import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.protocol.wire.ForecastHeader;
 import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.protocol.wire.Reply;
@@ -75,6 +76,7 @@ public final class VectorStore {
   public SiteVector saveReply(
       long tierId, StoredAdvance.Builder advance, Reply reply, SiteVector forecast) {
     unflushedSites.add(advance.getTarget().getSite());
+    reply.getRangesList().forEach(range -> advance.setNode(range.getNode()));
     SiteVector chunk =
         saveRecord(createHeader(tierId).setAdvance(advance.setForecast(forecast.encode())), reply);
     SiteVector replayed = chunk.append(forecast);
@@ -107,17 +109,26 @@ public final class VectorStore {
   }
 
   /** Replaces the forecast of {@code site}. */
-  public StoredForecast saveForecast(
-      long tierId, Site site, long id, long obsoleteAt, Reply changes) {
+  public void saveForecast(
+      long tierId, Site site, SiteCopy holder, long id, long obsoleteAt, Reply changes) {
     ForecastHeader header =
         ForecastHeader.newBuilder()
             .setSite(site.getName())
             .setJoinedVersion(site.getMember().joinedVersion())
             .setId(id)
             .setObsoleteAt(obsoleteAt)
+            .putHolders(holder.getNode(), holder.status().getStateStartMillis())
             .build();
-    return putForecast(
-        tierId, header, saveRecord(createHeader(tierId).setForecast(header), changes));
+    putForecast(tierId, header, saveRecord(createHeader(tierId).setForecast(header), changes));
+  }
+
+  /** Records that {@code holder} has computed {@code forecast} too. */
+  public void addForecastHolder(StoredForecast forecast, SiteCopy holder) {
+    forecast.header =
+        forecast.header.toBuilder()
+            .putHolders(holder.getNode(), holder.status().getStateStartMillis())
+            .build();
+    var _ = moveForecast(forecast);
   }
 
   /** Adopts the forecast in {@code entry}, which an earlier leader has saved. */
@@ -128,12 +139,10 @@ public final class VectorStore {
         SiteVector.of(List.of(entry.chunk())));
   }
 
-  private StoredForecast putForecast(long tierId, ForecastHeader header, SiteVector changes) {
-    StoredForecast forecast = new StoredForecast(tierId, header, changes);
+  private void putForecast(long tierId, ForecastHeader header, SiteVector changes) {
     forecastsByTier
         .computeIfAbsent(tierId, _ -> new LinkedHashMap<>())
-        .put(header.getSite(), forecast);
-    return forecast;
+        .put(header.getSite(), new StoredForecast(tierId, header, changes));
   }
 
   /**

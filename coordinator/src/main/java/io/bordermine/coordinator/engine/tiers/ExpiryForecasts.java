@@ -9,6 +9,7 @@ import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.ForecastTask;
 import io.bordermine.protocol.wire.Refusal;
@@ -33,10 +34,15 @@ final class ExpiryForecasts implements Call.Handler {
   private final VectorStore vectors;
   private final long tierId;
 
-  /** For each site that has declined, its number of expired baskets at which to ask again. */
-  private final Map<Site, Long> declines = new HashMap<>();
-
+  private final Map<Site, Decline> declines = new HashMap<>();
   private final Map<Site, Call> requests = new LinkedHashMap<>();
+
+  /** The site is asked again when it has expired as many baskets, or its window has as many. */
+  private record Decline(long expiredBaskets, long basketCount) {
+    boolean appliesAt(SitePosition position) {
+      return position.expiredBaskets() < expiredBaskets && position.getBasketCount() < basketCount;
+    }
+  }
 
   ExpiryForecasts(
       EngineContext context, RequestDispatcher dispatcher, VectorStore vectors, long tierId) {
@@ -64,9 +70,11 @@ final class ExpiryForecasts implements Call.Handler {
     declines.keySet().retainAll(contributions.keySet());
     contributions.forEach((site, contribution) -> {
       SiteState state = contribution.getSummedState();
+      Decline decline = declines.get(site);
+      Optional<StoredForecast> forecast = findCurrentForecast(site, state.position());
       if (requests.size() < MAX_CONCURRENT_REQUESTS
-          && state.position().expiredBaskets() >= declines.getOrDefault(site, 0L)
-          && findCurrentForecast(site, state.position()).isEmpty()
+          && (decline == null || !decline.appliesAt(state.position()))
+          && forecast.filter(stored -> isHeldByPreferredCopy(site, stored, routing)).isEmpty()
           && !vectors.hasFailedRecently()
           && !requests.containsKey(site)
           && state.version().equals(counts.getSettled())
@@ -79,11 +87,27 @@ final class ExpiryForecasts implements Call.Handler {
                     .setForecast(ForecastTask.newBuilder().setPlanVersion(state.version().id())),
                 routing,
                 this);
-        call.addSite(site, SitePosition.ORIGIN, state.position());
+        call.addSite(
+            site,
+            SitePosition.ORIGIN,
+            state.position(),
+            SiteRange.newBuilder().setForecastId(forecast.map(StoredForecast::getId).orElse(0L)));
         requests.put(site, call);
         call.start();
       }
     });
+  }
+
+  /** Only the copy that will be asked for the expiry can use the forecast. */
+  private static boolean isHeldByPreferredCopy(
+      Site site, StoredForecast forecast, Call.Routing routing) {
+    return findCopy(site, routing.preferredNodes().getOrDefault(site.getName(), ""))
+        .map(forecast::isHeldBy)
+        .orElseGet(() -> site.getServingCopies().stream().anyMatch(forecast::isHeldBy));
+  }
+
+  private static Optional<SiteCopy> findCopy(Site site, String node) {
+    return site.getServingCopies().stream().filter(copy -> copy.getNode().equals(node)).findFirst();
   }
 
   void cancelRequests(Predicate<Site> filter) {
@@ -98,27 +122,42 @@ final class ExpiryForecasts implements Call.Handler {
     Site site = sites.getFirst();
     SiteRange range = reply.getRanges(0);
     if (range.getForecastId() == 0) {
-      recordDecline(site);
+      recordDecline(site, range.getBasketCount() == 0 ? Long.MAX_VALUE : range.getBasketCount());
       return;
     }
     cancelRequests(site::equals);
-    vectors.saveForecast(
-        tierId,
-        site,
-        range.getForecastId(),
-        range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount()),
-        Reply.newBuilder().setCounts(reply.getCounts()).build());
+    findCopy(site, range.getNode()).ifPresent(copy -> saveForecast(site, copy, reply));
+  }
+
+  private void saveForecast(Site site, SiteCopy copy, Reply reply) {
+    SiteRange range = reply.getRanges(0);
+    if (reply.getCounts().isEmpty()) {
+      vectors
+          .findForecast(tierId, site)
+          .filter(stored -> stored.getId() == range.getForecastId())
+          .ifPresent(stored -> vectors.addForecastHolder(stored, copy));
+    } else {
+      vectors.saveForecast(
+          tierId,
+          site,
+          copy,
+          range.getForecastId(),
+          range.getTo().getExpiredBaskets() + Math.max(1, range.getBasketCount()),
+          Reply.newBuilder().setCounts(reply.getCounts()).build());
+    }
   }
 
   @Override
   public void onRefusal(Refusal refusal, Site site) {
-    recordDecline(site);
+    recordDecline(site, Long.MAX_VALUE);
   }
 
-  private void recordDecline(Site site) {
+  private void recordDecline(Site site, long basketCount) {
     cancelRequests(site::equals);
     declines.put(
         site,
-        site.getVerified().getPosition().expiredBaskets() + context.tuning().bulkChangeCount());
+        new Decline(
+            site.getVerified().getPosition().expiredBaskets() + context.tuning().bulkChangeCount(),
+            basketCount));
   }
 }

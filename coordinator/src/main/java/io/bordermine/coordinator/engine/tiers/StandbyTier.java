@@ -14,6 +14,7 @@ import io.bordermine.protocol.wire.StoredTier;
 import io.bordermine.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ final class StandbyTier {
   private final long id;
   private final Map<String, LoggedContribution> contributions = new LinkedHashMap<>();
   private final Map<String, LogEntry> forecasts = new LinkedHashMap<>();
+  private final Map<String, String> nodesBySite = new HashMap<>();
   private final Set<Long> manifestOffsets = new HashSet<>();
 
   /** The changes after {@link #checkpoint}, or after the first manifest. */
@@ -89,6 +91,11 @@ final class StandbyTier {
 
   Collection<LogEntry> getForecasts() {
     return forecasts.values();
+  }
+
+  /** Returns, for each site, the copy that has replied last. */
+  Map<String, String> getPreferredNodes() {
+    return nodesBySite;
   }
 
   VectorStore.Backlog describeCheckpoint() {
@@ -145,6 +152,7 @@ final class StandbyTier {
   private void applyAdvance(LogEntry entry) {
     StoredAdvance advance = entry.header().getAdvance();
     StoredContribution target = advance.getTarget();
+    nodesBySite.put(target.getSite(), advance.getNode());
     LoggedContribution old = getContribution(target.getSite());
     StoredContribution from =
         target.toBuilder()

@@ -68,7 +68,6 @@ public final class TierManager {
   private List<Tier> repeatedTiers = List.of();
   private List<TierView> views = List.of();
   private boolean restored;
-  private boolean closed;
 
   public TierManager(
       EngineContext context,
@@ -100,13 +99,11 @@ public final class TierManager {
                 standby,
                 term,
                 (description, counts) -> {
-                  if (!closed) {
-                    LOGGER.info(
-                        "Restored a tier with support {} and {} itemsets",
-                        (float) description.support(),
-                        counts.getPlan().getPlan().size());
-                    addTier(description, counts);
-                  }
+                  LOGGER.info(
+                      "Restored a tier with support {} and {} itemsets",
+                      (float) description.support(),
+                      counts.getPlan().getPlan().size());
+                  return addTier(description, counts);
                 }),
             _ -> {
               restored = true;
@@ -121,10 +118,12 @@ public final class TierManager {
     return restored;
   }
 
-  private void addTier(Tier.Description description, TierCounts counts) {
+  private Tier addTier(Tier.Description description, TierCounts counts) {
     counts.updateSites(directory.selectSites(counts.getSpace().sites()));
-    tiers.put(description.id(), new Tier(context, dispatcher, vectors, description, counts));
+    Tier tier = new Tier(context, dispatcher, vectors, description, counts);
+    tiers.put(description.id(), tier);
     context.onProgress().run();
+    return tier;
   }
 
   /** Follows a change of the membership, which keeps all tiers and their work in progress. */
@@ -419,7 +418,6 @@ public final class TierManager {
 
   /** Ends the term. The reply log stays for the next leader. */
   public void close() {
-    closed = true;
     storage.close();
     tiers.values().forEach(tier -> tier.close("this coordinator no longer leads"));
     tiers.clear();

@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +60,7 @@ final class TierStorage {
 
   /** Passes each tier to {@code receiver} on the event loop as soon as its sums are current. */
   CompletableFuture<Void> restoreTiers(
-      StandbyTiers standby, long term, BiConsumer<Tier.Description, TierCounts> receiver) {
+      StandbyTiers standby, long term, BiFunction<Tier.Description, TierCounts, Tier> receiver) {
     return standby
         .startLeading(term)
         .thenCompose(tiers ->
@@ -69,7 +69,7 @@ final class TierStorage {
   }
 
   private CompletableFuture<Void> restoreTier(
-      StandbyTier tier, BiConsumer<Tier.Description, TierCounts> receiver) {
+      StandbyTier tier, BiFunction<Tier.Description, TierCounts, Tier> receiver) {
     return tier.takeSums()
         .thenAcceptAsync(
             sums -> {
@@ -77,8 +77,10 @@ final class TierStorage {
                 TierCounts counts = createCounts(tier, sums);
                 tier.getForecasts().forEach(vectors::restoreForecast);
                 restoredCheckpoints.put(tier.getId(), tier.describeCheckpoint());
-                receiver.accept(
-                    StoredForms.decodeDescription(tier.getId(), tier.getStored()), counts);
+                Tier adopted =
+                    receiver.apply(
+                        StoredForms.decodeDescription(tier.getId(), tier.getStored()), counts);
+                adopted.advancer.getScanRouting().preferredNodes().putAll(tier.getPreferredNodes());
               }
             },
             context.loop())
