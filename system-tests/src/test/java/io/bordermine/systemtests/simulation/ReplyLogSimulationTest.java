@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.state.io.Frames;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -229,6 +231,45 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
                         () -> leader.machine.getDisk().corruptFile(name, match.start()))));
     leader.machine.crash();
     corruptions.get(recordIndex).run();
+    assertLowerThresholdConvergesAfterRestart(leader);
+  }
+
+  /** The restored sums include the site, so the loss shows only when a fork reads its vector. */
+  @Test
+  void lowerThresholdConvergesAlthoughAnAbsentSitesPayloadIsCorrupt() {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT));
+    stopFirstSite();
+    Map<String, Long> expected = client.runQuery("10%", AllowLag.UNREACHABLE).getCounts();
+    Coordinator leader = cluster.getLeader();
+    leader.machine.crash();
+    assertTrue(corruptPayloads(leader, cluster.sites.getFirst().id()) > 0);
+    cluster.startIfStopped(leader.machine);
+    runSeconds(15);
+    assertEquals(expected, client.runQuery("10%", AllowLag.UNREACHABLE).getCounts());
+    assertEquals(1, cluster.sumCounter("bordermine.tier.constructions"));
+    assertLowerThresholdConvergesAfterRestart(leader);
+  }
+
+  /** Flips a bit in each payload whose header names {@code site}, and returns their number. */
+  private static int corruptPayloads(Coordinator coordinator, String site) {
+    int count = 0;
+    for (Map.Entry<String, byte[]> file : readSegments(coordinator).entrySet()) {
+      ByteBuffer bytes = ByteBuffer.wrap(file.getValue());
+      for (int start = 0, end; start < bytes.limit(); start = end) {
+        int headerLength = Frames.HEADER_BYTES + bytes.getInt(start + 8);
+        int payloadLength = bytes.getInt(start + Frames.HEADER_BYTES);
+        end = start + headerLength + Frames.HEADER_BYTES + payloadLength;
+        if (payloadLength > 0
+            && new String(file.getValue(), start, headerLength, ISO_8859_1).contains(site)) {
+          coordinator.machine.getDisk().corruptFile(file.getKey(), end - 1);
+          count++;
+        }
+      }
+    }
+    return count;
+  }
+
+  private void assertLowerThresholdConvergesAfterRestart(Coordinator leader) {
     cluster.startIfStopped(leader.machine);
     runSeconds(15);
     long constructionCount = cluster.sumCounter("bordermine.tier.constructions");

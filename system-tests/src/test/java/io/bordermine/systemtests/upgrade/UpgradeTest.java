@@ -32,6 +32,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Starts the current code on the files that release 0.1.0 left when it was killed. */
 final class UpgradeTest {
   private static final String SITE = "site-000";
+  private static final List<String> SITE_PROCESSES = List.of("sites-0", "sites-1", "sites-2");
   private static final RequestBody BATCH =
       RequestBody.ofText("4001 4002\n4003 Müsli\n".getBytes(UTF_8));
   private static final Map<String, ?> QUERY = Map.of("minCount", 5, "allowLag", "none");
@@ -55,7 +56,7 @@ final class UpgradeTest {
       assertRepeatedWritesAreDuplicates(client);
       assertAnswerUnchanged(client);
 
-      for (String processId : List.of("sites-0", "sites-1", "sites-2")) {
+      for (String processId : SITE_PROCESSES) {
         cluster.killProcess(processId);
         Files.move(
             cluster.getDataDirectory(processId).resolve("sites", SITE),
@@ -65,6 +66,42 @@ final class UpgradeTest {
       cluster.startProcesses();
       assertAnswerUnchanged(client);
       assertNextWriteSurvivesRestart(cluster, client);
+    }
+  }
+
+  /** A site that is still on the release is unreachable, and the release stored no vector of it. */
+  @Test
+  void queriesConvergeUntilTheLastSiteIsUpgraded() throws Exception {
+    ReleaseArchive.extractArchive("0.1.0/single.zip", directory);
+    Path clusterFile = directory.resolve("cluster.json");
+    String configuration = Files.readString(clusterFile);
+    try (var _ = reserveStoredPorts(12_800);
+        var cluster = ClusterFixture.openDirectory(directory);
+        BordermineClient client = cluster.createClient()) {
+      cluster.launchProcess("coordinator-0");
+      assertMembershipUnchanged(client);
+      runCommand("cluster", "confirm-cut");
+      JsonNode withoutSite = JsonMapper.shared().readTree(configuration);
+      withoutSite.withArray("sites").remove(1);
+      Files.writeString(clusterFile, withoutSite.toString());
+      for (String processId : SITE_PROCESSES) {
+        cluster.launchProcess(processId);
+      }
+      ClusterFixture.waitUntil(
+          SITE + " is reachable",
+          () -> !runUntilConverged(client, 100_000).unreachableSites().contains(SITE));
+      for (int minCount : List.of(100_000, 5_000)) {
+        QueryAnswer answer = runUntilConverged(client, minCount);
+        assertTrue(answer.converged());
+        assertEquals(List.of("site-001"), answer.unreachableSites());
+      }
+
+      for (String processId : SITE_PROCESSES) {
+        cluster.killProcess(processId);
+      }
+      Files.writeString(clusterFile, configuration);
+      cluster.startProcesses();
+      assertAnswerUnchanged(client);
     }
   }
 
@@ -106,6 +143,10 @@ final class UpgradeTest {
       assertAnswerUnchanged(analyst);
       assertNextWriteSurvivesRestart(cluster, administrator);
     }
+  }
+
+  private static QueryAnswer runUntilConverged(BordermineClient client, int minCount) {
+    return client.runQuery(Map.of("minCount", minCount, "stopWhenConverged", true), _ -> {});
   }
 
   private void assertMembershipUnchanged(BordermineClient client) {
