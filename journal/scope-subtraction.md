@@ -47,10 +47,23 @@ of an analyst waits one more round trip. Sites outside the scope are asked only 
 - Differences between cuts: before and after a small batch, before and after the nightly expiry of a small day, or a converged
   answer and the exact one after a site's return. Periods also move when days arrive and expire. Within a period of `k`
   baskets, equal counts show what all of them have.
-- A site that is unreachable, and whose dates this coordinator has never received, counts as undivided inside a scope.
-  Refusing instead would deny every dated query of a region while one of its stores is off. The check is repeated when it returns.
+- Rules of a restricted approximate result count their subsets later, at the result's cut, without a new check.
 - A tier polls a little below its threshold, so `k - 1` equal large baskets can slow a query down. The sizes of tiers are in
   the status and the metrics.
 - Results that an administrator saves are checked for their threshold only.
 
 The audit log is there because these remain: each of them needs many requests of one token.
+
+## Under faults
+
+The dates are only in the leader's memory, but the vectors are on every coordinator. `SecuredFailoverTest` showed the leak: an
+administrator queries a forbidden date range, the small site goes off, the leader is killed, and the successor gives an analyst the exact
+answer. The first version had assumed that a site without dates also has no counts.
+
+| Remedy | Verdict |
+|---|---|
+| Refuse every dated scope with a site of unknown dates | With 1% of the sites off, each failover ends analysts' dated queries |
+| Replicate the dates with the vectors | Still needs a rule for a vector that is newer than the dates, and a new record in the log |
+| Refuse only if the answer has counts from beyond the known dates (chosen) | An answer carries the cut at which its sites were counted. It also refuses if a write arrived between the check and the site's last count. |
+
+The same test found that a partial line in the audit log, as after a full disk, made the next request's line unreadable.

@@ -19,6 +19,7 @@ import java.util.List;
  * @param converged whether only the return of an unreachable site can improve this approximation
  * @param restriction that of the plan in {@code listing}, which may be weaker than the query's.
  *     With {@code include}, each listed itemset stands for its union with those items.
+ * @param countedCut where each site was counted; sequence 0 if only its size bounds its counts
  */
 public record Answer(
     Cut cut,
@@ -32,7 +33,8 @@ public record Answer(
     long basketCount,
     boolean converged,
     QueryEngine.Restriction restriction,
-    CountInterval datedCountBounds) {
+    CountInterval datedCountBounds,
+    Cut countedCut) {
 
   /** Creates an answer that knows nothing about the dates of the baskets. */
   public Answer(
@@ -59,7 +61,8 @@ public record Answer(
         basketCount,
         converged,
         restriction,
-        new CountInterval(0, Math.max(basketCount, cut.getBasketCount())));
+        new CountInterval(0, Math.max(basketCount, cut.getBasketCount())),
+        cut);
   }
 
   public CountInterval getBasketCountBounds(QueryEngine.Scope scope) {

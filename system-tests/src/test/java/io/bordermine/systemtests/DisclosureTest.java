@@ -56,8 +56,7 @@ final class DisclosureTest {
     }
   }
 
-  private static void insertBaskets(
-      BordermineClient client, String site, int dayOffset, int count) {
+  static void insertBaskets(BordermineClient client, String site, int dayOffset, int count) {
     client.insertBatch(
         site,
         "batch-%d-%d".formatted(dayOffset + 1, count),

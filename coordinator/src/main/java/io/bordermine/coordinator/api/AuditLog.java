@@ -6,11 +6,11 @@ import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -104,11 +104,13 @@ final class AuditLog {
         }
       }
     }
-    Files.write(
-        file,
-        line.getBytes(StandardCharsets.UTF_8),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
+    try (var output = new RandomAccessFile(file.toFile(), "rw")) {
+      // A power loss or a full disk can leave a partial line, which must not swallow this one.
+      output.seek(Math.max(0, output.length() - 1));
+      int lastByte = output.read();
+      output.write(
+          ((lastByte < 0 || lastByte == '\n' ? "" : "\n") + line).getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   private Path getFile(int index) {

@@ -57,8 +57,8 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       try {
         Answer answer = answers.awaitAnswer(stream);
         Answer base = baseAnswers.awaitAnswer(stream);
-        permit.renewIfReturned(answer.unreachableSites());
-        basePermit.renewIfReturned(base.unreachableSites());
+        permit.checkAnswer(answer);
+        basePermit.checkAnswer(base);
         return joinAnswers(answer, base);
       } finally {
         query.cancel();

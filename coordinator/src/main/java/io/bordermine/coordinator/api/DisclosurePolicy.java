@@ -1,9 +1,11 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.runtime.security.Token;
@@ -67,6 +69,7 @@ final class DisclosurePolicy {
     private long basketCount = Long.MAX_VALUE;
     private Set<String> pooledSites = Set.of();
     private List<String> outdatedSites = List.of();
+    private @Nullable ScopeIsolation checkedIsolation;
 
     private Permit(
         Context context,
@@ -94,10 +97,30 @@ final class DisclosurePolicy {
       return pooledSites;
     }
 
-    /** Repeats the check if a site that was missing from it has returned for an answer. */
-    void renewIfReturned(List<String> unreachableSites) {
+    /**
+     * Returns the absent sites whose counts at {@code counted} must not be shown, because the check
+     * lacked their dates. It first repeats the check if a site has returned.
+     */
+    List<String> listUncheckedSites(Cut counted, List<String> unreachableSites) {
       if (!Set.copyOf(unreachableSites).containsAll(outdatedSites)) {
         renew();
+      }
+      return checkedIsolation == null ? List.of() : checkedIsolation.listUncheckedSites(counted);
+    }
+
+    List<String> listUncheckedSites(Answer answer) {
+      return listUncheckedSites(answer.countedCut(), answer.unreachableSites());
+    }
+
+    /** Fails unless the check covers every site that {@code answer} has counts of. */
+    void checkAnswer(Answer answer) {
+      List<String> sites = listUncheckedSites(answer);
+      if (!sites.isEmpty()) {
+        throw new BordermineException(
+            ErrorCode.SITE_UNREACHABLE,
+            "site %s does not answer, and an analyst token's date range must be checked against its dates"
+                .formatted(sites.getFirst()),
+            sites);
       }
     }
 
@@ -131,6 +154,7 @@ final class DisclosurePolicy {
         isolation = fetchWindows(new QueryEngine.Scope(Set.of(), scope.baskets()));
       }
       isolation.checkScope();
+      checkedIsolation = isolation;
       pooledSites = isChain ? Set.of() : isolation.selectPooledSites();
       if (threshold != null) {
         disclosure.checkThreshold(threshold.getMinCount(basketCount), basketCount);

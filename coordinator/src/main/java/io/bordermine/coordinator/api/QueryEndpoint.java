@@ -246,7 +246,7 @@ final class QueryEndpoint {
       lastQuery = running;
       try {
         while (true) {
-          StoredAnswer answer = storeAnswer(query, answers.awaitAnswer(stream));
+          StoredAnswer answer = storeAnswer(query, awaitCheckedAnswer(query, answers));
           if (answer.last() || endsEarly.test(answer)) {
             return answer;
           }
@@ -260,8 +260,21 @@ final class QueryEndpoint {
       }
     }
 
+    /** Skips the interim answers that the token may not see yet. */
+    private Answer awaitCheckedAnswer(QueryEngine.Query query, AnswerQueue answers) {
+      while (true) {
+        Answer answer = answers.awaitAnswer(stream);
+        if (query.endsWith(answer)) {
+          requireNonNull(permit).checkAnswer(answer);
+          return answer;
+        }
+        if (requireNonNull(permit).listUncheckedSites(answer).isEmpty()) {
+          return answer;
+        }
+      }
+    }
+
     private StoredAnswer storeAnswer(QueryEngine.Query query, Answer answer) {
-      requireNonNull(permit).renewIfReturned(answer.unreachableSites());
       String resultId = ResultEndpoints.createResultId(coordinatorId);
       Map<String, Object> fields = ReplyFields.describeAnswer(answer, request.scope());
       String description =

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import java.time.LocalDate;
 import java.util.List;
@@ -62,6 +63,18 @@ final class ScopeIsolation {
     return windows.entrySet().stream()
         .filter(site -> includesSite(site.getKey()) && !site.getValue().current())
         .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the outdated sites at which {@code counted} includes baskets of unknown dates. */
+  List<String> listUncheckedSites(Cut counted) {
+    return listOutdatedSites().stream()
+        .filter(site -> {
+          SiteWindow.DateCounts dates = requireNonNull(windows.get(site)).dates();
+          return scope.baskets().limitsDates()
+              && counted.getPosition(site).sequence()
+                  > (dates == null ? 0 : dates.position().sequence());
+        })
         .toList();
   }
 

@@ -66,7 +66,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
           services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
       try {
         Answer answer = answers.awaitAnswer(stream);
-        permit.renewIfReturned(answer.unreachableSites());
+        permit.checkAnswer(answer);
         return answer;
       } finally {
         query.cancel();

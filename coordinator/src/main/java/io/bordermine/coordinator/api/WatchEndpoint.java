@@ -150,10 +150,12 @@ record WatchEndpoint(ApiServices services) {
                     added.itemNames(), added.offsets(), added.items(), added.counts(), null),
                 difference.removed());
       }
-      if (lastUnreachableSites == null) {
-        permit.renewIfReturned(unreachableSites);
-      } else {
+      if (lastUnreachableSites != null) {
         permit.renew();
+      }
+      List<String> uncheckedSites = permit.listUncheckedSites(answer);
+      if (!uncheckedSites.isEmpty()) {
+        return () -> stream.reportAwaitedSites(uncheckedSites);
       }
       Map<String, Object> line =
           ReplyFields.createLine(difference != null && clientSet == null ? "snapshot" : "change");

@@ -159,6 +159,7 @@ record AnswerBasis(
         converged,
         new QueryEngine.Restriction(
             space.scope().requiredItems(), space.maxLength(), space.scope().requiredGroups()),
-        basketCountBounds);
+        basketCountBounds,
+        snapshot.getLayout().cut());
   }
 }
