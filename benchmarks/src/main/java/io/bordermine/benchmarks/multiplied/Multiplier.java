@@ -25,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** Takes the real sites' connections as an aggregator would, and connects their clones upward. */
 @Command(name = "multiply", description = "Presents each real site as many, until it is killed.")
 final class Multiplier implements Callable<Integer> {
+  /** Thousands of TLS handshakes at once would exceed the silence timeout, and start again. */
+  private static final Duration CONNECT_INTERVAL = Duration.ofMillis(4);
+
   private final Usage usage = new Usage();
   private final List<RealSite> realSites = new ArrayList<>();
   private final Map<String, TcpNetwork> networks = new HashMap<>();
@@ -59,7 +63,7 @@ final class Multiplier implements Callable<Integer> {
         new ThreadEventLoop("acceptor"),
         connection -> new RealCopyHandler(topology, connection));
     network.bind(self.getBindHost(), self.nodePort());
-    applyConditions(Conditions.NONE);
+    connectClones(topology);
 
     HttpServer server =
         HttpServer.create(new InetSocketAddress(self.getBindHost(), self.url().getPort()), 0);
@@ -118,6 +122,15 @@ final class Multiplier implements Callable<Integer> {
       networks.put(processId, network);
     }
     return network;
+  }
+
+  private void connectClones(Topology topology) throws InterruptedException {
+    for (int index = 0; index < topology.getSiteCount(); index++) {
+      RealSite real = realSites.get(topology.getRealIndex(index));
+      Clone clone = real.clones.get(index / topology.realSiteCount());
+      real.loop.execute(() -> clone.copies.forEach(copy -> copy.setConnected(true)));
+      Thread.sleep(CONNECT_INTERVAL);
+    }
   }
 
   private void applyConditions(Conditions next) {
