@@ -65,6 +65,34 @@ The expiry sent 1.64 GB (2.0 GB in the real run), and the new leader received 1.
 - In the expiry, the real sites computed 48 refreshes where 24 would do, with up to 7 s. A large site expires its day in several batches, and I presume that the clones saw two positions.
 - The multiplier used 0.3 to 1.9 cores. 2,000 and 6,000 sites have not been run.
 
+## Reproducing the real day on one machine
+
+The real day at fc1f1b5 had a p99 of 12 s, with 8 s in `answering`, where multiplied sites had given 3.0 s and 0.2 s. There were three suspects: less CPU
+than the leader's 8 virtual cores suggest, its 53M distinct excesses, and the day's events. `run-multiplied-sites` puts one coordinator with a 16 GiB heap
+and the thread pools of 8 cores on pinned cores of a 32-core AMD EPYC (Zen 5), which other work shared. The phase `day` has the events that clones can have.
+
+| eae9d2b8, one run each ([reports](data/multiplied-eae9d2b8-day.txt)) | Queries | p99, s | Median below 0.005% | `answering`: p99; slowest 2% | Lagging | Leader's cores |
+|---|---|---|---|---|---|---|
+| The real day, 79 machines | 4,485 | 12.0 | 8.6 | 8.2; 8.3 | 14.7% | About 7.1 of 8 |
+| `day` on 6 cores, the first after count-ahead | 714 | 6.6 | 5.1 | 1.2; 1.6 | 15.5% | 5.7 |
+| **`day` on 4 cores,** the second | 704 | **12.9** | 12.3 | **7.9; 8.4** | 10.7% | 3.9 |
+
+**It is saturation.** Work of the smallest plan goes first, so a leader without an idle core starves the deep tier's snapshots. The earlier multiplied run
+had 4.9 of 8 cores in use. Four of these cores are a calibration against one real run, not a model of its machine.
+
+| Wrong guess | What was measured |
+|---|---|
+| Steal time held the real leader's threads at 4.1 to 4.8 cores | The profile undercounts. On 6 cores it showed 4.64 where `/proc` had 5.71: it misses the compiler (0.18), the collector (0.23) and part of the result threads (0.60 of 0.99), presumably native compression. The real process had used about 7.1. The phase log now has every native thread, and the steal time. |
+| Distinct excesses are needed | The stage appears without them. |
+| A clone can safely add excesses, because a higher cap is sound | Each clone repeated a tenth of a step's excesses for other candidates. But an excess is also a *lower* bound, for a site that lacks the version which polls it. A lower bound exceeded its upper one, and the leader discarded the deep tier. Snapshots took 3% of the workers even so, against 14% in the real day. Removed. |
+
+What still differs:
+
+- **`counting` is too long when the deep tier grows,** which the first `day` after count-ahead does. Clones get a step at several positions, so the 8 real sites computed
+  783 advances for 29 steps, and their refreshes waited up to 19 s. Later runs repeat a launch that is tracked already, and show the warm path.
+- A snapshot's bound on unlisted itemsets is cheaper than with 600 different sites.
+- There is no expiry within `day`, no flash sale, no added site and no follower.
+
 ## The leader that `replay` did not stop
 
 Both 600-site runs of the scorecard lack the leader's failure, and nothing said so. Their logs are gone, so the cause is inferred. A worker on a coordinator's machine has no sites,
