@@ -15,6 +15,7 @@ final class TextBuffer {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   static final int INLINE_BYTES = 2 * Long.BYTES;
   private static final int MAX_COUNT_BYTES = 20;
+  private static final Fragment ZERO = Fragment.encodeText("0");
 
   /** UTF-8 text whose first 16 bytes are also held in two words, to be copied with two stores. */
   record Fragment(long firstWord, long secondWord, int length, byte[] bytes) {
@@ -28,6 +29,12 @@ final class TextBuffer {
 
   private byte[] bytes;
   private int size;
+
+  /** Rows are sorted by count, and most bounds equal it, so a count usually repeats the last. */
+  private long lastCount;
+
+  private long lastCountWord = ZERO.firstWord();
+  private int lastCountLength = ZERO.length();
 
   TextBuffer(int initialCapacity) {
     bytes = new byte[initialCapacity];
@@ -54,8 +61,18 @@ final class TextBuffer {
   }
 
   void appendCount(long count) {
+    if (count == lastCount) {
+      appendWords(lastCountWord, 0, lastCountLength);
+      return;
+    }
     ensureRemaining(MAX_COUNT_BYTES);
-    size = NumberOutput.outputLong(count, bytes, size);
+    int start = size;
+    size = NumberOutput.outputLong(count, bytes, start);
+    if (size - start <= Long.BYTES) {
+      lastCount = count;
+      lastCountWord = (long) WORDS.get(bytes, start);
+      lastCountLength = size - start;
+    }
   }
 
   void removeLastBytes(int byteCount) {

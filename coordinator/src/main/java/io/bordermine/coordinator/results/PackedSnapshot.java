@@ -32,6 +32,7 @@ final class PackedSnapshot {
   final long[] base;
   private final BlockStorage storage;
   private final int columnCount;
+  private final int firstBoundedIndex;
   private WeakReference<CountSnapshot> decoded;
   private volatile @Nullable CountSnapshot unpacked;
 
@@ -43,8 +44,8 @@ final class PackedSnapshot {
     this.base = base;
     this.storage = storage;
     columnCount = snapshot.getColumns().size();
-    decoded = new WeakReference<>(snapshot);
-    unpacked = snapshot;
+    firstBoundedIndex = snapshot.getFirstBoundedIndex();
+    decoded = new WeakReference<>(snapshot); unpacked = snapshot;
   }
 
   /**
@@ -82,7 +83,7 @@ final class PackedSnapshot {
 
   /** Returns the heap of the columns that are still to be packed. */
   long getUnpackedBytes() {
-    return unpacked == null ? 0 : (long) Long.BYTES * columnCount * plan.size();
+    return unpacked == null ? 0 : Long.BYTES * (3L * plan.size() - 2L * firstBoundedIndex);
   }
 
   /** Call it once. The bounds are stored as differences from the estimates. */
@@ -93,10 +94,11 @@ final class PackedSnapshot {
       for (int column = 0; column < columnCount; column++) {
         long[] values = columns.get(column);
         long[] reference = column == 0 ? base : columns.getFirst();
-        for (int start = 0; start < plan.size(); start += CHUNK_LENGTH) {
+        int first = column == 0 ? 0 : firstBoundedIndex;
+        for (int start = first; start < plan.size(); start += CHUNK_LENGTH) {
           CodedOutputStream output = CodedOutputStream.newInstance(buffer);
           for (int index = start, end = getChunkEnd(start); index < end; index++) {
-            output.writeSInt64NoTag(values[index] - getValue(reference, index));
+            output.writeSInt64NoTag(values[index - first] - getValue(reference, index));
           }
           storage.addBlock(Zstd.compress(Arrays.copyOf(buffer, output.getTotalBytesWritten()), 1));
         }
@@ -118,7 +120,7 @@ final class PackedSnapshot {
       List<long[]> columns = unpackColumns();
       snapshot =
           new CountSnapshot(
-              plan, columns.getFirst(), columns.get(columnCount / 2), columns.getLast());
+              plan, columns.getFirst(), columns.get(columnCount / 2), columns.getLast(), firstBoundedIndex);
       decoded = new WeakReference<>(snapshot);
     }
     return snapshot;
@@ -128,13 +130,14 @@ final class PackedSnapshot {
     List<long[]> columns = new ArrayList<>();
     try {
       for (int blockIndex = 0; columns.size() < columnCount; ) {
-        long[] values = new long[plan.size()];
+        int first = columns.isEmpty() ? 0 : firstBoundedIndex;
+        long[] values = new long[plan.size() - first];
         long[] reference = columns.isEmpty() ? base : columns.getFirst();
-        for (int start = 0; start < plan.size(); start += CHUNK_LENGTH) {
+        for (int start = first; start < plan.size(); start += CHUNK_LENGTH) {
           CodedInputStream input =
               CodedInputStream.newInstance(Zstd.decompress(storage.readBlock(blockIndex++)));
           for (int index = start, end = getChunkEnd(start); index < end; index++) {
-            values[index] = getValue(reference, index) + input.readSInt64();
+            values[index - first] = getValue(reference, index) + input.readSInt64();
           }
         }
         columns.add(values);

@@ -39,19 +39,23 @@ public final class CountSnapshot {
     this(plan, estimates, lowerBounds, upperBounds, 0);
   }
 
-  /** Below {@code firstBoundedIndex}, both bounds of each listed itemset equal its estimate. */
+  /**
+   * Takes bounds that start at the plan index {@code firstBoundedIndex}. Below it, both bounds of
+   * each itemset equal its estimate.
+   */
   @SuppressWarnings("ReferenceEquality") // Comparing the contents would take a pass over the plan.
   public CountSnapshot(
       Plan plan, long[] estimates, long[] lowerBounds, long[] upperBounds, int firstBoundedIndex) {
-    this.firstBoundedIndex = firstBoundedIndex;
     this.plan = plan;
     this.estimates = estimates;
     this.lowerBounds = lowerBounds;
     this.upperBounds = upperBounds;
-    hasBounds = lowerBounds != estimates || upperBounds != estimates;
+    hasBounds =
+        firstBoundedIndex < plan.size() && (lowerBounds != estimates || upperBounds != estimates);
+    this.firstBoundedIndex = hasBounds ? firstBoundedIndex : plan.size();
   }
 
-  /** Creates a snapshot in which every interval has width 0. */
+/** Creates a snapshot in which every interval has width 0. */
   public CountSnapshot(Plan plan, long[] counts) {
     this(plan, counts, counts, counts);
   }
@@ -60,7 +64,12 @@ public final class CountSnapshot {
     return plan;
   }
 
-  /** Returns the estimates, followed by the lower and the upper bounds if those differ. */
+  /** Returns the plan index at which the columns of bounds start, or the plan size. */
+  public int getFirstBoundedIndex() {
+    return firstBoundedIndex;
+  }
+
+/** Returns the estimates, followed by the lower and the upper bounds if those differ. */
   public List<long[]> getColumns() {
     return hasBounds ? List.of(estimates, lowerBounds, upperBounds) : List.of(estimates);
   }
@@ -93,7 +102,24 @@ public final class CountSnapshot {
     return estimates[planIndex];
   }
 
-  /** Returns the number of itemsets with an estimate in the inclusive range. */
+  public long getLowerBound(int planIndex) {
+    return planIndex < firstBoundedIndex ? estimates[planIndex] : lowerBounds[planIndex - firstBoundedIndex];
+  }
+
+  public long getUpperBound(int planIndex) {
+    return planIndex < firstBoundedIndex ? estimates[planIndex] : upperBounds[planIndex - firstBoundedIndex];
+  }
+
+  /** Returns the highest estimate below {@code limit} before the first bounded index, or -1. */
+  public long findHighestExactCountBelow(long limit) {
+    long highest = -1;
+    for (int index = 1; index < firstBoundedIndex; index++) {
+      highest = Math.max(highest, estimates[index] | ((limit - 1 - estimates[index]) >> 63));
+    }
+    return highest;
+  }
+
+/** Returns the number of itemsets with an estimate in the inclusive range. */
   public int countItemsets(long minEstimate, long maxEstimate) {
     // With one type throughout, the compiler vectorizes this loop.
     long count = 0;
@@ -223,7 +249,7 @@ public final class CountSnapshot {
     long[] gathered = counts.clone();
     for (int row = 0; row < indexes.length; row++) {
       if (indexes[row] >= firstBoundedIndex) {
-        gathered[row] = bounds[indexes[row]];
+        gathered[row] = bounds[indexes[row] - firstBoundedIndex];
       }
     }
     return gathered;

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -38,6 +40,11 @@ public final class AbsentBounds {
   private SparseVector excesses = SparseVector.EMPTY;
 
   private final Map<String, Long> itemExcesses = new HashMap<>();
+  private @Nullable Set<String> trackedItems;
+
+  /** This many of the upper sums are known to be 0. */
+  private int zeroCount;
+
   private long quotaSum;
   private long basketCount;
 
@@ -91,39 +98,44 @@ public final class AbsentBounds {
     quotaSum += site.report.quota;
     basketCount += site.report.basketCount;
     excesses = excesses.add(siteExcesses);
-    Map<String, Long> untracked = new HashMap<>(site.itemExcesses);
-    if (!untracked.isEmpty()) {
-      settled.removeTrackedItems(tree, untracked.keySet());
-    }
-    untracked.forEach((name, excess) -> itemExcesses.merge(name, excess, Long::sum));
+    site.itemExcesses.forEach((name, excess) -> itemExcesses.merge(name, excess, Long::sum));
     maxSurplus = -1;
   }
 
-  boolean affectsTotals() {
-    return Arrays.stream(upperSums).anyMatch(sum -> sum != 0);
-  }
-
-  /** Returns {@code totals} itself if no site adds to them. */
-  long[] addLowerBounds(long[] totals) {
-    return addSums(totals, lowerSums);
-  }
-
-  long[] addUpperBounds(long[] totals) {
-    return addSums(totals, upperSums);
-  }
-
-  private long[] addSums(long[] totals, long[] sums) {
-    if (Arrays.stream(sums).allMatch(sum -> sum == 0)) {
-      return totals;
+  /** Returns the lowest plan index to whose total a site may add, or {@code planSize} if none. */
+  synchronized int findFirstBoundedIndex(int planSize) {
+    while (zeroCount < upperSums.length && upperSums[zeroCount] == 0) {
+      zeroCount++;
     }
-    long[] bounds = totals.clone();
-    for (int offset = 0; offset < sums.length; offset++) {
-      bounds[firstIndex + offset] += sums[offset];
+    return zeroCount == upperSums.length ? planSize : firstIndex + zeroCount;
+  }
+
+  /** Returns the lower bounds from {@code start}, which is at most the first bounded index. */
+  long[] addLowerBounds(long[] totals, int start) {
+    return addSums(totals, lowerSums, start);
+  }
+
+  long[] addUpperBounds(long[] totals, int start) {
+    return addSums(totals, upperSums, start);
+  }
+
+  private long[] addSums(long[] totals, long[] sums, int start) {
+    long[] bounds = Arrays.copyOfRange(totals, start, totals.length);
+    for (int index = Math.max(start, firstIndex); index < settled.size(); index++) {
+      bounds[index - start] += sums[index - firstIndex];
     }
     return bounds;
   }
 
-  /** Returns by how much any join can exceed the quotas and excesses of the sites. */
+  /** Returns the settled version's items, some of which an absent site names as untracked. */
+  synchronized Set<String> getTrackedItems() {
+    if (trackedItems == null) {
+      trackedItems = basketCount == 0 ? Set.of() : settled.listTrackedItems(tree);
+    }
+    return trackedItems;
+  }
+
+/** Returns by how much any join can exceed the quotas and excesses of the sites. */
   synchronized long computeMaxSurplus() {
     if (maxSurplus < 0) {
       long highest = 0;
@@ -150,9 +162,7 @@ public final class AbsentBounds {
     return itemExcesses;
   }
 
-  int getFirstIndex() {
-    return firstIndex;
-  }
+  
 
   long getQuotaSum() {
     return quotaSum;

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
+import org.jspecify.annotations.Nullable;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
@@ -20,8 +21,7 @@ public final class Approximation {
   private final SearchSpace space;
   private final Plan plan;
   private final long[] estimates;
-  private final long[] lowerBounds;
-  private final long[] upperBounds;
+  
   private final CutChanges widening;
 
   /** No count at the cut is higher. */
@@ -31,7 +31,7 @@ public final class Approximation {
 
   private final IntArrayList extraIndexes = new IntArrayList();
   private final CountSnapshot counts;
-  private BitSet listed = new BitSet();
+  private @Nullable BitSet listed;
 
   /** Every itemset with this estimate or a higher one is listed. */
   private long minEstimate;
@@ -43,17 +43,13 @@ public final class Approximation {
 
   private Approximation(
       SearchSpace space,
-      Plan plan,
-      long[][] columns,
       CountSnapshot counts,
       CutChanges widening,
       long maxCount,
       long minCount) {
     this.space = space;
-    this.plan = plan;
-    this.estimates = columns[0];
-    this.lowerBounds = columns[1];
-    this.upperBounds = columns[2];
+    this.plan = counts.getPlan();
+    this.estimates = counts.getColumns().getFirst();
     this.counts = counts;
     this.widening = widening;
     this.maxCount = maxCount;
@@ -77,10 +73,10 @@ public final class Approximation {
   public static Approximation createConverged(
       TierSnapshot snapshot, CutChanges widening, long minCount) {
     BitSet counted = new BitSet();
-    for (int index = 1;
+    for (int index = snapshot.getCounts().getFirstBoundedIndex();
         widening.expired() > 0 && index < snapshot.getLayout().settled().size();
         index++) {
-      counted.set(index, snapshot.lowerBounds[index] >= minCount);
+      counted.set(index, snapshot.getLowerBound(index) >= minCount);
     }
     return create(snapshot, widening, minCount, new float[0], counted);
   }
@@ -95,8 +91,7 @@ public final class Approximation {
     var result =
         new Approximation(
             shared.space,
-            shared.plan,
-            new long[][] {shared.estimates, shared.lowerBounds, shared.upperBounds},
+            
             shared.counts,
             shared.widening,
             shared.maxCount,
@@ -136,8 +131,7 @@ public final class Approximation {
     Approximation result =
         new Approximation(
             layout.space(),
-            layout.plan(),
-            new long[][] {snapshot.estimates, snapshot.lowerBounds, snapshot.upperBounds},
+            
             snapshot.getCounts(),
             widening,
             maxCount,
@@ -148,12 +142,11 @@ public final class Approximation {
     if (Math.abs(growth - 1) > MIN_SCALED_CHANGE || predictedEnd > layout.settled().size()) {
       result = result.copyIntervals(layout.space(), layout.plan(), layout.plan().size());
       for (int index = 1; index < layout.settled().size(); index++) {
-        if (snapshot.estimates[index] >= 0) {
+        if (snapshot.getCounts().getEstimate(index) >= 0) {
           result.setInterval(
               index,
-              Math.round(growth * snapshot.estimates[index]),
-              result.lowerBounds[index],
-              result.upperBounds[index]);
+              Math.round(growth * snapshot.getCounts().getEstimate(index)),
+              result.getLowerBound(index), result.getUpperBound(index));
         }
       }
       for (int index = layout.settled().size(); index < predictedEnd; index++) {
@@ -178,18 +171,17 @@ public final class Approximation {
     }
     return new Approximation(
         newSpace,
-        newPlan,
-        columns,
         new CountSnapshot(newPlan, columns[0], columns[1], columns[2]),
         CutChanges.NONE,
         maxCount,
         minCount);
   }
 
+  /** Only a copy may be changed, and only before it lists anything. */
   private void setInterval(int index, long estimate, long lower, long upper) {
     estimates[index] = Math.clamp(estimate, lower, upper);
-    lowerBounds[index] = lower;
-    upperBounds[index] = upper;
+    counts.getColumns().get(1)[index] = lower;
+    counts.getColumns().get(2)[index] = upper;
   }
 
   private long getEstimate(int index) {
@@ -197,11 +189,11 @@ public final class Approximation {
   }
 
   private long getLowerBound(int index) {
-    return Math.max(0, lowerBounds[index] - widening.expired());
+    return Math.max(0, counts.getLowerBound(index) - widening.expired());
   }
 
   private long getUpperBound(int index) {
-    return Math.min(maxCount, upperBounds[index] + widening.inserted());
+    return Math.min(maxCount, counts.getUpperBound(index) + widening.inserted());
   }
 
   /**
@@ -210,32 +202,55 @@ public final class Approximation {
    */
   private void listItemsets(long untrackedBound, BitSet retained) {
     long minLowerBound = minCount - TierSnapshot.computeAllowance(minCount);
-    long[] words = new long[plan.size() / Long.SIZE + 1];
-    long highestUpperBound = untrackedBound;
-    long highestEstimate = 0;
-    // Masks replace the branches that would be unpredictable. Each is 0 or all ones.
-    for (int index = 1, size = plan.size(); index < size; index++) {
-      long upper = getUpperBound(index) & ~(estimates[index] >> 63);
-      long unlistedMask = (upper - minCount) >> 63;
-      if ((~unlistedMask & (getEstimate(index) - minCount)) < 0) {
-        if (getLowerBound(index) >= minLowerBound || retained.get(index)) {
-          extraIndexes.add(index);
-        } else {
-          unlistedMask = -1;
-        }
+    // Most intervals have no width before the widening, and are listed from one count upward.
+    long minListedCount =
+        maxCount < minCount
+            ? Long.MAX_VALUE
+            : Math.min(
+                minCount,
+                Math.max(minCount - widening.inserted(), minLowerBound + widening.expired()));
+    long highestCount = counts.findHighestExactCountBelow(minListedCount);
+    long highestEstimate = Math.max(0, highestCount);
+    unlistedBound =
+        Math.max(
+            untrackedBound,
+            highestCount < 0 ? 0 : Math.min(maxCount, highestCount + widening.inserted()));
+    int firstBoundedIndex = counts.getFirstBoundedIndex();
+    for (int index = Math.max(1, firstBoundedIndex); index < plan.size(); index++) {
+      long upper = estimates[index] < 0 ? 0 : getUpperBound(index);
+      boolean isEstimateFrequent = getEstimate(index) >= minCount;
+      if (upper < minCount
+          || !(isEstimateFrequent || getLowerBound(index) >= minLowerBound || retained.get(index))) {
+        unlistedBound = Math.max(unlistedBound, upper);
+        highestEstimate = Math.max(highestEstimate, estimates[index]);
+      } else if (!isEstimateFrequent) {
+        extraIndexes.add(index);
       }
-      words[index / Long.SIZE] |= (unlistedMask + 1) << index;
-      highestUpperBound = Math.max(highestUpperBound, upper & unlistedMask);
-      highestEstimate = Math.max(highestEstimate, estimates[index] & unlistedMask);
     }
-    listed = BitSet.valueOf(words);
-    unlistedBound = highestUpperBound;
     // Rows above a threshold are shared with other answers, while extra rows are stored for each.
     minEstimate = Math.min(minCount, highestEstimate + 1);
     extraIndexes.removeIf((int index) -> estimates[index] >= minEstimate);
+    if (minListedCount < minEstimate) {
+      Arrays.stream(counts.selectIndexes(minListedCount, minEstimate - 1))
+          .filter(index -> index < firstBoundedIndex)
+          .forEach(extraIndexes::add);
+    }
   }
 
-  /**
+  /** Only a further answer at the same cut needs this set. */
+  private synchronized BitSet getListed() {
+    if (listed == null) {
+      long[] words = new long[plan.size() / Long.SIZE + 1];
+      for (int index = 1; index < plan.size(); index++) {
+        words[index / Long.SIZE] |= ((minEstimate - 1 - estimates[index]) >>> 63) << index;
+      }
+      listed = BitSet.valueOf(words);
+      extraIndexes.intStream().forEach(listed::set);
+    }
+    return listed;
+  }
+
+/**
    * Returns the intersection with the stream's previous answer at the same cut, because a
    * recomputed bound can be weaker. Both must have the same space.
    */
@@ -243,14 +258,14 @@ public final class Approximation {
     if (previous.counts.equals(counts)
         && previous.widening.equals(widening)
         && previous.minCount == minCount
-        && previous.listed.equals(listed)) {
+        && previous.minEstimate == minEstimate && previous.extraIndexes.equals(extraIndexes)) {
       return previous;
     }
     if (refines(previous)) {
       return this;
     }
     var union = new PlanUnion(plan, previous.plan, List.of());
-    int[] sources = previous.listed.stream().toArray();
+    int[] sources = previous.getListed().stream().toArray();
     int[] indexes = Arrays.stream(sources).map(union::addItemset).toArray();
     Approximation result = copyIntervals(space, union.buildPlan(), plan.size());
     BitSet retained = new BitSet();
@@ -262,7 +277,7 @@ public final class Approximation {
       result.setInterval(
           index,
           known ? getEstimate(index) : previous.getEstimate(source),
-          Math.max(previous.getLowerBound(source), result.lowerBounds[index]),
+          Math.max(previous.getLowerBound(source), result.counts.getLowerBound(index)),
           Math.min(previous.getUpperBound(source), known ? getUpperBound(index) : unlistedBound));
     }
     for (int index = 1; index < plan.size(); index++) {
@@ -274,7 +289,7 @@ public final class Approximation {
             Math.min(getUpperBound(index), previous.unlistedBound));
       }
     }
-    retained.or(listed);
+    retained.or(getListed());
     result.listItemsets(Math.min(unlistedBound, previous.unlistedBound), retained);
     return result;
   }
@@ -284,7 +299,7 @@ public final class Approximation {
    */
   public Approximation restrictTo(SearchSpace subspace) {
     var union = new PlanUnion(Plan.EMPTY, plan, subspace.scope().requiredItems());
-    int[] sources = listed.stream().filter(index -> liesIn(index, subspace)).toArray();
+    int[] sources = getListed().stream().filter(index -> liesIn(index, subspace)).toArray();
     int[] indexes = Arrays.stream(sources).map(union::addItemset).toArray();
     Approximation result = copyIntervals(subspace, union.buildPlan(), 1);
     BitSet retained = new BitSet();
@@ -314,12 +329,13 @@ public final class Approximation {
         || unlistedBound > Math.max(previous.unlistedBound, minCount - 1)) {
       return false;
     }
-    return previous.listed.stream()
+    BitSet listedNow = getListed(); BitSet listedBefore = previous.getListed();
+ return listedBefore.stream()
             .allMatch(index ->
-                estimates[index] >= 0 && (listed.get(index) || getUpperBound(index) < minCount))
-        && listed.stream()
+                estimates[index] >= 0 && (listedNow.get(index) || getUpperBound(index) < minCount))
+        && listedNow.stream()
             .allMatch(index ->
-                previous.listed.get(index)
+                listedBefore.get(index)
                     ? getLowerBound(index) >= previous.getLowerBound(index)
                         && getUpperBound(index) <= previous.getUpperBound(index)
                     : getUpperBound(index) <= previous.unlistedBound);

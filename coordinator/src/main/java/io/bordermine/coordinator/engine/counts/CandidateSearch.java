@@ -1,5 +1,9 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.ObjLongConsumer;
+import java.util.Set;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -18,7 +22,7 @@ final class CandidateSearch {
   private final TierLayout layout;
   private final Plan plan;
   private final PlanVersion settled;
-  private final long[] counts;
+  private final IntToLongFunction counts;
   private final long quotaSum;
   private final long maxSurplus;
 
@@ -31,7 +35,7 @@ final class CandidateSearch {
   }
 
   private CandidateSearch(
-      CountSums sums, TierLayout layout, long[] counts, long quotaSum, long maxSurplus) {
+      CountSums sums, TierLayout layout, IntToLongFunction counts, long quotaSum, long maxSurplus) {
     this.sums = sums;
     this.layout = layout;
     this.plan = layout.plan();
@@ -42,28 +46,26 @@ final class CandidateSearch {
   }
 
   /** Returns a search whose bounds hold. */
-  static CandidateSearch createSound(CountSums sums, TierLayout layout, long[] upperBounds) {
+  static CandidateSearch createSound(CountSums sums, TierSnapshot snapshot) {
+    TierLayout layout = snapshot.getLayout();
     return new CandidateSearch(
-        sums, layout, upperBounds, layout.quotaSum(), layout.absent().computeMaxSurplus());
+        sums, layout, snapshot.getCounts()::getUpperBound, layout.quotaSum(), layout.absent().computeMaxSurplus());
   }
 
   /** Returns a search that leaves out the absent sites' widths, which no poll can reduce. */
-  static CandidateSearch createWithoutWidths(
-      CountSums sums, TierLayout layout, long[] lowerBounds) {
-    return new CandidateSearch(sums, layout, lowerBounds, layout.getPresentQuotaSum(), 0);
-  }
-
   static CandidateSearch createWithoutWidths(CountSums sums, TierSnapshot snapshot) {
-    return createWithoutWidths(sums, snapshot.getLayout(), snapshot.lowerBounds);
+    TierLayout layout = snapshot.getLayout();
+    return new CandidateSearch(sums, layout, snapshot.getCounts()::getLowerBound, layout.getPresentQuotaSum(), 0);
   }
 
-  /** Returns the highest bound. */
+/** Returns the highest bound. */
   long computeBound() {
     if (settled.isEmpty()) {
       // Some sites have not reported their excesses yet.
       return layout.basketCount();
     }
-    cutoff = sumItemCaps().values().stream().reduce(quotaSum, Math::max);
+    cutoff = quotaSum;
+    visitItems((_, cap) -> cutoff = cap);
     // A step in progress has polled these at some sites, which then have no quota for them.
     long waitingQuotaSum = quotaSum - layout.newestQuotaSum();
     for (int index = settled.size(); index < plan.size(); index++) {
@@ -86,15 +88,15 @@ final class CandidateSearch {
     for (int index = expanded.nextClearBit(1);
         index < settled.size();
         index = expanded.nextClearBit(index + 1)) {
-      if (counts[index] > cutoff && !isLeaf(index)) {
-        cutoff = counts[index];
+      if (counts.applyAsLong(index) > cutoff && !isLeaf(index)) {
+        cutoff = counts.applyAsLong(index);
       }
     }
     // The joins of an expanded itemset that no site names stay within the quotas and surpluses.
     long unnamedBound = quotaSum + maxSurplus;
     for (int index = 1; index < settled.size() && cutoff < unnamedBound; index++) {
-      if (counts[index] > cutoff && !isLeaf(index)) {
-        cutoff = Math.min(counts[index], unnamedBound);
+      if (counts.applyAsLong(index) > cutoff && !isLeaf(index)) {
+        cutoff = Math.min(counts.applyAsLong(index), unnamedBound);
       }
     }
     visitNamedJoins((_, _, bound) -> cutoff = bound);
@@ -103,19 +105,29 @@ final class CandidateSearch {
 
   /** Returns the untracked items that some site names, with their bounds. */
   Map<String, Long> sumItemCaps() {
-    Map<String, Long> caps = new HashMap<>(sums.itemExcesses);
-    layout
-        .absent()
-        .getItemExcesses()
-        .forEach((name, excess) -> caps.merge(name, excess, Long::sum));
-    if (layout.absent().getBasketCount() > 0) {
-      settled.removeTrackedItems(plan, caps.keySet());
-    }
-    caps.replaceAll((_, excess) -> quotaSum + excess);
+    Map<String, Long> caps = new HashMap<>();
+    cutoff = Long.MIN_VALUE;
+    visitItems(caps::put);
     return caps;
   }
 
-  /** Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum. */
+  /** Visits the named items above the cutoff. One may come twice, the second time with its full cap. */
+  private void visitItems(ObjLongConsumer<String> visitor) {
+    Set<String> tracked = layout.absent().getTrackedItems();
+    BiConsumer<String, Long> filter =
+        (name, excess) -> {
+          if (quotaSum + excess > cutoff && !tracked.contains(name)) {
+            visitor.accept(name, quotaSum + excess);
+          }
+        };
+    sums.itemExcesses.forEach(filter);
+    layout
+        .absent()
+        .getItemExcesses()
+        .forEach((name, excess) -> filter.accept(name, excess + sums.itemExcesses.getOrDefault(name, 0L)));
+  }
+
+/** Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum. */
   SparseVector selectJoins(long minBound) {
     Long2LongOpenHashMap bounds = new Long2LongOpenHashMap();
     cutoff = minBound - 1;
@@ -134,7 +146,7 @@ final class CandidateSearch {
 
   private void visitRow(int parent, JoinVisitor visitor) {
     if (quotaSum + maxSurplus + sums.excesses.getRowBound(parent) > cutoff
-        && counts[parent] > cutoff
+        && counts.applyAsLong(parent) > cutoff
         && settled.isExpanded(parent)) {
       sums.excesses.visitRow(
           parent,
@@ -188,6 +200,6 @@ final class CandidateSearch {
       return 0;
     }
     long surplus = Math.min(maxSurplus, layout.absent().getSurplus(parent, sibling));
-    return Math.min(capSum + surplus, Math.min(counts[parent], counts[sibling]));
+    return Math.min(capSum + surplus, Math.min(counts.applyAsLong(parent), counts.applyAsLong(sibling)));
   }
 }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.HashSet;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import java.util.Arrays;
@@ -52,13 +53,15 @@ public record PlanVersion(
     return index != Plan.ABSENT && index < size;
   }
 
-  void removeTrackedItems(Plan tree, Set<String> names) {
+  Set<String> listTrackedItems(Plan tree) {
+    Set<String> names = new HashSet<>();
     for (int item = 0; isTracked(tree, Plan.ROOT, item); item++) {
-      names.remove(tree.getItemNames().get(item));
+      names.add(tree.getItemNames().get(item));
     }
+    return names;
   }
 
-  boolean isExpanded(int index) {
+boolean isExpanded(int index) {
     return index != Plan.ABSENT && expanded.get(index);
   }
 

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
+import java.util.stream.IntStream;
 import io.bordermine.core.Cut;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
@@ -14,9 +15,7 @@ public final class TierSnapshot {
   /** The absent sites' widths count for at most this fraction of {@code minCount}. */
   private static final double ALLOWANCE = 0.1;
 
-  final long[] lowerBounds;
-  final long[] upperBounds;
-  final long[] estimates;
+  
   final AtomicReference<Approximation.@Nullable SharedIntervals> sharedIntervals =
       new AtomicReference<>();
   private final TierLayout layout;
@@ -27,33 +26,24 @@ public final class TierSnapshot {
 
   public TierSnapshot(CountSums sums, TierLayout layout) {
     this.layout = layout;
-    long[] totals = Arrays.copyOf(sums.totals, layout.plan().size());
-    // Only some sites have counted these, so they stay under the untracked bound.
-    Arrays.fill(totals, layout.settled().size(), totals.length, -1);
-    lowerBounds = layout.absent().addLowerBounds(totals);
-    upperBounds = layout.absent().addUpperBounds(totals);
-    estimates =
-        hideItemsOutsideSpace(layout.absent().affectsTotals() ? estimateCounts(totals) : totals);
-    counts =
-        new CountSnapshot(
-            layout.plan(), estimates, lowerBounds, upperBounds, layout.absent().getFirstIndex());
-    untrackedBound = CandidateSearch.createSound(sums, layout, upperBounds).computeBound();
+    counts = copyCounts(sums);
+    untrackedBound = CandidateSearch.createSound(sums, this).computeBound();
     pollableBound =
-        layout.absent().getBasketCount() == 0
-            ? untrackedBound
-            : CandidateSearch.createWithoutWidths(sums, layout, lowerBounds).computeBound();
+        layout.hasAbsentBaskets()
+            ? CandidateSearch.createWithoutWidths(sums, this).computeBound()
+            : untrackedBound;
   }
 
   /** Widens {@code rounded}, whose totals have the given errors. */
   public TierSnapshot(TierSnapshot rounded, IntToLongFunction maxErrors, long untrackedBound) {
     layout = rounded.layout;
-    estimates = rounded.estimates.clone();
-    lowerBounds = new long[estimates.length];
-    upperBounds = new long[estimates.length];
+    long[] estimates = rounded.counts.getColumns().getFirst().clone();
+    long[] lowerBounds = new long[estimates.length];
+    long[] upperBounds = new long[estimates.length];
     for (int index = 1; index < layout.settled().size(); index++) {
       long error = maxErrors.applyAsLong(index);
-      lowerBounds[index] = Math.max(0, rounded.lowerBounds[index] - error);
-      upperBounds[index] = Math.min(layout.basketCount(), rounded.upperBounds[index] + error);
+      lowerBounds[index] = Math.max(0, rounded.getLowerBound(index) - error);
+      upperBounds[index] = Math.min(layout.basketCount(), rounded.getUpperBound(index) + error);
       estimates[index] = Math.clamp(estimates[index], lowerBounds[index], upperBounds[index]);
     }
     counts = new CountSnapshot(layout.plan(), estimates, lowerBounds, upperBounds);
@@ -62,7 +52,7 @@ public final class TierSnapshot {
     uncertainBound = layout.basketCount();
   }
 
-  /** Returns what is known before any site has counted. */
+/** Returns what is known before any site has counted. */
   public static TierSnapshot createEmpty(SearchSpace space) {
     return new TierSnapshot(
         new CountSums(1),
@@ -77,41 +67,47 @@ public final class TierSnapshot {
             new AbsentBounds(Plan.EMPTY, PlanVersion.EMPTY, 1)));
   }
 
-  /** Assumes that the absent sites resemble the others. It may overwrite {@code totals}. */
-  @SuppressWarnings("ReferenceEquality") // The bounds may share the array.
-  private long[] estimateCounts(long[] totals) {
+  /** Only the itemsets that were added after a site had left need more than their totals. */
+  private CountSnapshot copyCounts(CountSums sums) {
+    long[] values = Arrays.copyOf(sums.totals, layout.plan().size());
+    // Only some sites have counted these, so they stay under the untracked bound.
+    Arrays.fill(values, layout.settled().size(), values.length, -1);
+    boolean hidesItems = !layout.space().scope().requiredItems().isEmpty();
+    int firstBoundedIndex = layout.absent().findFirstBoundedIndex(values.length);
+    int start = hidesItems ? 0 : firstBoundedIndex;
+    long[] lowerBounds = layout.absent().addLowerBounds(values, start);
+    long[] upperBounds = layout.absent().addUpperBounds(values, start);
+    // The estimates assume that the absent sites resemble the others.
     double scale =
         (double) layout.basketCount()
             / Math.max(1, layout.basketCount() - layout.absent().getBasketCount());
-    long[] scaled = lowerBounds == totals ? totals.clone() : totals;
-    for (int index = layout.absent().getFirstIndex(); index < layout.settled().size(); index++) {
-      scaled[index] =
-          Math.clamp(Math.round(scale * totals[index]), lowerBounds[index], upperBounds[index]);
-      if (lowerBounds[index] < upperBounds[index]) {
-        uncertainBound = Math.max(uncertainBound, upperBounds[index]);
-      }
+    for (int index = firstBoundedIndex; index < layout.settled().size(); index++) {
+      long lower = lowerBounds[index - start];
+      long upper = upperBounds[index - start];
+      values[index] = Math.clamp(Math.round(scale * values[index]), lower, upper);
+      uncertainBound = Math.max(uncertainBound, lower < upper ? upper : 0);
     }
-    return scaled;
+    if (hidesItems) {
+      hideItemsOutsideSpace(values);
+    }
+    return new CountSnapshot(layout.plan(), values, lowerBounds, upperBounds, start);
   }
 
-  /**
+/**
    * The first required item stands for all of them. With them, an item may exceed the maximum
    * length.
    */
-  private long[] hideItemsOutsideSpace(long[] values) {
+  private void hideItemsOutsideSpace(long[] estimates) {
     List<String> required = layout.space().scope().requiredItems();
-    if (required.isEmpty()) {
-      return values;
-    }
-    long[] visible = values.clone();
+    
     List<String> names = layout.plan().getItemNames();
     for (int item = 0; item < names.size(); item++) {
       int rank = required.indexOf(names.get(item));
       if (rank > 0 || required.size() + (rank == 0 ? 0 : 1) > layout.space().maxLength()) {
-        visible[layout.plan().findChild(Plan.ROOT, item)] = -1;
+        estimates[layout.plan().findChild(Plan.ROOT, item)] = -1;
       }
     }
-    return visible;
+    
   }
 
   public TierLayout getLayout() {
@@ -123,18 +119,18 @@ public final class TierSnapshot {
   }
 
   public long getLowerBound(int index) {
-    return lowerBounds[index];
+    return counts.getLowerBound(index);
   }
 
   /**
    * Returns the number of itemsets, the empty one included, that certainly reach {@code minCount}.
    */
   long countProvenItemsets(long minCount) {
-    return Arrays.stream(lowerBounds).filter(bound -> bound >= minCount).count();
+    return IntStream.range(0, layout.settled().size()).filter(index -> getLowerBound(index) >= minCount).count();
   }
 
   public long getUpperBound(int index) {
-    return upperBounds[index];
+    return counts.getUpperBound(index);
   }
 
   /** Returns a count that no itemset outside the settled version exceeds. */
