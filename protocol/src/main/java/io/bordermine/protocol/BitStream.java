@@ -1,5 +1,6 @@
 package io.bordermine.protocol;
 
+import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -47,16 +48,22 @@ final class BitStream {
     }
   }
 
-  static final class Reader {
-    private final byte[] bytes;
-    private long bitOffset;
+  /** Returns at least 57 bits from {@code bitOffset} on. */
+  static long readWord(byte[] paddedBytes, long bitOffset) {
+    return (long) WORDS.get(paddedBytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+  }
 
-    Reader(byte[] unpadded) {
-      bytes = Arrays.copyOf(unpadded, unpadded.length + Long.BYTES);
+  static final class Reader {
+    final byte[] bytes;
+    long bitOffset;
+
+    Reader(ByteString unpadded) {
+      bytes = new byte[unpadded.size() + Long.BYTES];
+      unpadded.copyTo(bytes, 0);
     }
 
     long readBits(int width) {
-      long word = (long) WORDS.get(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+      long word = readWord(bytes, bitOffset);
       bitOffset += width;
       return word & ((1L << width) - 1);
     }

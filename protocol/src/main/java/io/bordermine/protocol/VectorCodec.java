@@ -8,11 +8,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Entropy-codes sparse vectors. The empty vector takes no bytes. */
 public final class VectorCodec {
   /** In the stream of key gaps, which are positive: the upper 32 bits of the key advance. */
   private static final int NEXT_ROW = 0;
+
+  private static final int PART_SIZE = 512;
 
   private VectorCodec() {}
 
@@ -33,7 +36,7 @@ public final class VectorCodec {
       writeKeys(vector.keys(), output);
       output.writeBoolNoTag(signed);
       output.writeUInt32NoTag(shift);
-      NumberStream.writeNumbers(numbers, output);
+      NumberWriter.writeNumbers(numbers, output);
     });
   }
 
@@ -44,26 +47,61 @@ public final class VectorCodec {
         : decodeSparse(bytes);
   }
 
+  /** Returns the number of elements in an encoding by {@link #encode}, without decoding them. */
+  public static int readSize(ByteString bytes) {
+    return bytes.isEmpty() ? 0 : readBytes(bytes, CodedInputStream::readUInt32);
+  }
+
   static SparseVector decodeSparse(ByteString bytes) {
+    return readParts(bytes, Integer.MAX_VALUE, _ -> {});
+  }
+
+  /**
+   * Passes the elements to {@code consumer} in order, as vectors that fit in the first-level cache.
+   * Their arrays are overwritten when it returns. Malformed bytes may fail after some parts.
+   */
+  public static void decodeInParts(ByteString bytes, Consumer<SparseVector> consumer) {
+    if (DenseDecrements.isEncodingOf(bytes)) {
+      consumer.accept(decode(bytes));
+    } else {
+      var _ = readParts(bytes, PART_SIZE, consumer);
+    }
+  }
+
+  /** Returns the last part. */
+  private static SparseVector readParts(
+      ByteString bytes, int partSize, Consumer<SparseVector> consumer) {
     if (bytes.isEmpty()) {
       return SparseVector.EMPTY;
     }
     return readBytes(
         bytes,
         input -> {
-          long[] keys = readKeys(input);
+          var keys = new KeyReader(input);
           boolean signed = input.readBool();
           int shift = input.readUInt32();
-          long[] values = NumberStream.readNumbers(input);
-          if (values.length != keys.length) {
-            throw new IOException(values.length + " values for " + keys.length + " keys");
+          var values = new NumberReader(input);
+          if (values.length != keys.gaps.length) {
+            throw new IOException(values.length + " values for " + keys.gaps.length + " keys");
           }
-          for (int index = 0; index < values.length; index++) {
-            long number = values[index] + 1;
-            values[index] = (signed ? CodedInputStream.decodeZigZag64(number) : number) << shift;
+          SparseVector part = SparseVector.EMPTY;
+          for (int remaining = values.length; remaining > 0; remaining -= part.size()) {
+            int size = Math.min(partSize, remaining);
+            part = size == part.size() ? part : new SparseVector(new long[size], new long[size]);
+            NumberReader.readPairs(keys.gaps, part.keys(), values, part.values(), size);
+            keys.replaceGaps(part.keys());
+            restoreValues(part.values(), signed, shift);
+            consumer.accept(part);
           }
-          return new SparseVector(keys, values);
+          return part;
         });
+  }
+
+  private static void restoreValues(long[] numbers, boolean signed, int shift) {
+    for (int index = 0; index < numbers.length; index++) {
+      long number = numbers[index] + 1;
+      numbers[index] = (signed ? CodedInputStream.decodeZigZag64(number) : number) << shift;
+    }
   }
 
   static void writeKeys(long[] keys, CodedOutputStream output) throws IOException {
@@ -79,40 +117,16 @@ public final class VectorCodec {
         firstColumns.add(Integer.toUnsignedLong((int) keys[index]));
       }
     }
-    NumberStream.writeNumbers(gaps, output);
+    NumberWriter.writeNumbers(gaps, output);
     output.writeBoolNoTag(!rowGaps.isEmpty());
     if (!rowGaps.isEmpty()) {
-      NumberStream.writeNumbers(rowGaps.toLongArray(), output);
-      NumberStream.writeNumbers(firstColumns.toLongArray(), output);
+      NumberWriter.writeNumbers(rowGaps.toLongArray(), output);
+      NumberWriter.writeNumbers(firstColumns.toLongArray(), output);
     }
   }
 
   static long[] readKeys(CodedInputStream input) throws IOException {
-    long[] keys = NumberStream.readNumbers(input);
-    long[] firstKeys = input.readBool() ? readFirstKeys(input) : new long[1];
-    long previous = -1;
-    for (int index = 0, row = 0; index < keys.length; previous = keys[index++]) {
-      // A branch on NEXT_ROW would be unpredictable.
-      long rowMask = (keys[index] - 1) >> 63;
-      keys[index] += (firstKeys[row] & rowMask) | (previous & ~rowMask);
-      row -= (int) rowMask;
-      if (keys[index] <= previous) {
-        throw new IOException("key " + index + " does not ascend");
-      }
-    }
-    return keys;
-  }
-
-  /** Returns the first key of each row after row 0, and one element of padding. */
-  private static long[] readFirstKeys(CodedInputStream input) throws IOException {
-    long[] rowGaps = NumberStream.readNumbers(input);
-    long[] keys = Arrays.copyOf(NumberStream.readNumbers(input), rowGaps.length + 1);
-    long row = 0;
-    for (int index = 0; index < rowGaps.length; index++) {
-      row += rowGaps[index] + 1;
-      keys[index] += row << 32;
-    }
-    return keys;
+    return new KeyReader(input).readAllKeys();
   }
 
   static ByteString writeBytes(Encoder encoder) {
@@ -129,7 +143,9 @@ public final class VectorCodec {
 
   static <T> T readBytes(ByteString bytes, Decoder<T> decoder) {
     try {
-      return decoder.readFrom(bytes.newCodedInput());
+      CodedInputStream input = bytes.newCodedInput();
+      input.enableAliasing(true);
+      return decoder.readFrom(input);
     } catch (IOException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("malformed encoding of " + bytes.size() + " bytes", e);
     }

@@ -11,6 +11,7 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.wire.PlanChain;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -50,6 +51,35 @@ class CodecTest {
       assertArrayEquals(expected.keys(), actual.keys());
       assertArrayEquals(expected.values(), actual.values());
     }
+  }
+
+  @Test
+  void partsOfAVectorAddUpToIt() {
+    Random random = new Random(7);
+    for (int iteration = 0; iteration < 500; iteration++) {
+      SparseVector expected = createVector(random);
+      ByteString bytes = VectorCodec.encode(expected);
+      var keys = new LongArrayList();
+      var values = new LongArrayList();
+      VectorCodec.decodeInParts(
+          bytes,
+          part -> {
+            keys.addElements(keys.size(), part.keys());
+            values.addElements(values.size(), part.values());
+          });
+      assertArrayEquals(expected.keys(), keys.toLongArray());
+      assertArrayEquals(expected.values(), values.toLongArray());
+      assertEquals(expected.size(), VectorCodec.readSize(bytes));
+    }
+  }
+
+  @Test
+  void vectorWithAllContextsAndMagnitudesSurvivesEncoding() {
+    Random random = new Random(8);
+    long[] values = new long[600_000];
+    Arrays.setAll(values, _ -> 1 + random.nextLong(1L << random.nextInt(59)));
+    SparseVector actual = VectorCodec.decode(VectorCodec.encode(SparseVector.fromDense(values, 0)));
+    assertArrayEquals(values, actual.values());
   }
 
   @Test

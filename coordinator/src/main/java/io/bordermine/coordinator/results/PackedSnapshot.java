@@ -45,7 +45,8 @@ final class PackedSnapshot {
     this.storage = storage;
     columnCount = snapshot.getColumns().size();
     firstBoundedIndex = snapshot.getFirstBoundedIndex();
-    decoded = new WeakReference<>(snapshot); unpacked = snapshot;
+    decoded = new WeakReference<>(snapshot);
+    unpacked = snapshot;
   }
 
   /**
@@ -120,7 +121,11 @@ final class PackedSnapshot {
       List<long[]> columns = unpackColumns();
       snapshot =
           new CountSnapshot(
-              plan, columns.getFirst(), columns.get(columnCount / 2), columns.getLast(), firstBoundedIndex);
+              plan,
+              columns.getFirst(),
+              columns.get(columnCount / 2),
+              columns.getLast(),
+              firstBoundedIndex);
       decoded = new WeakReference<>(snapshot);
     }
     return snapshot;

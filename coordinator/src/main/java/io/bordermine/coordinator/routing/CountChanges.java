@@ -22,11 +22,9 @@ public record CountChanges(
         .putAllItemExcesses(itemExcesses);
   }
 
-  /**
-   * Adds {@code sign} times the item excesses to {@code sums}, and removes the sums that become 0.
-   */
-  public void addItemExcessesTo(Map<String, Long> sums, int sign) {
-    itemExcesses.forEach((item, excess) ->
+  /** Adds {@code sign} times {@code added} to {@code sums}, and removes the sums that become 0. */
+  public static void addItemExcesses(Map<String, Long> added, int sign, Map<String, Long> sums) {
+    added.forEach((item, excess) ->
         sums.merge(
             item, sign * excess, (first, second) -> first + second == 0 ? null : first + second));
   }

@@ -55,7 +55,7 @@ public final class CountSnapshot {
     this.firstBoundedIndex = hasBounds ? firstBoundedIndex : plan.size();
   }
 
-/** Creates a snapshot in which every interval has width 0. */
+  /** Creates a snapshot in which every interval has width 0. */
   public CountSnapshot(Plan plan, long[] counts) {
     this(plan, counts, counts, counts);
   }
@@ -69,7 +69,7 @@ public final class CountSnapshot {
     return firstBoundedIndex;
   }
 
-/** Returns the estimates, followed by the lower and the upper bounds if those differ. */
+  /** Returns the estimates, followed by the lower and the upper bounds if those differ. */
   public List<long[]> getColumns() {
     return hasBounds ? List.of(estimates, lowerBounds, upperBounds) : List.of(estimates);
   }
@@ -103,11 +103,15 @@ public final class CountSnapshot {
   }
 
   public long getLowerBound(int planIndex) {
-    return planIndex < firstBoundedIndex ? estimates[planIndex] : lowerBounds[planIndex - firstBoundedIndex];
+    return planIndex < firstBoundedIndex
+        ? estimates[planIndex]
+        : lowerBounds[planIndex - firstBoundedIndex];
   }
 
   public long getUpperBound(int planIndex) {
-    return planIndex < firstBoundedIndex ? estimates[planIndex] : upperBounds[planIndex - firstBoundedIndex];
+    return planIndex < firstBoundedIndex
+        ? estimates[planIndex]
+        : upperBounds[planIndex - firstBoundedIndex];
   }
 
   /** Returns the highest estimate below {@code limit} before the first bounded index, or -1. */
@@ -119,7 +123,7 @@ public final class CountSnapshot {
     return highest;
   }
 
-/** Returns the number of itemsets with an estimate in the inclusive range. */
+  /** Returns the number of itemsets with an estimate in the inclusive range. */
   public int countItemsets(long minEstimate, long maxEstimate) {
     // With one type throughout, the compiler vectorizes this loop.
     long count = 0;

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -9,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the sites that lack a tier's settled version add to its sums. Each of them is bounded under
@@ -135,7 +135,7 @@ public final class AbsentBounds {
     return trackedItems;
   }
 
-/** Returns by how much any join can exceed the quotas and excesses of the sites. */
+  /** Returns by how much any join can exceed the quotas and excesses of the sites. */
   synchronized long computeMaxSurplus() {
     if (maxSurplus < 0) {
       long highest = 0;
@@ -161,8 +161,6 @@ public final class AbsentBounds {
   Map<String, Long> getItemExcesses() {
     return itemExcesses;
   }
-
-  
 
   long getQuotaSum() {
     return quotaSum;

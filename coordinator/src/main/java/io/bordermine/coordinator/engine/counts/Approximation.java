@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.counts;
 
-import org.jspecify.annotations.Nullable;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
@@ -10,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The content of an approximate answer: intervals at a cut, and the itemsets that it lists. */
 public final class Approximation {
@@ -21,7 +21,7 @@ public final class Approximation {
   private final SearchSpace space;
   private final Plan plan;
   private final long[] estimates;
-  
+
   private final CutChanges widening;
 
   /** No count at the cut is higher. */
@@ -42,11 +42,7 @@ public final class Approximation {
   record SharedIntervals(CutChanges widening, float[] predictedSupports, Approximation unlisted) {}
 
   private Approximation(
-      SearchSpace space,
-      CountSnapshot counts,
-      CutChanges widening,
-      long maxCount,
-      long minCount) {
+      SearchSpace space, CountSnapshot counts, CutChanges widening, long maxCount, long minCount) {
     this.space = space;
     this.plan = counts.getPlan();
     this.estimates = counts.getColumns().getFirst();
@@ -89,13 +85,8 @@ public final class Approximation {
       BitSet retained) {
     Approximation shared = getSharedIntervals(snapshot, widening, predictedSupports);
     var result =
-        new Approximation(
-            shared.space,
-            
-            shared.counts,
-            shared.widening,
-            shared.maxCount,
-            minCount);
+        new Approximation(shared.space, shared.counts, shared.widening, shared.maxCount, minCount);
+
     result.listItemsets(shared.unlistedBound, retained);
     return result;
   }
@@ -129,13 +120,8 @@ public final class Approximation {
         layout.space().scope().limitsDates() ? basketCount + widening.inserted() : basketCount;
 
     Approximation result =
-        new Approximation(
-            layout.space(),
-            
-            snapshot.getCounts(),
-            widening,
-            maxCount,
-            Long.MAX_VALUE);
+        new Approximation(layout.space(), snapshot.getCounts(), widening, maxCount, Long.MAX_VALUE);
+
     long untrackedBound = Math.min(maxCount, snapshot.getUntrackedBound() + widening.inserted());
     double growth = (double) basketCount / Math.max(1, layout.basketCount());
     int predictedEnd = Math.min(predictedSupports.length, layout.plan().size());
@@ -146,7 +132,8 @@ public final class Approximation {
           result.setInterval(
               index,
               Math.round(growth * snapshot.getCounts().getEstimate(index)),
-              result.getLowerBound(index), result.getUpperBound(index));
+              result.getLowerBound(index),
+              result.getUpperBound(index));
         }
       }
       for (int index = layout.settled().size(); index < predictedEnd; index++) {
@@ -220,7 +207,9 @@ public final class Approximation {
       long upper = estimates[index] < 0 ? 0 : getUpperBound(index);
       boolean isEstimateFrequent = getEstimate(index) >= minCount;
       if (upper < minCount
-          || !(isEstimateFrequent || getLowerBound(index) >= minLowerBound || retained.get(index))) {
+          || !(isEstimateFrequent
+              || getLowerBound(index) >= minLowerBound
+              || retained.get(index))) {
         unlistedBound = Math.max(unlistedBound, upper);
         highestEstimate = Math.max(highestEstimate, estimates[index]);
       } else if (!isEstimateFrequent) {
@@ -250,7 +239,7 @@ public final class Approximation {
     return listed;
   }
 
-/**
+  /**
    * Returns the intersection with the stream's previous answer at the same cut, because a
    * recomputed bound can be weaker. Both must have the same space.
    */
@@ -258,7 +247,8 @@ public final class Approximation {
     if (previous.counts.equals(counts)
         && previous.widening.equals(widening)
         && previous.minCount == minCount
-        && previous.minEstimate == minEstimate && previous.extraIndexes.equals(extraIndexes)) {
+        && previous.minEstimate == minEstimate
+        && previous.extraIndexes.equals(extraIndexes)) {
       return previous;
     }
     if (refines(previous)) {
@@ -329,8 +319,9 @@ public final class Approximation {
         || unlistedBound > Math.max(previous.unlistedBound, minCount - 1)) {
       return false;
     }
-    BitSet listedNow = getListed(); BitSet listedBefore = previous.getListed();
- return listedBefore.stream()
+    BitSet listedNow = getListed();
+    BitSet listedBefore = previous.getListed();
+    return listedBefore.stream()
             .allMatch(index ->
                 estimates[index] >= 0 && (listedNow.get(index) || getUpperBound(index) < minCount))
         && listedNow.stream()

@@ -1,9 +1,5 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.function.BiConsumer;
-import java.util.function.IntToLongFunction;
-import java.util.function.ObjLongConsumer;
-import java.util.Set;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -12,6 +8,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Bounds the itemsets that the settled version does not track. Each has a subset that is a
@@ -49,16 +49,21 @@ final class CandidateSearch {
   static CandidateSearch createSound(CountSums sums, TierSnapshot snapshot) {
     TierLayout layout = snapshot.getLayout();
     return new CandidateSearch(
-        sums, layout, snapshot.getCounts()::getUpperBound, layout.quotaSum(), layout.absent().computeMaxSurplus());
+        sums,
+        layout,
+        snapshot.getCounts()::getUpperBound,
+        layout.quotaSum(),
+        layout.absent().computeMaxSurplus());
   }
 
   /** Returns a search that leaves out the absent sites' widths, which no poll can reduce. */
   static CandidateSearch createWithoutWidths(CountSums sums, TierSnapshot snapshot) {
     TierLayout layout = snapshot.getLayout();
-    return new CandidateSearch(sums, layout, snapshot.getCounts()::getLowerBound, layout.getPresentQuotaSum(), 0);
+    return new CandidateSearch(
+        sums, layout, snapshot.getCounts()::getLowerBound, layout.getPresentQuotaSum(), 0);
   }
 
-/** Returns the highest bound. */
+  /** Returns the highest bound. */
   long computeBound() {
     if (settled.isEmpty()) {
       // Some sites have not reported their excesses yet.
@@ -111,7 +116,9 @@ final class CandidateSearch {
     return caps;
   }
 
-  /** Visits the named items above the cutoff. One may come twice, the second time with its full cap. */
+  /**
+   * Visits the named items above the cutoff. One may come twice, the second time with its full cap.
+   */
   private void visitItems(ObjLongConsumer<String> visitor) {
     Set<String> tracked = layout.absent().getTrackedItems();
     BiConsumer<String, Long> filter =
@@ -124,10 +131,11 @@ final class CandidateSearch {
     layout
         .absent()
         .getItemExcesses()
-        .forEach((name, excess) -> filter.accept(name, excess + sums.itemExcesses.getOrDefault(name, 0L)));
+        .forEach((name, excess) ->
+            filter.accept(name, excess + sums.itemExcesses.getOrDefault(name, 0L)));
   }
 
-/** Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum. */
+  /** Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum. */
   SparseVector selectJoins(long minBound) {
     Long2LongOpenHashMap bounds = new Long2LongOpenHashMap();
     cutoff = minBound - 1;
@@ -200,6 +208,7 @@ final class CandidateSearch {
       return 0;
     }
     long surplus = Math.min(maxSurplus, layout.absent().getSurplus(parent, sibling));
-    return Math.min(capSum + surplus, Math.min(counts.applyAsLong(parent), counts.applyAsLong(sibling)));
+    return Math.min(
+        capSum + surplus, Math.min(counts.applyAsLong(parent), counts.applyAsLong(sibling)));
   }
 }

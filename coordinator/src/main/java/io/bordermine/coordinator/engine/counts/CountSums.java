@@ -54,8 +54,14 @@ public final class CountSums {
 
   /** Adds {@code changes}, or subtracts them if {@code sign} is -1. */
   public void add(CountChanges changes, int sign) {
-    long[] indexes = changes.counts().keys();
-    long[] counts = changes.counts().values();
+    addCounts(changes.counts(), sign);
+    excesses.add(changes.excesses(), sign);
+    addItemExcesses(changes.itemExcesses(), sign);
+  }
+
+  private void addCounts(SparseVector added, int sign) {
+    long[] indexes = added.keys();
+    long[] counts = added.values();
     long[] sums = totals;
     for (int offset = 0; offset < indexes.length; ) {
       long stripe = indexes[offset] >> STRIPE_BITS;
@@ -65,30 +71,35 @@ public final class CountSums {
         }
       }
     }
-    excesses.add(changes.excesses(), sign);
+  }
+
+  private void addItemExcesses(Map<String, Long> added, int sign) {
     synchronized (itemExcesses) {
-      changes.addItemExcessesTo(itemExcesses, sign);
+      CountChanges.addItemExcesses(added, sign, itemExcesses);
     }
   }
 
-  /** Adds the changes in {@code reply}. A forecast's counts are added without being expanded. */
+  /** Adds the changes in {@code reply}, without expanding them in memory. */
   public void addEncoded(Reply reply) {
-    if (!DenseDecrements.isEncodingOf(reply.getCounts())) {
-      add(CountChanges.decode(reply), 1);
-      return;
-    }
-    DenseDecrements dense = DenseDecrements.decode(reply.getCounts());
-    byte[] decrements = dense.decrements();
-    for (int start = 0; start < decrements.length; start += 1 << STRIPE_BITS) {
-      synchronized (locks[(start >> STRIPE_BITS) % locks.length]) {
-        subtractRange(
-            totals, decrements, start, Math.min(decrements.length, start + (1 << STRIPE_BITS)));
+    if (DenseDecrements.isEncodingOf(reply.getCounts())) {
+      DenseDecrements dense = DenseDecrements.decode(reply.getCounts());
+      byte[] decrements = dense.decrements();
+      for (int start = 0; start < decrements.length; start += 1 << STRIPE_BITS) {
+        synchronized (locks[(start >> STRIPE_BITS) % locks.length]) {
+          subtractRange(
+              totals, decrements, start, Math.min(decrements.length, start + (1 << STRIPE_BITS)));
+        }
       }
+      addCounts(dense.outliers(), 1);
+    } else {
+      VectorCodec.decodeInParts(reply.getCounts(), part -> addCounts(part, 1));
     }
-    add(
-        new CountChanges(
-            dense.outliers(), VectorCodec.decode(reply.getExcesses()), reply.getItemExcessesMap()),
-        1);
+    addExcesses(reply);
+  }
+
+  private void addExcesses(Reply reply) {
+    VectorCodec.decodeInParts(reply.getExcesses(), part -> excesses.add(part, 1));
+    addItemExcesses(reply.getItemExcessesMap(), 1);
   }
 
   private static void subtractRange(long[] sums, byte[] decrements, int start, int end) {
@@ -98,11 +109,16 @@ public final class CountSums {
   }
 
   /** Applies the reply with which a site has moved from version {@code base} to {@code target}. */
-  public void addAdvance(Plan tree, PlanVersion base, SiteState target, CountChanges reply) {
-    add(reply, 1);
-    if (!base.isEmpty() && base.size() < target.version().size()) {
-      add(derivePolledExcesses(tree, base, target.basketCount(), reply.counts()), -1);
-    }
+  public void addAdvance(Plan tree, PlanVersion base, SiteState target, Reply reply) {
+    VectorCodec.decodeInParts(
+        reply.getCounts(),
+        part -> {
+          addCounts(part, 1);
+          if (!base.isEmpty() && part.keys()[part.size() - 1] >= base.size()) {
+            add(derivePolledExcesses(tree, base, target.basketCount(), part), -1);
+          }
+        });
+    addExcesses(reply);
   }
 
   /**

@@ -98,7 +98,9 @@ public final class ExcessTable {
     for (int offset = start; offset < end; offset++) {
       int parent = Plan.getKeyParent(keys[offset]);
       long[] slots = pages[parent >> ROW_BITS];
-      checksum += slots[computeFirstSlot(slots, createKey(parent, Plan.getKeyItem(keys[offset])))];
+      checksum +=
+          rowBounds[parent]
+              + slots[computeFirstSlot(slots, createKey(parent, Plan.getKeyItem(keys[offset])))];
     }
     prefetchChecksum = checksum;
   }

@@ -1,10 +1,10 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.HashSet;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Set;
 
 /**
@@ -61,7 +61,7 @@ public record PlanVersion(
     return names;
   }
 
-boolean isExpanded(int index) {
+  boolean isExpanded(int index) {
     return index != Plan.ABSENT && expanded.get(index);
   }
 

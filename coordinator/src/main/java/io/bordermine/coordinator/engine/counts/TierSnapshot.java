@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.counts;
 
-import java.util.stream.IntStream;
 import io.bordermine.core.Cut;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of what a tier knows at its cut. It serves every threshold. */
@@ -15,7 +15,6 @@ public final class TierSnapshot {
   /** The absent sites' widths count for at most this fraction of {@code minCount}. */
   private static final double ALLOWANCE = 0.1;
 
-  
   final AtomicReference<Approximation.@Nullable SharedIntervals> sharedIntervals =
       new AtomicReference<>();
   private final TierLayout layout;
@@ -52,7 +51,7 @@ public final class TierSnapshot {
     uncertainBound = layout.basketCount();
   }
 
-/** Returns what is known before any site has counted. */
+  /** Returns what is known before any site has counted. */
   public static TierSnapshot createEmpty(SearchSpace space) {
     return new TierSnapshot(
         new CountSums(1),
@@ -93,13 +92,13 @@ public final class TierSnapshot {
     return new CountSnapshot(layout.plan(), values, lowerBounds, upperBounds, start);
   }
 
-/**
+  /**
    * The first required item stands for all of them. With them, an item may exceed the maximum
    * length.
    */
   private void hideItemsOutsideSpace(long[] estimates) {
     List<String> required = layout.space().scope().requiredItems();
-    
+
     List<String> names = layout.plan().getItemNames();
     for (int item = 0; item < names.size(); item++) {
       int rank = required.indexOf(names.get(item));
@@ -107,7 +106,6 @@ public final class TierSnapshot {
         estimates[layout.plan().findChild(Plan.ROOT, item)] = -1;
       }
     }
-    
   }
 
   public TierLayout getLayout() {
@@ -126,7 +124,9 @@ public final class TierSnapshot {
    * Returns the number of itemsets, the empty one included, that certainly reach {@code minCount}.
    */
   long countProvenItemsets(long minCount) {
-    return IntStream.range(0, layout.settled().size()).filter(index -> getLowerBound(index) >= minCount).count();
+    return IntStream.range(0, layout.settled().size())
+        .filter(index -> getLowerBound(index) >= minCount)
+        .count();
   }
 
   public long getUpperBound(int index) {

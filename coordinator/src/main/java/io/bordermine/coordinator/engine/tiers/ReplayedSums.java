@@ -11,7 +11,6 @@ import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.storage.Chunk;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
 import io.bordermine.coordinator.engine.storage.SiteVector;
-import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.PlanChain;
 import io.bordermine.protocol.wire.Reply;
@@ -247,7 +246,7 @@ final class ReplayedSums {
                     plan.getPlan(),
                     getVersion(advance.getBaseVersion()),
                     decodeState(advance.getTarget()),
-                    CountChanges.decode(reply)))
+                    reply))
         .thenCompose(_ -> addReplies(SiteVector.decode(advance.getForecast())));
   }
 

@@ -20,6 +20,7 @@ import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.core.Cut;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import java.time.Duration;
 import java.util.Collections;
@@ -34,7 +35,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -279,20 +279,15 @@ public final class TierCounts {
               SumsQueue.Mode.ADD,
               sums -> vectors.loadReply(part).thenAcceptAsync(sums::addEncoded, executor)));
     }
+    context.metrics().reportedCandidates().increment(VectorCodec.readSize(reply.getExcesses()));
+    Executor workers =
+        reply.getSerializedSize() > MAX_FOREGROUND_REPLY_BYTES
+            ? context.runtime().backgroundWorkers()
+            : executor;
     return queue.submit(
         SumsQueue.Mode.ADD,
-        sums -> decodeReply(reply, changes -> sums.addAdvance(tree, base, target, changes)));
-  }
-
-  private CompletableFuture<Void> decodeReply(Reply reply, Consumer<CountChanges> action) {
-    boolean isLong = reply.getSerializedSize() > MAX_FOREGROUND_REPLY_BYTES;
-    return CompletableFuture.runAsync(
-        () -> {
-          CountChanges changes = CountChanges.decode(reply);
-          context.metrics().reportedCandidates().increment(changes.excesses().size());
-          action.accept(changes);
-        },
-        isLong ? context.runtime().backgroundWorkers() : executor);
+        sums ->
+            CompletableFuture.runAsync(() -> sums.addAdvance(tree, base, target, reply), workers));
   }
 
   /** Adds what {@code decoder} returns on a worker. */

@@ -136,7 +136,7 @@ final class TierModel {
     addExcesses(base, site.baskets, 1, true, excesses, itemExcesses);
     itemExcesses.values().removeIf(excess -> excess == 0);
     CountChanges reply = new CountChanges(toVector(counts), toVector(excesses), itemExcesses);
-    sums.addAdvance(plan.getPlan(), base, target, reply);
+    sums.addAdvance(plan.getPlan(), base, target, reply.encode().build());
     shares.put(
         site,
         new Share(

@@ -1,0 +1,95 @@
+package io.bordermine.protocol;
+
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+
+/** Reads a sequence of {@link NumberWriter} in order, without storing it. */
+final class NumberReader {
+  private static final int MAX_LENGTH = 1 << 27;
+  private static final int RAW_WIDTH_SHIFT = 4;
+  private static final int LEADING_BITS_SHIFT = 10;
+  private static final int NEXT_STATE_SHIFT = 13;
+
+  final int length;
+  private final byte[] bytes;
+
+  /**
+   * By state, which includes its context. From the lowest bit: the code's width, the number's raw
+   * width and leading bits, and the next state before the code is added.
+   */
+  private final int[] transitions;
+
+  private int state;
+  private long bitOffset;
+
+  NumberReader(CodedInputStream input) throws IOException {
+    length = input.readUInt32();
+    if (length < 0 || length > MAX_LENGTH) {
+      throw new IOException("length " + length + " is outside [0, " + MAX_LENGTH + "]");
+    }
+    var header = new BitStream.Reader(input.readBytes());
+    SymbolModel model = SymbolModel.readModel(length, header);
+    transitions = createTransitions(model);
+    state = (int) header.readBits(model.stateBits);
+    bytes = header.bytes;
+    bitOffset = header.bitOffset;
+  }
+
+  private static int[] createTransitions(SymbolModel model) {
+    int[] offsets = new int[SymbolModel.ALPHABET_SIZE];
+    int size = 0;
+    for (int context = 0; context < model.getContextCount(); context++) {
+      offsets[context] = size;
+      size += model.getFrequencies(context).length == 0 ? 0 : model.stateCount;
+    }
+    int[] transitions = new int[size];
+    for (int context = 0; context < model.getContextCount(); context++) {
+      int[] ranks = model.getFrequencies(context).clone();
+      int[] fields = new int[ranks.length];
+      for (int symbol = 0; symbol < fields.length; symbol++) {
+        int rawWidth = NumberWriter.getRawWidth(symbol);
+        fields[symbol] =
+            (offsets[model.getContext(symbol)] - model.stateCount) << NEXT_STATE_SHIFT
+                | (symbol - 4 * rawWidth) << LEADING_BITS_SHIFT
+                | rawWidth << RAW_WIDTH_SHIFT;
+      }
+      byte[] symbols = ranks.length == 0 ? new byte[0] : model.spreadSymbols(context);
+      for (int state = 0, offset = offsets[context]; state < symbols.length; state++) {
+        int symbol = symbols[state] & 0xff;
+        int rank = ranks[symbol]++;
+        int width = Integer.numberOfLeadingZeros(rank) - (Integer.SIZE - 1 - model.stateBits);
+        transitions[offset + state] = fields[symbol] + (rank << width << NEXT_STATE_SHIFT) + width;
+      }
+    }
+    return transitions;
+  }
+
+  /** Beyond {@link #length}, it returns arbitrary numbers or throws. */
+  long readNumber() {
+    int transition = transitions[state];
+    int width = transition & 0xf;
+    int rawWidth = (transition >>> RAW_WIDTH_SHIFT) & 0x3f;
+    long bits = BitStream.readWord(bytes, bitOffset);
+    state = (transition >>> NEXT_STATE_SHIFT) + ((int) bits & ((1 << width) - 1));
+    long raw =
+        width + rawWidth <= BitStream.MAX_FIELD_BITS
+            ? bits >>> width
+            : BitStream.readWord(bytes, bitOffset + width);
+    bitOffset += width + rawWidth;
+    return (long) ((transition >>> LEADING_BITS_SHIFT) & 7) << rawWidth
+        | (raw & ((1L << rawWidth) - 1));
+  }
+
+  /** Each number depends on the previous one's table lookup, so two sequences are read faster. */
+  static void readPairs(
+      NumberReader first,
+      long[] firstNumbers,
+      NumberReader second,
+      long[] secondNumbers,
+      int count) {
+    for (int index = 0; index < count; index++) {
+      firstNumbers[index] = first.readNumber();
+      secondNumbers[index] = second.readNumber();
+    }
+  }
+}
