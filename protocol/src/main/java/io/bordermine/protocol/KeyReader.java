@@ -4,12 +4,12 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the gaps of {@link VectorCodec#writeKeys} into ascending keys, a part at a time. */
+/** Reads the keys of {@link VectorCodec#writeKeys}, a part at a time. */
 final class KeyReader {
-  final NumberReader gaps;
+  private final NumberReader gaps;
   private final @Nullable Rows rows;
   private long previous = -1;
-  private long[] rowGaps = {};
+  
   private long[] firstKeys = {0};
 
   /** The upper and the lower half of the first key of each row after row 0. */
@@ -20,21 +20,20 @@ final class KeyReader {
     rows = input.readBool() ? new Rows(new NumberReader(input), new NumberReader(input)) : null;
   }
 
-  long[] readAllKeys() throws IOException {
-    long[] keys = new long[gaps.length];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = gaps.readNumber();
-    }
-    replaceGaps(keys);
-    return keys;
+  int getLength() {
+    return gaps.length;
   }
 
-  /** Replaces the next numbers of {@link #gaps} by their keys. */
-  void replaceGaps(long[] numbers) throws IOException {
-    if (rows != null) {
-      readFirstKeys(rows, numbers);
+  /** Fills {@code numbers} with the next keys. */
+  void readKeys(long[] numbers) throws IOException {
+    if (rows == null) {
+      readKeysOfOneRow(numbers);
+      return;
     }
-    long key = previous;
+    gaps.readNumbers(numbers, numbers.length);
+    readFirstKeys(rows, numbers);
+
+long key = previous;
     long signBits = 0;
     for (int index = 0, row = 0; index < numbers.length; index++) {
       // A branch on the start of a row would be unpredictable.
@@ -44,6 +43,21 @@ final class KeyReader {
       signBits |= next | (next - key - 1);
       numbers[index] = key = next;
     }
+    recordLastKey(key, signBits);
+  }
+
+  private void readKeysOfOneRow(long[] keys) throws IOException {
+    long key = previous;
+    long signBits = 0;
+    for (int index = 0; index < keys.length; index++) {
+      long gap = gaps.readNumber();
+      keys[index] = key += gap;
+      signBits |= key | (gap - 1);
+    }
+    recordLastKey(key, signBits);
+  }
+
+  private void recordLastKey(long key, long signBits) throws IOException {
     if (signBits < 0) {
       throw new IOException("the keys after " + previous + " do not ascend");
     }
@@ -56,15 +70,13 @@ final class KeyReader {
       rowCount += (gap - 1) >>> 63;
     }
     if (firstKeys.length <= rowCount) {
-      rowGaps = new long[numbers.length];
       firstKeys = new long[numbers.length + 1];
     }
-    NumberReader.readPairs(
-        source.gaps(), rowGaps, source.firstColumns(), firstKeys, (int) rowCount);
     long row = Math.max(0, previous) >>> 32;
     for (int index = 0; index < rowCount; index++) {
-      row += rowGaps[index] + 1;
-      firstKeys[index] += row << 32;
+      row += source.gaps().readNumber() + 1;
+      firstKeys[index] = (row << 32) + source.firstColumns().readNumber();
     }
   }
+
 }

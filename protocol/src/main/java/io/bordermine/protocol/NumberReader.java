@@ -80,16 +80,10 @@ final class NumberReader {
         | (raw & ((1L << rawWidth) - 1));
   }
 
-  /** Each number depends on the previous one's table lookup, so two sequences are read faster. */
-  static void readPairs(
-      NumberReader first,
-      long[] firstNumbers,
-      NumberReader second,
-      long[] secondNumbers,
-      int count) {
+  void readNumbers(long[] numbers, int count) {
     for (int index = 0; index < count; index++) {
-      firstNumbers[index] = first.readNumber();
-      secondNumbers[index] = second.readNumber();
+      numbers[index] = readNumber();
     }
   }
+
 }

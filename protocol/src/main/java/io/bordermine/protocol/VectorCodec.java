@@ -16,6 +16,7 @@ public final class VectorCodec {
   private static final int NEXT_ROW = 0;
 
   private static final int PART_SIZE = 512;
+ private static final int MIN_LENGTH_PER_NON_ZERO = 4;
 
   private VectorCodec() {}
 
@@ -24,7 +25,10 @@ public final class VectorCodec {
       return ByteString.EMPTY;
     }
     return writeBytes(output -> {
-      long usedBits = Arrays.stream(vector.values()).reduce(0, (bits, value) -> bits | value);
+      long usedBits = 0;
+      for (long value : vector.values()) {
+        usedBits |= value;
+      }
       boolean signed = usedBits < 0;
       // Excesses are multiples of a power of two.
       int shift = Long.numberOfTrailingZeros(usedBits);
@@ -36,8 +40,28 @@ public final class VectorCodec {
       writeKeys(vector.keys(), output);
       output.writeBoolNoTag(signed);
       output.writeUInt32NoTag(shift);
-      NumberWriter.writeNumbers(numbers, output);
+      writeValueNumbers(numbers, output);
     });
+  }
+
+  /** Nineteen in twenty changes of a refresh are 1, whose number is 0. Their runs decode faster. */
+  private static void writeValueNumbers(long[] numbers, CodedOutputStream output) throws IOException {
+    long nonZeroCount = 0;
+    for (long number : numbers) {
+      nonZeroCount += -number >>> 63;
+    }
+    boolean omitsZeros = nonZeroCount < numbers.length / MIN_LENGTH_PER_NON_ZERO;
+    output.writeBoolNoTag(omitsZeros);
+    if (!omitsZeros) {
+      NumberWriter.writeNumbers(numbers, output);
+      return;
+    }
+    SparseVector nonZero = SparseVector.fromDense(numbers, 0);
+    long[] indexes = nonZero.keys();
+    long[] zeroRuns = new long[indexes.length];
+    Arrays.setAll(zeroRuns, run -> indexes[run] - (run == 0 ? 0 : indexes[run - 1] + 1));
+    NumberWriter.writeNumbers(zeroRuns, output);
+    NumberWriter.writeNumbers(nonZero.values(), output);
   }
 
   /** Decodes a vector, or throws {@link IllegalArgumentException} if the bytes are malformed. */
@@ -78,33 +102,22 @@ public final class VectorCodec {
         bytes,
         input -> {
           var keys = new KeyReader(input);
-          boolean signed = input.readBool();
-          int shift = input.readUInt32();
-          var values = new NumberReader(input);
-          if (values.length != keys.gaps.length) {
-            throw new IOException(values.length + " values for " + keys.gaps.length + " keys");
-          }
-          SparseVector part = SparseVector.EMPTY;
-          for (int remaining = values.length; remaining > 0; remaining -= part.size()) {
+          var values = new ValueReader(input, keys.getLength());
+
+SparseVector part = SparseVector.EMPTY;
+          for (int remaining = keys.getLength(); remaining > 0; remaining -= part.size()) {
             int size = Math.min(partSize, remaining);
             part = size == part.size() ? part : new SparseVector(new long[size], new long[size]);
-            NumberReader.readPairs(keys.gaps, part.keys(), values, part.values(), size);
-            keys.replaceGaps(part.keys());
-            restoreValues(part.values(), signed, shift);
+            keys.readKeys(part.keys()); values.readValues(part.values());
             consumer.accept(part);
           }
           return part;
         });
   }
 
-  private static void restoreValues(long[] numbers, boolean signed, int shift) {
-    for (int index = 0; index < numbers.length; index++) {
-      long number = numbers[index] + 1;
-      numbers[index] = (signed ? CodedInputStream.decodeZigZag64(number) : number) << shift;
-    }
-  }
+  
 
-  static void writeKeys(long[] keys, CodedOutputStream output) throws IOException {
+static void writeKeys(long[] keys, CodedOutputStream output) throws IOException {
     long[] gaps = new long[keys.length];
     LongArrayList rowGaps = new LongArrayList();
     LongArrayList firstColumns = new LongArrayList();
@@ -126,7 +139,10 @@ public final class VectorCodec {
   }
 
   static long[] readKeys(CodedInputStream input) throws IOException {
-    return new KeyReader(input).readAllKeys();
+    var reader = new KeyReader(input);
+    long[] keys = new long[reader.getLength()];
+    reader.readKeys(keys);
+    return keys;
   }
 
   static ByteString writeBytes(Encoder encoder) {
