@@ -9,7 +9,7 @@ final class KeyReader {
   private final NumberReader gaps;
   private final @Nullable Rows rows;
   private long previous = -1;
-  
+
   private long[] firstKeys = {0};
 
   /** The upper and the lower half of the first key of each row after row 0. */
@@ -33,7 +33,7 @@ final class KeyReader {
     gaps.readNumbers(numbers, numbers.length);
     readFirstKeys(rows, numbers);
 
-long key = previous;
+    long key = previous;
     long signBits = 0;
     for (int index = 0, row = 0; index < numbers.length; index++) {
       // A branch on the start of a row would be unpredictable.
@@ -78,5 +78,4 @@ long key = previous;
       firstKeys[index] = (row << 32) + source.firstColumns().readNumber();
     }
   }
-
 }

@@ -85,5 +85,4 @@ final class NumberReader {
       numbers[index] = readNumber();
     }
   }
-
 }

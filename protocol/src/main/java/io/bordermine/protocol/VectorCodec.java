@@ -16,7 +16,7 @@ public final class VectorCodec {
   private static final int NEXT_ROW = 0;
 
   private static final int PART_SIZE = 512;
- private static final int MIN_LENGTH_PER_NON_ZERO = 4;
+  private static final int MIN_LENGTH_PER_NON_ZERO = 4;
 
   private VectorCodec() {}
 
@@ -45,7 +45,8 @@ public final class VectorCodec {
   }
 
   /** Nineteen in twenty changes of a refresh are 1, whose number is 0. Their runs decode faster. */
-  private static void writeValueNumbers(long[] numbers, CodedOutputStream output) throws IOException {
+  private static void writeValueNumbers(long[] numbers, CodedOutputStream output)
+      throws IOException {
     long nonZeroCount = 0;
     for (long number : numbers) {
       nonZeroCount += -number >>> 63;
@@ -104,20 +105,19 @@ public final class VectorCodec {
           var keys = new KeyReader(input);
           var values = new ValueReader(input, keys.getLength());
 
-SparseVector part = SparseVector.EMPTY;
+          SparseVector part = SparseVector.EMPTY;
           for (int remaining = keys.getLength(); remaining > 0; remaining -= part.size()) {
             int size = Math.min(partSize, remaining);
             part = size == part.size() ? part : new SparseVector(new long[size], new long[size]);
-            keys.readKeys(part.keys()); values.readValues(part.values());
+            keys.readKeys(part.keys());
+            values.readValues(part.values());
             consumer.accept(part);
           }
           return part;
         });
   }
 
-  
-
-static void writeKeys(long[] keys, CodedOutputStream output) throws IOException {
+  static void writeKeys(long[] keys, CodedOutputStream output) throws IOException {
     long[] gaps = new long[keys.length];
     LongArrayList rowGaps = new LongArrayList();
     LongArrayList firstColumns = new LongArrayList();

@@ -33,12 +33,15 @@ class CodecTest {
             .distinct()
             .toArray();
     boolean signed = random.nextBoolean();
- double onesFraction = random.nextBoolean() ? 0 : Math.min(1, 0.6 + random.nextDouble(0.5));
+    double onesFraction = random.nextBoolean() ? 0 : Math.min(1, 0.6 + random.nextDouble(0.5));
     return new SparseVector(
         keys,
         Arrays.stream(keys)
             .map(key ->
-                random.nextDouble() < onesFraction ? 1 : (1 + random.nextLong(1L << random.nextInt(56))) * (signed && random.nextBoolean() ? -1 : 1))
+                random.nextDouble() < onesFraction
+                    ? 1
+                    : (1 + random.nextLong(1L << random.nextInt(56)))
+                        * (signed && random.nextBoolean() ? -1 : 1))
             .toArray());
   }
 

@@ -76,7 +76,7 @@ final class CandidateSearch {
     for (int index = settled.size(); index < plan.size(); index++) {
       int parent = plan.getParent(index);
       int item = plan.getItem(index);
-      long cap = waitingQuotaSum + sums.totals[index];
+      long cap = waitingQuotaSum + sums.totals.getTotal(index);
       if (parent == Plan.ROOT) {
         String name = plan.getItemNames().get(item);
         cutoff =

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The sum of the sites' reports, each under its own plan version: a total covers the sites that
@@ -21,56 +20,40 @@ import java.util.stream.Stream;
  * at once; no other method may overlap with an addition.
  */
 public final class CountSums {
-  private static final int STRIPE_BITS = 14;
   private static final int EXPORTED_PART_SIZE = 1 << 20;
 
-  private final Object[] locks = Stream.generate(Object::new).limit(64).toArray();
+  final Totals totals;
   final ExcessTable excesses;
   final Map<String, Long> itemExcesses;
-  long[] totals;
 
   public CountSums(int planSize) {
-    this(new long[0], new ExcessTable(), Map.of());
+    this(new Totals(), new ExcessTable(), Map.of());
     ensureCapacity(planSize);
   }
 
-  private CountSums(long[] totals, ExcessTable excesses, Map<String, Long> itemExcesses) {
+  private CountSums(Totals totals, ExcessTable excesses, Map<String, Long> itemExcesses) {
     this.totals = totals;
     this.excesses = excesses;
     this.itemExcesses = new HashMap<>(itemExcesses);
   }
 
   public CountSums copy() {
-    return new CountSums(totals.clone(), excesses.copy(), itemExcesses);
+    return new CountSums(totals.copy(), excesses.copy(), itemExcesses);
   }
 
   public void ensureCapacity(int planSize) {
-    if (totals.length < planSize) {
+    if (totals.getCapacity() < planSize) {
       // The headroom spares most growth steps a copy.
-      totals = Arrays.copyOf(totals, planSize + planSize / 32);
-      excesses.ensureCapacity(totals.length);
+      totals.setCapacity(planSize + planSize / 32);
+      excesses.ensureCapacity(totals.getCapacity());
     }
   }
 
   /** Adds {@code changes}, or subtracts them if {@code sign} is -1. */
   public void add(CountChanges changes, int sign) {
-    addCounts(changes.counts(), sign);
+    totals.addVector(changes.counts(), sign);
     excesses.add(changes.excesses(), sign);
     addItemExcesses(changes.itemExcesses(), sign);
-  }
-
-  private void addCounts(SparseVector added, int sign) {
-    long[] indexes = added.keys();
-    long[] counts = added.values();
-    long[] sums = totals;
-    for (int offset = 0; offset < indexes.length; ) {
-      long stripe = indexes[offset] >> STRIPE_BITS;
-      synchronized (locks[(int) stripe % locks.length]) {
-        for (; offset < indexes.length && indexes[offset] >> STRIPE_BITS == stripe; offset++) {
-          sums[(int) indexes[offset]] += sign * counts[offset];
-        }
-      }
-    }
   }
 
   private void addItemExcesses(Map<String, Long> added, int sign) {
@@ -83,16 +66,11 @@ public final class CountSums {
   public void addEncoded(Reply reply) {
     if (DenseDecrements.isEncodingOf(reply.getCounts())) {
       DenseDecrements dense = DenseDecrements.decode(reply.getCounts());
-      byte[] decrements = dense.decrements();
-      for (int start = 0; start < decrements.length; start += 1 << STRIPE_BITS) {
-        synchronized (locks[(start >> STRIPE_BITS) % locks.length]) {
-          subtractRange(
-              totals, decrements, start, Math.min(decrements.length, start + (1 << STRIPE_BITS)));
-        }
-      }
-      addCounts(dense.outliers(), 1);
+      totals.subtractBytes(dense.decrements());
+      totals.addVector(dense.outliers(), 1);
+
     } else {
-      VectorCodec.decodeInParts(reply.getCounts(), part -> addCounts(part, 1));
+      VectorCodec.decodeInParts(reply.getCounts(), part -> totals.addVector(part, 1));
     }
     addExcesses(reply);
   }
@@ -102,18 +80,12 @@ public final class CountSums {
     addItemExcesses(reply.getItemExcessesMap(), 1);
   }
 
-  private static void subtractRange(long[] sums, byte[] decrements, int start, int end) {
-    for (int index = start; index < end; index++) {
-      sums[index] -= decrements[index] & 0xff;
-    }
-  }
-
   /** Applies the reply with which a site has moved from version {@code base} to {@code target}. */
   public void addAdvance(Plan tree, PlanVersion base, SiteState target, Reply reply) {
     VectorCodec.decodeInParts(
         reply.getCounts(),
         part -> {
-          addCounts(part, 1);
+          totals.addVector(part, 1);
           if (!base.isEmpty() && part.keys()[part.size() - 1] >= base.size()) {
             add(derivePolledExcesses(tree, base, target.basketCount(), part), -1);
           }
@@ -154,7 +126,10 @@ public final class CountSums {
   public List<Reply> encodeParts() {
     List<Reply> parts = new ArrayList<>();
     parts.add(
-        new CountChanges(SparseVector.fromDense(totals, 0), SparseVector.EMPTY, itemExcesses)
+        new CountChanges(
+                SparseVector.fromDense(totals.toArray(totals.getCapacity()), 0),
+                SparseVector.EMPTY,
+                itemExcesses)
             .encode()
             .build());
     excesses.exportParts(

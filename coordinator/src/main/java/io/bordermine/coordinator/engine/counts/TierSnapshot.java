@@ -68,7 +68,7 @@ public final class TierSnapshot {
 
   /** Only the itemsets that were added after a site had left need more than their totals. */
   private CountSnapshot copyCounts(CountSums sums) {
-    long[] values = Arrays.copyOf(sums.totals, layout.plan().size());
+    long[] values = sums.totals.toArray(layout.plan().size());
     // Only some sites have counted these, so they stay under the untracked bound.
     Arrays.fill(values, layout.settled().size(), values.length, -1);
     boolean hidesItems = !layout.space().scope().requiredItems().isEmpty();
