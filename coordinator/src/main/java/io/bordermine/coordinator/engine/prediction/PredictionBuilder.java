@@ -1,4 +1,6 @@
 package io.bordermine.coordinator.engine.prediction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.Hash;
 
 import io.bordermine.coordinator.engine.counts.PlanMapping;
 import io.bordermine.core.plan.Plan;
@@ -26,6 +28,8 @@ final class PredictionBuilder {
   private final float[] nodeSupports;
   private final DeltaBuilder builder;
 
+  private final List<IntArrayList> ordinalsByLength = new ArrayList<>();
+
   /** For the joined nodes of the previous level: the node in the upper half, and its item id. */
   private Long2LongOpenHashMap subsetsByHash = new Long2LongOpenHashMap();
 
@@ -38,24 +42,38 @@ final class PredictionBuilder {
     nodeSupports = new float[base.size() + selection.size()];
     itemIdsByCode = new int[selection.itemNames().size()];
     itemHashes = new long[base.getItemNames().size() + itemIdsByCode.length];
+    for (int ordinal = 0; ordinal < selection.size(); ordinal++) {
+      getOrdinals(selection.getLength(ordinal)).add(ordinal);
+    }
     assignItemIds();
     builder = new DeltaBuilder(base, addedItems);
   }
 
+  private IntArrayList getOrdinals(int length) {
+    while (ordinalsByLength.size() <= length) {
+      ordinalsByLength.add(new IntArrayList());
+    }
+    return ordinalsByLength.get(length);
+  }
+
   Prediction build() {
     int baseItemCount = base.getItemNames().size();
-    for (long ordinal : listOrdinals(1)) {
-      int item = itemIdsByCode[selection.getItemCode((int) ordinal)];
-      addNode(
-          (int) ordinal,
-          item < baseItemCount
-              ? base.findChild(Plan.ROOT, item)
-              : base.size() + item - baseItemCount,
-          item);
-    }
+    int[] ordinals = getOrdinals(1).toIntArray();
+    addNodes(
+        ordinals,
+        Arrays.stream(ordinals)
+            .map(this::getKnownItem)
+            .mapToLong(item ->
+                Plan.createKey(
+                    item < baseItemCount
+                        ? base.findChild(Plan.ROOT, item)
+                        : base.size() + item - baseItemCount,
+                    item))
+            .toArray());
     for (int length = 2; !subsetsByHash.isEmpty(); length++) {
-      addLevel(length);
+      addLevel(getOrdinals(length).toIntArray());
     }
+
     PlanDelta delta = builder.build(goal.quota());
     float[] supports = new float[builder.getNodeCount()];
     for (int node = 1; node < supports.length; node++) {
@@ -64,78 +82,83 @@ final class PredictionBuilder {
     return new Prediction(delta, supports);
   }
 
-  private long[] listOrdinals(int length) {
-    LongArrayList ordinals = new LongArrayList();
-    for (int ordinal = 0; ordinal < selection.size(); ordinal++) {
-      if (selection.getLength(ordinal) == length) {
-        ordinals.add(ordinal);
-      }
-    }
-    return ordinals.toLongArray();
-  }
-
   private void assignItemIds() {
-    IntFunction<String> names =
-        ordinal -> selection.itemNames().get(selection.getItemCode(ordinal));
-    List<Integer> ordinals =
-        Arrays.stream(listOrdinals(1))
-            .mapToObj(ordinal -> (int) ordinal)
-            .sorted(
-                Comparator.<Integer>comparingInt(ordinal ->
-                        goal.itemRanks().getOrDefault(names.apply(ordinal), Integer.MAX_VALUE))
-                    .thenComparingDouble(ordinal -> -selection.supports().getFloat(ordinal)))
-            .toList();
+    record Item(int ordinal, String name, int rank, float support) {}
+
+    List<Item> items = new ArrayList<>();
+    for (int ordinal : getOrdinals(1).toIntArray()) {
+      String name = selection.itemNames().get(selection.getItemCode(ordinal));
+      items.add(new Item(ordinal, name, goal.itemRanks().getOrDefault(name, Integer.MAX_VALUE), selection.supports().getFloat(ordinal)));
+    }
+    items.sort(Comparator.comparingInt(Item::rank).thenComparingDouble(item -> -item.support()));
+
     Map<String, Integer> baseIds = PlanMapping.indexItems(base);
-    for (int ordinal : ordinals) {
-      int item = baseIds.getOrDefault(names.apply(ordinal), baseIds.size() + addedItems.size());
-      if (item >= baseIds.size()) {
-        addedItems.add(names.apply(ordinal));
+    for (Item item : items) {
+      int id = baseIds.getOrDefault(item.name(), baseIds.size() + addedItems.size());
+      if (id >= baseIds.size()) {
+        addedItems.add(item.name());
       }
-      itemIdsByCode[selection.getItemCode(ordinal)] = item;
-      itemHashes[item] = selection.hashes().getLong(ordinal);
+      itemIdsByCode[selection.getItemCode(item.ordinal())] = id;
+      itemHashes[id] = selection.hashes().getLong(item.ordinal());
     }
   }
 
-  private void addLevel(int length) {
-    long[] ordinals = listOrdinals(length);
-    long[] levelKeys = new long[ordinals.length];
-    Arrays.setAll(levelKeys, offset -> findKey((int) ordinals[offset]));
-    LongArrays.radixSort(levelKeys, ordinals);
-    subsetsByHash = new Long2LongOpenHashMap(ordinals.length);
+  private int getKnownItem(int ordinal) {
+    return itemIdsByCode[selection.getItemCode(ordinal)];
+  }
+
+  /**
+   * Each loop has one random access, so that its cache misses overlap. An element of {@code keys}
+   * is 0 once a subset of that itemset is missing.
+   */
+  private void addLevel(int[] ordinals) {
+    long[] hashes = new long[ordinals.length];
+    int[] items = new int[ordinals.length];
     for (int offset = 0; offset < ordinals.length; offset++) {
-      if (levelKeys[offset] != 0) {
-        int item = Plan.getKeyItem(levelKeys[offset]);
-        addNode(
-            (int) ordinals[offset],
-            builder.addJoin(Plan.getKeyParent(levelKeys[offset]), item),
-            item);
+      hashes[offset] = selection.hashes().getLong(ordinals[offset]);
+      items[offset] = getKnownItem(ordinals[offset]);
+    }
+
+    long[] keys = new long[ordinals.length];
+    Arrays.setAll(keys, offset -> subsetsByHash.get(hashes[offset] - itemHashes[items[offset]]));
+    for (int offset = 0; offset < keys.length; offset++) {
+      // The parent lacks the lowest item, which is usually the known one.
+      if (keys[offset] != 0 && Plan.getKeyItem(keys[offset]) < items[offset]) {
+        items[offset] = Plan.getKeyItem(keys[offset]);
+        keys[offset] = subsetsByHash.get(hashes[offset] - itemHashes[items[offset]]);
+      }
+    }
+    Arrays.setAll(keys, offset ->
+        subsetsByHash.containsKey(hashes[offset] - itemHashes[Plan.getKeyItem(keys[offset])]) ? keys[offset] : 0);
+    Arrays.setAll(keys, offset ->
+        keys[offset] == 0 ? 0 : Plan.createKey(builder.addJoin(Plan.getKeyParent(keys[offset]), items[offset]), items[offset]));
+    addNodes(ordinals, keys);
+  }
+
+  /** Takes, for each of {@code ordinals}, its value in {@link #subsetsByHash} or 0. */
+  private void addNodes(int[] ordinals, long[] keys) {
+    for (int offset = 0; offset < keys.length; offset++) {
+      if (keys[offset] != 0 && !expandNode(ordinals[offset], keys[offset])) {
+        keys[offset] = 0;
+      }
+    }
+    subsetsByHash = new Long2LongOpenHashMap(keys.length, Hash.FAST_LOAD_FACTOR);
+    for (int offset = 0; offset < keys.length; offset++) {
+      if (keys[offset] != 0) {
+        subsetsByHash.put(selection.hashes().getLong(ordinals[offset]), keys[offset]);
       }
     }
   }
 
-  private void addNode(int ordinal, int node, int item) {
+  /** Returns whether the itemset may have tracked supersets. */
+  private boolean expandNode(int ordinal, long key) {
     float support = selection.supports().getFloat(ordinal);
-
-    if (!goal.space().isLeaf(selection.getLength(ordinal), builder.getItemName(item))) {
-      builder.expandNode(node);
-      if (support >= minJoinedSupport) {
-        subsetsByHash.put(selection.hashes().getLong(ordinal), Plan.createKey(node, item));
-      }
+    nodeSupports[Plan.getKeyParent(key)] = support;
+    if (goal.space().isRestricted()
+        && goal.space().isLeaf(selection.getLength(ordinal), builder.getItemName(Plan.getKeyItem(key)))) {
+      return false;
     }
-    nodeSupports[node] = support;
-  }
-
-  /** Returns an itemset's key, or 0 if either side of its join is not in {@code subsetsByHash}. */
-  private long findKey(int ordinal) {
-    long hash = selection.hashes().getLong(ordinal);
-    int knownItem = itemIdsByCode[selection.getItemCode(ordinal)];
-    long rest = subsetsByHash.get(hash - itemHashes[knownItem]);
-    int lowestItem = Math.min(knownItem, Plan.getKeyItem(rest));
-    long parent = subsetsByHash.get(hash - itemHashes[lowestItem]);
-    boolean isJoin =
-        rest != 0
-            && parent != 0
-            && subsetsByHash.containsKey(hash - itemHashes[Plan.getKeyItem(parent)]);
-    return isJoin ? Plan.createKey(Plan.getKeyParent(parent), lowestItem) : 0;
+    builder.expandNode(Plan.getKeyParent(key));
+    return support >= minJoinedSupport;
   }
 }

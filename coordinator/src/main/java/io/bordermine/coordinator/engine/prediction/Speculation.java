@@ -56,7 +56,13 @@ public final class Speculation {
   /** The estimates of a million itemsets are rarely further than this below their supports. */
   private static final double STANDARD_ERRORS = 5;
 
-  private static final double MIN_QUOTA_RATIO = 1.1;
+  /** Closer to the quota, the margin would admit nearly all that any sample reports. */
+  private static final double MIN_QUOTA_RATIO = 1.15;
+
+  /** A sample is at most this many times its least size, and this fraction of the largest window. */
+  private static final double MAX_SAMPLE_RATIO = 3;
+
+ private static final double MAX_SAMPLED_FRACTION = 0.25;
 
   /** The estimate of a regional itemset is less certain than its cap, so it gets this leeway. */
   private static final double JOIN_RATIO = 0.85;
@@ -86,16 +92,24 @@ public final class Speculation {
     this.routing = routing;
     this.background = background;
     this.quotaSupport = goal.quota().quotaSupport();
-    this.sampleSize = (int) (SAMPLE_QUOTA / quotaSupport);
-    this.sketchedSites = selectSites(sites);
+    int minSampleSize = (int) (SAMPLE_QUOTA / quotaSupport);
+    this.sketchedSites = selectSites(sites, minSampleSize);
+    this.sampleSize = selectSampleSize(minSampleSize);
     this.round = createRound(SKETCH_SIZE, this::addMember);
   }
 
-  private List<Site> selectSites(List<Site> sites) {
+  /** Few sites take larger samples, which cost far less than the scan that repairs a poor plan. */
+  private int selectSampleSize(int minSampleSize) {
+    long largestWindow = sketchedSites.stream().mapToLong(Speculation::countBaskets).max().orElse(0);
+    double ratio = Math.min(MAX_SAMPLE_RATIO, MAX_STRATA / 2.0 / Math.max(1, sketchedSites.size()));
+    return (int) Math.max(minSampleSize, Math.min(ratio * minSampleSize, MAX_SAMPLED_FRACTION * largestWindow));
+  }
+
+  private List<Site> selectSites(List<Site> sites, int minSampleSize) {
     List<Site> eligible =
         sites.stream()
             .filter(site ->
-                !site.isUnreachable() && countBaskets(site) >= (long) MIN_WINDOW_RATIO * sampleSize)
+                !site.isUnreachable() && countBaskets(site) >= (long) MIN_WINDOW_RATIO * minSampleSize)
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(eligible, context.runtime().random());
     return eligible.subList(0, Math.min(eligible.size(), MAX_SKETCHED_SITES));
@@ -192,11 +206,9 @@ public final class Speculation {
   private double computeMinSupport(SampleSums sums) {
     double floor = Floor.below(goal.support());
     double widened = goal.support() - STANDARD_ERRORS * sums.computeStandardError(goal.support());
-    // With few samples, the margin would admit nearly all that any of them reports.
-    if (widened > MIN_QUOTA_RATIO * quotaSupport) {
-      return goal.withMargin() ? Math.min(widened, floor) : widened;
-    }
-    return floor;
+    
+    widened = Math.max(widened, MIN_QUOTA_RATIO * quotaSupport);
+    return goal.withMargin() ? Math.min(widened, floor) : widened;
   }
 
   private Optional<Prediction> buildPrediction(SampleSums.Selection selection, double minSupport) {
