@@ -32,7 +32,18 @@ public final class PlanCounter {
 
   /** Counts all tracked itemsets and untracked items, and sends the candidates to {@code sink}. */
   public PlanCounts count(List<Segment> segments, CandidateSink sink, ScanContext context) {
-    Scan scan = new Scan(segments, dictionary, context);
+    return countPlan(new Scan(segments, dictionary, context), sink);
+  }
+
+  /** Does the same for the baskets that {@code filter} makes of {@code segments}. */
+  public PlanCounts count(List<Segment> segments, ScopeFilter filter, CandidateSink sink, ScanContext context) {
+    ValuePairs pairs = hasExpandedPair() ? null : filter.countValuePairs(segments, context);
+    return pairs != null
+        ? countPlan(pairs, sink)
+        : filter.readFiltered(segments, context, filtered -> count(filtered, sink, context));
+  }
+
+  private PlanCounts countPlan(ItemsetSource scan, CandidateSink sink) {
     PlanCounts counts = countScope(scan, new ScanScope.Complete(plan, _ -> true), sink);
     counts.untrackedItems().addAll(listUntrackedItems(scan));
     return counts;
@@ -43,7 +54,7 @@ public final class PlanCounter {
     return listUntrackedItems(new Scan(segments, dictionary, context));
   }
 
-  private CountList listUntrackedItems(Scan scan) {
+  private CountList listUntrackedItems(ItemsetSource scan) {
     CountList counts = new CountList();
     int[] itemCounts = scan.countItems();
     for (int code : codes) {
@@ -132,7 +143,7 @@ public final class PlanCounter {
     return false;
   }
 
-  PlanCounts countScope(Scan scan, ScanScope scope, CandidateSink sink) {
+  PlanCounts countScope(ItemsetSource scan, ScanScope scope, CandidateSink sink) {
     PlanGuide total = new PlanGuide(plan, scope, sink);
     total.reportCount(Plan.ROOT, scan.getBasketCount());
     Extensions items = new Extensions();

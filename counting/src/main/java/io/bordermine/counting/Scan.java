@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the phases of one scan: count the items, sort the baskets, and search each item. */
-final class Scan {
+final class Scan implements ItemsetSource {
   private final List<Segment.Page> pages;
   private final long basketCount;
   private final int codeCount;
@@ -37,7 +37,8 @@ final class Scan {
     }
   }
 
-  int getBasketCount() {
+  @Override
+ public int getBasketCount() {
     return (int) basketCount;
   }
 
@@ -69,8 +70,8 @@ final class Scan {
     return counts;
   }
 
-  /** Returns the count of each dictionary code. Only the first call reads the baskets. */
-  int[] countItems() {
+  @Override
+ public int[] countItems() {
     if (itemCounts == null) {
       record Histogram(PageBuffer buffer, int[] counts) {}
       List<Histogram> histograms =
@@ -92,12 +93,8 @@ final class Scan {
     return itemCounts;
   }
 
-  /**
-   * Searches the itemsets of two or more {@code items}, and returns the guides that it created.
-   *
-   * @param codes the dictionary code of each rank
-   * @param pairsOnly true if no guide extends a pair
-   */
+  @Override
+ public
   <G extends SearchGuide> List<G> searchItemsets(
       Extensions items, int[] codes, boolean pairsOnly, Supplier<G> guideFactory) {
     List<G> guides = new ArrayList<>();

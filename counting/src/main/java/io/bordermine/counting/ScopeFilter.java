@@ -1,4 +1,5 @@
 package io.bordermine.counting;
+import org.jspecify.annotations.Nullable;
 
 import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
@@ -88,6 +89,13 @@ public final class ScopeFilter {
     } finally {
       filtered.forEach(Segment::release);
     }
+  }
+
+  /** Returns null unless the scope only maps the items, and to few enough values. */
+  @Nullable ValuePairs countValuePairs(List<Segment> segments, ScanContext context) {
+    return scope.mapping() != null && !scope.filtersBaskets() && ValuePairs.isFaster(segments, valueCodes.length)
+        ? new ValuePairs(segments, getMapping(), valueCodes, context)
+        : null;
   }
 
   /** Looking up a whole catalog takes far longer than filtering a batch or a small window. */

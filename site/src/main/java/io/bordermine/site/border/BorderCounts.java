@@ -1,4 +1,5 @@
 package io.bordermine.site.border;
+import java.util.Arrays;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
@@ -19,7 +20,9 @@ import java.util.stream.IntStream;
  * are exact while no bound is above the quota.
  */
 final class BorderCounts {
-  private final PagedCounters tracked;
+  private static final int LARGE_STEP_DIVISOR = 32;
+
+ private final PagedCounters tracked;
   private final ItemCounts untrackedItems;
   private final CandidateTable explicit;
   private final ImplicitBounds implicit;
@@ -113,13 +116,11 @@ final class BorderCounts {
 
   /** Stores those exact counts of implicit or new candidates that are above the watermark. */
   void addCandidates(SparseVector counts) {
-    VectorBuilder insertions = new VectorBuilder();
-    for (int index = 0; index < counts.size(); index++) {
-      if (counts.values()[index] > getWatermark()) {
-        insertions.add(counts.keys()[index], counts.values()[index]);
-      }
-    }
-    explicit.insertAll(insertions.build());
+    int watermark = getWatermark();
+    explicit.insertAll(
+        Arrays.stream(counts.values()).min().orElse(0) > watermark
+            ? counts
+            : counts.mapValues((_, count) -> count > watermark ? count : 0));
   }
 
   /** Makes the candidates implicit that are at most {@code watermark} and the quota. */
@@ -136,13 +137,13 @@ final class BorderCounts {
   }
 
   /** Moves a candidate's count to plan index {@code index}. Returns false if it is unknown. */
-  boolean trackCandidate(long key, int index) {
-    int count = explicit.addIfPresent(key, 0);
+  boolean trackCandidate(Plan base, long key, int index) {
+    int count = explicit.clearCount(key);
     if (count == CandidateTable.ABSENT) {
       implicit.removeSuspect(key);
-      return implicit.getWatermark() == 0;
+      return implicit.getWatermark() == 0 && base.isJoin(key);
     }
-    tracked.add(index, explicit.addIfPresent(key, -count));
+    tracked.add(index, count);
     return true;
   }
 
@@ -218,6 +219,13 @@ final class BorderCounts {
     untrackedItems.visitCountsAbove(quota, (_, count) -> total[0] += count > baseQuota ? 0 : 1);
     if (total[0] + explicit.size() <= limit) {
       return total[0] + explicit.size();
+    }
+    // After a large step, one pass over the counts is cheaper than visiting its prefixes.
+    if (plan.size() - base.size() > plan.size() / LARGE_STEP_DIVISOR) {
+      long bound = total[0] + explicit.countAbove(quota);
+      if (bound <= limit) {
+        return bound;
+      }
     }
     BitSet extendedPrefixes = new BitSet();
     plan.findAddedExpansions(base).stream().map(plan::getParent).forEach(extendedPrefixes::set);

@@ -36,16 +36,26 @@ final class CandidateTable {
   /** Adds to the count of {@code key}, and returns its previous count or {@link #ABSENT}. */
   int addIfPresent(long key, int difference) {
     Block block = getBlock(getBlockIndex(key));
-    int end = block.offsets.get(getRow(key) + 1);
-    int item = Plan.getKeyItem(key);
-    int offset = block.items.findLowerBound(block.offsets.get(getRow(key)), end, item);
-    if (offset == end || block.items.get(offset) != item) {
+    int offset = block.findOffset(key);
+    if (offset == ABSENT) {
       return ABSENT;
     }
     int previous = block.counts.get(offset);
     if (difference != 0) {
       block.counts.set(offset, previous + difference);
     }
+    return previous;
+  }
+
+  /** Sets the count of {@code key} to 0, and returns its previous count or {@link #ABSENT}. */
+  int clearCount(long key) {
+    Block block = getBlock(getBlockIndex(key));
+    int offset = block.findOffset(key);
+    if (offset == ABSENT) {
+      return ABSENT;
+    }
+    int previous = block.counts.get(offset);
+    block.counts.set(offset, 0);
     return previous;
   }
 
@@ -202,6 +212,13 @@ final class CandidateTable {
 
     long getByteSize() {
       return size() == 0 ? 0 : offsets.getByteSize() + items.getByteSize() + counts.getByteSize();
+    }
+
+    int findOffset(long key) {
+      int end = offsets.get(getRow(key) + 1);
+      int item = Plan.getKeyItem(key);
+      int offset = items.findLowerBound(offsets.get(getRow(key)), end, item);
+      return offset == end || items.get(offset) != item ? ABSENT : offset;
     }
 
     /** Returns this block with the elements of {@code added} from {@code start} to {@code end}. */

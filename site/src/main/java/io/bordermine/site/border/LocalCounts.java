@@ -366,17 +366,14 @@ final class LocalCounts {
   void recount(SitePosition target, ScanContext context) {
 
     BorderCounts recounted =
-        window.scanWindow(
-            target.sequence(),
-            prepared.filter(),
-            "recount",
+        window.scanUnfiltered(target.sequence(), getPlan().getScope(), "recount",
             context,
             segments -> {
               long basketCount = Segment.countBaskets(segments);
               BorderCounts result =
                   new BorderCounts(getPlan().getQuota(basketCount), window.getDictionary());
               result.addScanResult(
-                  prepared.counter().count(segments, prepareScan(result, basketCount), context));
+                  prepared.counter().count(segments, prepared.filter(), prepareScan(result, basketCount), context));
               return result;
             });
     if (changeOrigin != null) {
@@ -494,7 +491,7 @@ final class LocalCounts {
       if (successor.getParent(index) == Plan.ROOT) {
         String name = successor.getItemNames().get(successor.getItem(index));
         counts.trackItem(name, index);
-      } else if (!getPlan().isJoin(key) || !counts.trackCandidate(key, index)) {
+      } else if (!counts.trackCandidate(getPlan(), key, index)) {
         unknownIndexes.set(index);
       }
     }

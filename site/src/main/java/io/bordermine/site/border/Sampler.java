@@ -49,10 +49,7 @@ final class Sampler {
     PlanScope scope = ScopeCodec.decode(task.getScope());
     ScopeFilter filter = filters.getFilter(scope);
     // The items are filtered after sampling, so that the sample counts the emptied baskets too.
-    PlanScope dates = new PlanScope(scope.fromDate(), scope.toDate(), null, List.of());
-    return window.scanWindow(
-        range.getTo().getSequence(),
-        filters.getFilter(dates),
+    return window.scanUnfiltered(range.getTo().getSequence(), scope,
         "sample",
         context,
         segments -> {
