@@ -1,4 +1,6 @@
 package io.bordermine.protocol;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;import java.util.Collections;import java.util.SortedMap;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -87,19 +89,28 @@ public final class ScopeCodec {
         });
   }
 
-  /** Lists the items by value, so that each value is written once. */
+  /**
+   * Lists the distinct values, the items in order without the prefix that each shares with its
+   * predecessor, and the index of each item's value. That takes one to three bytes for an item.
+   */
   private static ByteString compressMapping(ItemMapping mapping) {
-    Map<String, List<String>> itemsByValue = new TreeMap<>();
-    mapping
-        .getValuesByItem()
-        .forEach(
-            (item, value) -> itemsByValue.computeIfAbsent(value, _ -> new ArrayList<>()).add(item));
+    SortedMap<String, String> valuesByItem = mapping.getValuesByItem();
+    List<String> values = valuesByItem.values().stream().distinct().sorted().toList();
     ByteString.Output compressed = ByteString.newOutput();
     try (OutputStream stream = new DeflaterOutputStream(compressed)) {
       CodedOutputStream output = CodedOutputStream.newInstance(stream);
-      for (Map.Entry<String, List<String>> entry : itemsByValue.entrySet()) {
-        output.writeStringNoTag(entry.getKey());
-        writeStrings(entry.getValue(), output);
+      writeStrings(values, output);
+      output.writeUInt32NoTag(valuesByItem.size());
+      byte[] previous = {};
+      for (String item : valuesByItem.keySet()) {
+        byte[] bytes = item.getBytes(UTF_8);
+        int sharedLength = Math.max(0, Arrays.mismatch(previous, bytes));
+        output.writeUInt32NoTag(sharedLength);
+        output.writeByteArrayNoTag(Arrays.copyOfRange(bytes, sharedLength, bytes.length));
+        previous = bytes;
+      }
+      for (String value : valuesByItem.values()) {
+        output.writeUInt32NoTag(Collections.binarySearch(values, value));
       }
       output.flush();
     } catch (IOException e) {
@@ -122,13 +133,21 @@ public final class ScopeCodec {
   }
 
   private static ItemMapping decompressMapping(ByteString compressed) throws IOException {
-    Map<String, String> valuesByItem = new HashMap<>();
+    SortedMap<String, String> valuesByItem = new TreeMap<>();
     try (InputStream stream = new InflaterInputStream(compressed.newInput())) {
       CodedInputStream input = CodedInputStream.newInstance(stream);
-      while (!input.isAtEnd()) {
-        String value = input.readStringRequireUtf8();
-        readStrings(input).forEach(item -> valuesByItem.put(item, value));
+      List<String> values = readStrings(input);
+      List<String> items = new ArrayList<>();
+      ByteString item = ByteString.EMPTY;
+      for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
+        item = item.substring(0, input.readUInt32()).concat(input.readBytes());
+        items.add(item.toStringUtf8());
       }
+      for (String name : items) {
+        valuesByItem.put(name, values.get(input.readUInt32()));
+      }
+    } catch (IndexOutOfBoundsException e) {
+      throw new IOException("a prefix length or a value index of the mapping is out of range", e);
     }
     return new ItemMapping(valuesByItem);
   }
