@@ -163,6 +163,23 @@ class ColdQueryTest extends SimulatedClusterTest {
   }
 
   @Test
+  void countRequestsDecodeTheVectorOfAnAbsentSiteOnce() {
+    startChain(3, 500, false);
+    runQuery(SUPPORT, Scope.ALL, Restriction.NONE);
+    FaultInjector faults = new FaultInjector(cluster);
+    cluster.sites.getLast().nodes().forEach(node -> faults.stopMachine(node.machine));
+    runSeconds(15);
+
+    long decodedCount = cluster.sumCounter("bordermine.decoded.vectors");
+    for (int item = 2; item < 6; item++) {
+      var request = new QueryEngine.CountRequest(List.of(List.of("i1", "i" + item)), QueryEngine.AllowLag.UNREACHABLE, SimulatedCluster.TIMEOUT, Scope.ALL, null);
+      cluster.simulation.waitFor(client.sendLookup(cluster.getLeader().getEngine(), request), SimulatedCluster.TIMEOUT);
+      runSeconds(10);
+    }
+    assertEquals(1, cluster.sumCounter("bordermine.decoded.vectors") - decodedCount);
+  }
+
+  @Test
   void hopelessThresholdGetsNoApproximateAnswer() {
     startChain(2, 20_000, false);
     runQuery(Threshold.parseSupport("0.08%"), Scope.ALL, Restriction.NONE);

@@ -118,6 +118,9 @@ public final class LookupExecution extends Execution {
     if (finishing || !(isPastSlowSiteDelay() || haveReachableSitesAnswered())) {
       return;
     }
+    if (calls.isEmpty()) {
+      sites.stream().filter(site -> site.isUnreachable() && mayLag(site)).forEach(this::prepareReport);
+    }
     askSites(
         sites.stream()
             .filter(site -> !positions.containsKey(site.getName()) && hasAnsweredProbe(site))
@@ -125,6 +128,11 @@ public final class LookupExecution extends Execution {
     if (sites.stream().allMatch(site -> !isWaitingForCounts(site) || mayLag(site))) {
       finish(sites.stream().filter(this::isWaitingForCounts).toList());
     }
+  }
+
+  /** Decodes the vector of {@code site} while the others count. */
+  private void prepareReport(Site site) {
+    sources.tiers().findVectorSource(site, scope).ifPresent(tier -> sources.tiers().getAbsentReports().prepareReport(site, tier.getCounts()));
   }
 
   private boolean mayLag(Site site) {
@@ -234,7 +242,7 @@ public final class LookupExecution extends Execution {
       return () -> CompletableFuture.completedFuture(null);
     }
     Supplier<CompletableFuture<SiteReport>> reader =
-        source.get().createReportReader(source.get().getContribution(site));
+        sources.tiers().getAbsentReports().createReader(site, source.get());
     return () ->
         reader
             .get()

@@ -63,6 +63,7 @@ public final class TierManager {
   private final RestrictedCurves restrictedCurves;
   private final Templates templates;
   private final AbsentItemBounds absentItemBounds;
+ private final AbsentReports absentReports;
   private final Map<Long, Tier> tiers = new LinkedHashMap<>();
   private final Set<Tier> refreshRequests = new HashSet<>();
   private List<Tier> repeatedTiers = List.of();
@@ -86,7 +87,8 @@ public final class TierManager {
     observer = new ClusterObserver(context, directory);
     history = new BuildHistory(context::nanoTime, observer::countExpiredBaskets);
     absentItemBounds = new AbsentItemBounds(context, site -> findVectorSource(site, PlanScope.ALL));
-    templates = new Templates(context, tiers.values());
+    absentReports = new AbsentReports(context);
+ templates = new Templates(context, tiers.values());
     restrictedCurves = new RestrictedCurves(context, this::findCurveSource);
   }
 
@@ -136,7 +138,11 @@ public final class TierManager {
     }
   }
 
-  public AbsentItemBounds getAbsentItemBounds() {
+  public AbsentReports getAbsentReports() {
+ return absentReports;
+ }
+
+ public AbsentItemBounds getAbsentItemBounds() {
     return absentItemBounds;
   }
 
@@ -270,7 +276,9 @@ public final class TierManager {
             .limit(context.tuning().maxTierCount())
             .toList();
     updateAbsentItemBounds();
-    // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
+ absentReports.removeUnusedReports();
+
+ // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
     Predicate<Site> isBusy =
         site -> tiers.values().stream().anyMatch(tier -> tier.advancer.hasBulkAdvance(site));
     for (Tier tier : tiers.values()) {
