@@ -36,7 +36,8 @@ public final class PlanCounter {
   }
 
   /** Does the same for the baskets that {@code filter} makes of {@code segments}. */
-  public PlanCounts count(List<Segment> segments, ScopeFilter filter, CandidateSink sink, ScanContext context) {
+  public PlanCounts count(
+      List<Segment> segments, ScopeFilter filter, CandidateSink sink, ScanContext context) {
     ValuePairs pairs = hasExpandedPair() ? null : filter.countValuePairs(segments, context);
     return pairs != null
         ? countPlan(pairs, sink)

@@ -38,7 +38,7 @@ final class Scan implements ItemsetSource {
   }
 
   @Override
- public int getBasketCount() {
+  public int getBasketCount() {
     return (int) basketCount;
   }
 
@@ -71,7 +71,7 @@ final class Scan implements ItemsetSource {
   }
 
   @Override
- public int[] countItems() {
+  public int[] countItems() {
     if (itemCounts == null) {
       record Histogram(PageBuffer buffer, int[] counts) {}
       List<Histogram> histograms =
@@ -94,8 +94,7 @@ final class Scan implements ItemsetSource {
   }
 
   @Override
- public
-  <G extends SearchGuide> List<G> searchItemsets(
+  public <G extends SearchGuide> List<G> searchItemsets(
       Extensions items, int[] codes, boolean pairsOnly, Supplier<G> guideFactory) {
     List<G> guides = new ArrayList<>();
     if (items.size < 2 || pages.isEmpty()) {

@@ -1,5 +1,4 @@
 package io.bordermine.counting;
-import org.jspecify.annotations.Nullable;
 
 import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the item mapping and the required items and groups of a scope to segments. Thread-safe.
@@ -93,7 +93,9 @@ public final class ScopeFilter {
 
   /** Returns null unless the scope only maps the items, and to few enough values. */
   @Nullable ValuePairs countValuePairs(List<Segment> segments, ScanContext context) {
-    return scope.mapping() != null && !scope.filtersBaskets() && ValuePairs.isFaster(segments, valueCodes.length)
+    return scope.mapping() != null
+            && !scope.filtersBaskets()
+            && ValuePairs.isFaster(segments, valueCodes.length)
         ? new ValuePairs(segments, getMapping(), valueCodes, context)
         : null;
   }

@@ -40,10 +40,15 @@ final class ValuePairs implements ItemsetSource {
 
     // Separators and unmapped items go to a bitmap that is not counted.
     int[] offsets = new int[mapping.length];
-    Arrays.setAll(offsets, code ->
-        (mapping[code] > 0 ? valuesByCode[mapping[code]] : valueCodes.length) * Bitmaps.countWords(TILE_SIZE));
+    Arrays.setAll(
+        offsets,
+        code ->
+            (mapping[code] > 0 ? valuesByCode[mapping[code]] : valueCodes.length)
+                * Bitmaps.countWords(TILE_SIZE));
     List<Segment.Page> pages = Segment.listPages(segments);
-    List<Tile> tiles = context.runLoop(pages.size(), () -> new Tile(offsets), (tile, index) -> tile.addPage(pages.get(index)));
+    List<Tile> tiles =
+        context.runLoop(
+            pages.size(), () -> new Tile(offsets), (tile, index) -> tile.addPage(pages.get(index)));
     context.runLoop(tiles.size(), () -> tiles, (_, index) -> tiles.get(index).countPairs());
     cells = new int[getCell(valueCodes.length, 0)];
     tiles.forEach(tile -> Arrays.setAll(cells, cell -> cells[cell] + tile.sums[cell]));
@@ -55,7 +60,10 @@ final class ValuePairs implements ItemsetSource {
   }
 
   static boolean isFaster(List<Segment> segments, int valueCount) {
-    long vectorCount = Math.ceilDiv(Segment.countBaskets(segments), TILE_SIZE) * Bitmaps.countWords(TILE_SIZE) / Bitmaps.WORDS_PER_VECTOR;
+    long vectorCount =
+        Math.ceilDiv(Segment.countBaskets(segments), TILE_SIZE)
+            * Bitmaps.countWords(TILE_SIZE)
+            / Bitmaps.WORDS_PER_VECTOR;
     return valueCount <= PairMatrix.MAX_EXTENSION_COUNT
         && vectorCount * getCell(valueCount, 0) * PRIMITIVES.getIntersectionCost()
             <= ENTRY_COST * Segment.countEntries(Segment.listPages(segments));
@@ -76,7 +84,8 @@ final class ValuePairs implements ItemsetSource {
   }
 
   @Override
-  public <G extends SearchGuide> List<G> searchItemsets(Extensions items, int[] codes, boolean pairsOnly, Supplier<G> guideFactory) {
+  public <G extends SearchGuide> List<G> searchItemsets(
+      Extensions items, int[] codes, boolean pairsOnly, Supplier<G> guideFactory) {
     G guide = guideFactory.get();
     int[] row = new int[items.getRankLimit()];
     for (int index = 1; index < items.size; index++) {
@@ -84,7 +93,8 @@ final class ValuePairs implements ItemsetSource {
         int first = valuesByCode[codes[items.ranks[index]]];
         for (int other = 0; other < index; other++) {
           int second = valuesByCode[codes[items.ranks[other]]];
-          row[items.ranks[other]] = cells[getCell(Math.max(first, second), Math.min(first, second))];
+          row[items.ranks[other]] =
+              cells[getCell(Math.max(first, second), Math.min(first, second))];
         }
         guide.visitRow(items.nodes[index], row, items.ranks, index, new Extensions());
       }
@@ -108,7 +118,8 @@ final class ValuePairs implements ItemsetSource {
 
     void addPage(Segment.Page page) {
       int[] entries = buffer.readPage(page);
-      for (int start = 0; (start = setBits(entries, start, page.entryCount())) < page.entryCount(); ) {
+      for (int start = 0;
+          (start = setBits(entries, start, page.entryCount())) < page.entryCount(); ) {
         countPairs();
       }
     }

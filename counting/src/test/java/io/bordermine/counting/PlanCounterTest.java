@@ -1,29 +1,29 @@
 package io.bordermine.counting;
-import io.bordermine.core.plan.ItemMapping;
-import io.bordermine.core.plan.PlanScope;
-import java.time.LocalDate;
-import java.util.stream.Stream;
-import java.util.Objects;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.plan.SparseVector;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,28 +84,54 @@ class PlanCounterTest {
     int valueCount = 1 + random.nextInt(40);
     Map<String, String> values = new TreeMap<>();
     // The values are named like items, and the items from 150 on have none.
-    IntStream.range(0, 150).forEach(item -> values.put("i" + item, "i" + random.nextInt(valueCount)));
+    IntStream.range(0, 150)
+        .forEach(item -> values.put("i" + item, "i" + random.nextInt(valueCount)));
     TestBaskets baskets = new TestBaskets();
     TestBaskets mapped = new TestBaskets();
     for (int batch = 0; batch < 3; batch++) {
-      List<List<String>> rows = IntStream.range(0, 2000 + random.nextInt(6000))
-          .mapToObj(_ -> random.ints(1 + random.nextInt(9), 0, 200).mapToObj(x -> "i" + x).toList()).toList();
+      List<List<String>> rows =
+          IntStream.range(0, 2000 + random.nextInt(6000))
+              .mapToObj(
+                  _ -> random.ints(1 + random.nextInt(9), 0, 200).mapToObj(x -> "i" + x).toList())
+              .toList();
       baskets.addBatch(rows);
-      mapped.addBatch(rows.stream().map(row -> Stream.concat(Stream.of("none"), row.stream().map(values::get).filter(Objects::nonNull)).toList()).toList());
+      mapped.addBatch(
+          rows.stream()
+              .map(row ->
+                  Stream.concat(
+                          Stream.of("none"), row.stream().map(values::get).filter(Objects::nonNull))
+                      .toList())
+              .toList());
     }
-    var filter = new ScopeFilter(new PlanScope(LocalDate.MIN, LocalDate.MAX, new ItemMapping(values), List.of()), baskets.dictionary);
+    var filter =
+        new ScopeFilter(
+            new PlanScope(LocalDate.MIN, LocalDate.MAX, new ItemMapping(values), List.of()),
+            baskets.dictionary);
     List<String> names = values.values().stream().distinct().skip(1).toList();
-    Plan plan = Plan.EMPTY.extend(new PlanDelta(0, names,
-        names.size() < 2 ? new long[0] : new long[] {Plan.createKey(2, 0)}, IntStream.rangeClosed(1, names.size()).toArray()));
+    Plan plan =
+        Plan.EMPTY.extend(
+            new PlanDelta(
+                0,
+                names,
+                names.size() < 2 ? new long[0] : new long[] {Plan.createKey(2, 0)},
+                IntStream.rangeClosed(1, names.size()).toArray()));
     ScanContext context = TestBaskets.createContext(random);
 
     assertNotNull(filter.countValuePairs(baskets.segments, context));
     CandidateCollector collector = new CandidateCollector(0);
-    PlanCounts counts = new PlanCounter(plan, baskets.dictionary).count(baskets.segments, filter, collector, context);
+    PlanCounts counts =
+        new PlanCounter(plan, baskets.dictionary)
+            .count(baskets.segments, filter, collector, context);
     assertTracked(mapped, plan, IntStream.range(0, plan.size()).toArray(), counts);
     assertCandidates(mapped, plan, listCandidates(Plan.EMPTY, plan), 0, collector.getCandidates());
     String untracked = values.values().iterator().next();
-    assertCountsAbove(0, new TreeMap<>(Map.of((long) baskets.dictionary.findCode(untracked), mapped.countItemset(Set.of(untracked)))), counts.untrackedItems());
+    assertCountsAbove(
+        0,
+        new TreeMap<>(
+            Map.of(
+                (long) baskets.dictionary.findCode(untracked),
+                mapped.countItemset(Set.of(untracked)))),
+        counts.untrackedItems());
   }
 
   /** Checks the method that {@link PlanCounter#countAdded} selects, and the search. */

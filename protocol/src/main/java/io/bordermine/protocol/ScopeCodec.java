@@ -1,6 +1,6 @@
 package io.bordermine.protocol;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;import java.util.Collections;import java.util.SortedMap;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -16,12 +16,13 @@ import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;

@@ -24,7 +24,12 @@ class ScopeCodecTest {
     // The codes share prefixes that end inside a character, and one is a prefix of another.
     PlanScope mapped = createScope(Map.of("é", "a", "è", "b", "èè", "a", "🍎", "c", "🍏", "c"));
     var groups = List.of(new ItemGroup(Set.of("a", "b"), ""), new ItemGroup(Set.of(), "tea"));
-    for (PlanScope scope : List.of(mapped, createScope(Map.of()), mapped.withRequiredGroups(groups), PlanScope.ALL.withRequiredGroups(groups))) {
+    for (PlanScope scope :
+        List.of(
+            mapped,
+            createScope(Map.of()),
+            mapped.withRequiredGroups(groups),
+            PlanScope.ALL.withRequiredGroups(groups))) {
       assertEquals(scope, ScopeCodec.decode(ScopeCodec.encode(scope)));
     }
   }

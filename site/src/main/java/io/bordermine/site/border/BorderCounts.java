@@ -1,5 +1,4 @@
 package io.bordermine.site.border;
-import java.util.Arrays;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
@@ -11,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 final class BorderCounts {
   private static final int LARGE_STEP_DIVISOR = 32;
 
- private final PagedCounters tracked;
+  private final PagedCounters tracked;
   private final ItemCounts untrackedItems;
   private final CandidateTable explicit;
   private final ImplicitBounds implicit;

@@ -366,14 +366,20 @@ final class LocalCounts {
   void recount(SitePosition target, ScanContext context) {
 
     BorderCounts recounted =
-        window.scanUnfiltered(target.sequence(), getPlan().getScope(), "recount",
+        window.scanUnfiltered(
+            target.sequence(),
+            getPlan().getScope(),
+            "recount",
             context,
             segments -> {
               long basketCount = Segment.countBaskets(segments);
               BorderCounts result =
                   new BorderCounts(getPlan().getQuota(basketCount), window.getDictionary());
               result.addScanResult(
-                  prepared.counter().count(segments, prepared.filter(), prepareScan(result, basketCount), context));
+                  prepared
+                      .counter()
+                      .count(
+                          segments, prepared.filter(), prepareScan(result, basketCount), context));
               return result;
             });
     if (changeOrigin != null) {

@@ -62,7 +62,9 @@ final class NewestSegments {
     while (requiredKeys.hasNext()) {
       long key = requiredKeys.nextLong();
       while (!hasAllOccurrences(key)) {
-        if (readCount >= basketCount / SEARCH_DIVISOR) {
+        // A segment with half of the window would save too little to be worth its own pass.
+        if (readCount >= basketCount / SEARCH_DIVISOR
+            || window.get(start - 1).getBasketCount() > basketCount / 2) {
           wholeWindow = true;
           return window;
         }

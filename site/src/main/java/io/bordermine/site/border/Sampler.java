@@ -49,7 +49,9 @@ final class Sampler {
     PlanScope scope = ScopeCodec.decode(task.getScope());
     ScopeFilter filter = filters.getFilter(scope);
     // The items are filtered after sampling, so that the sample counts the emptied baskets too.
-    return window.scanUnfiltered(range.getTo().getSequence(), scope,
+    return window.scanUnfiltered(
+        range.getTo().getSequence(),
+        scope,
         "sample",
         context,
         segments -> {

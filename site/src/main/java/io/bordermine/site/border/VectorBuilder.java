@@ -1,8 +1,8 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.plan.SparseVector;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -12,19 +12,27 @@ final class VectorBuilder {
   private static final int CHUNK_SIZE = 1 << 14;
 
   private final List<SparseVector> chunks = new ArrayList<>();
-  private final LongArrayList keys = new LongArrayList();
-  private final LongArrayList values = new LongArrayList();
+  private long[] keys = new long[16];
+  private long[] values = new long[keys.length];
+  private int size;
 
   void add(long key, long value) {
-    if (value != 0) {
-      keys.add(key);
-      values.add(value);
-      if (keys.size() == CHUNK_SIZE) {
-        chunks.add(new SparseVector(keys.toLongArray(), values.toLongArray()));
-        keys.clear();
-        values.clear();
-      }
+    if (size == keys.length) {
+      reserveCapacity();
     }
+    keys[size] = key;
+    values[size] = value;
+    size += (int) ((value | -value) >>> (Long.SIZE - 1));
+  }
+
+  private void reserveCapacity() {
+    if (size == CHUNK_SIZE) {
+      chunks.add(new SparseVector(keys, values));
+      size = 0;
+    }
+    int capacity = Math.min(CHUNK_SIZE, 4 * keys.length);
+    keys = size == 0 ? new long[capacity] : Arrays.copyOf(keys, capacity);
+    values = size == 0 ? new long[capacity] : Arrays.copyOf(values, capacity);
   }
 
   SparseVector build() {
@@ -32,12 +40,12 @@ final class VectorBuilder {
         joinChunks(SparseVector::keys, keys), joinChunks(SparseVector::values, values));
   }
 
-  private long[] joinChunks(Function<SparseVector, long[]> getter, LongArrayList tail) {
-    long[] joined = new long[chunks.size() * CHUNK_SIZE + tail.size()];
+  private long[] joinChunks(Function<SparseVector, long[]> getter, long[] tail) {
+    long[] joined = new long[chunks.size() * CHUNK_SIZE + size];
     for (int index = 0; index < chunks.size(); index++) {
       System.arraycopy(getter.apply(chunks.get(index)), 0, joined, index * CHUNK_SIZE, CHUNK_SIZE);
     }
-    tail.getElements(0, joined, chunks.size() * CHUNK_SIZE, tail.size());
+    System.arraycopy(tail, 0, joined, chunks.size() * CHUNK_SIZE, size);
     return joined;
   }
 }

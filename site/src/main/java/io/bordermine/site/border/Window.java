@@ -186,12 +186,25 @@ final class Window {
       String cause,
       ScanContext context,
       Function<List<Segment>, T> scanner) {
-    return scanUnfiltered(sequence, filter.getScope(), cause, context, segments -> filter.readFiltered(segments, context, scanner));
+    return scanUnfiltered(
+        sequence,
+        filter.getScope(),
+        cause,
+        context,
+        segments -> filter.readFiltered(segments, context, scanner));
   }
 
   /** Applies {@code scanner} to the batches of the dates of {@code scope}, with all their items. */
-  <T> T scanUnfiltered(long sequence, PlanScope scope, String cause, ScanContext context, Function<List<Segment>, T> scanner) {
-    return cache.readBatches(selectKeys(listBatches(sequence), scope), context, segments -> scanner.apply(recordScan(cause, segments)));
+  <T> T scanUnfiltered(
+      long sequence,
+      PlanScope scope,
+      String cause,
+      ScanContext context,
+      Function<List<Segment>, T> scanner) {
+    return cache.readBatches(
+        selectKeys(listBatches(sequence), scope),
+        context,
+        segments -> scanner.apply(recordScan(cause, segments)));
   }
 
   /** Applies {@code scanner} to the part of those baskets that {@code selector} selects. */

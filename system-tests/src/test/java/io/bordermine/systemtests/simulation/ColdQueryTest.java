@@ -172,8 +172,15 @@ class ColdQueryTest extends SimulatedClusterTest {
 
     long decodedCount = cluster.sumCounter("bordermine.decoded.vectors");
     for (int item = 2; item < 6; item++) {
-      var request = new QueryEngine.CountRequest(List.of(List.of("i1", "i" + item)), QueryEngine.AllowLag.UNREACHABLE, SimulatedCluster.TIMEOUT, Scope.ALL, null);
-      cluster.simulation.waitFor(client.sendLookup(cluster.getLeader().getEngine(), request), SimulatedCluster.TIMEOUT);
+      var request =
+          new QueryEngine.CountRequest(
+              List.of(List.of("i1", "i" + item)),
+              QueryEngine.AllowLag.UNREACHABLE,
+              SimulatedCluster.TIMEOUT,
+              Scope.ALL,
+              null);
+      cluster.simulation.waitFor(
+          client.sendLookup(cluster.getLeader().getEngine(), request), SimulatedCluster.TIMEOUT);
       runSeconds(10);
     }
     assertEquals(1, cluster.sumCounter("bordermine.decoded.vectors") - decodedCount);

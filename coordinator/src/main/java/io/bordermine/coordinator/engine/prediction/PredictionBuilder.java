@@ -1,19 +1,16 @@
 package io.bordermine.coordinator.engine.prediction;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.Hash;
 
 import io.bordermine.coordinator.engine.counts.PlanMapping;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 
 /** Arranges selected itemsets, which are known only by hash, as a delta to a plan. */
 final class PredictionBuilder {
@@ -88,7 +85,12 @@ final class PredictionBuilder {
     List<Item> items = new ArrayList<>();
     for (int ordinal : getOrdinals(1).toIntArray()) {
       String name = selection.itemNames().get(selection.getItemCode(ordinal));
-      items.add(new Item(ordinal, name, goal.itemRanks().getOrDefault(name, Integer.MAX_VALUE), selection.supports().getFloat(ordinal)));
+      items.add(
+          new Item(
+              ordinal,
+              name,
+              goal.itemRanks().getOrDefault(name, Integer.MAX_VALUE),
+              selection.supports().getFloat(ordinal)));
     }
     items.sort(Comparator.comparingInt(Item::rank).thenComparingDouble(item -> -item.support()));
 
@@ -128,10 +130,20 @@ final class PredictionBuilder {
         keys[offset] = subsetsByHash.get(hashes[offset] - itemHashes[items[offset]]);
       }
     }
-    Arrays.setAll(keys, offset ->
-        subsetsByHash.containsKey(hashes[offset] - itemHashes[Plan.getKeyItem(keys[offset])]) ? keys[offset] : 0);
-    Arrays.setAll(keys, offset ->
-        keys[offset] == 0 ? 0 : Plan.createKey(builder.addJoin(Plan.getKeyParent(keys[offset]), items[offset]), items[offset]));
+    Arrays.setAll(
+        keys,
+        offset ->
+            subsetsByHash.containsKey(hashes[offset] - itemHashes[Plan.getKeyItem(keys[offset])])
+                ? keys[offset]
+                : 0);
+    Arrays.setAll(
+        keys,
+        offset ->
+            keys[offset] == 0
+                ? 0
+                : Plan.createKey(
+                    builder.addJoin(Plan.getKeyParent(keys[offset]), items[offset]),
+                    items[offset]));
     addNodes(ordinals, keys);
   }
 
@@ -155,7 +167,8 @@ final class PredictionBuilder {
     float support = selection.supports().getFloat(ordinal);
     nodeSupports[Plan.getKeyParent(key)] = support;
     if (goal.space().isRestricted()
-        && goal.space().isLeaf(selection.getLength(ordinal), builder.getItemName(Plan.getKeyItem(key)))) {
+        && goal.space()
+            .isLeaf(selection.getLength(ordinal), builder.getItemName(Plan.getKeyItem(key)))) {
       return false;
     }
     builder.expandNode(Plan.getKeyParent(key));

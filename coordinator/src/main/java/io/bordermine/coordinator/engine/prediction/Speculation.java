@@ -59,10 +59,12 @@ public final class Speculation {
   /** Closer to the quota, the margin would admit nearly all that any sample reports. */
   private static final double MIN_QUOTA_RATIO = 1.15;
 
-  /** A sample is at most this many times its least size, and this fraction of the largest window. */
+  /**
+   * A sample is at most this many times its least size, and this fraction of the largest window.
+   */
   private static final double MAX_SAMPLE_RATIO = 3;
 
- private static final double MAX_SAMPLED_FRACTION = 0.25;
+  private static final double MAX_SAMPLED_FRACTION = 0.25;
 
   /** The estimate of a regional itemset is less certain than its cap, so it gets this leeway. */
   private static final double JOIN_RATIO = 0.85;
@@ -100,16 +102,20 @@ public final class Speculation {
 
   /** Few sites take larger samples, which cost far less than the scan that repairs a poor plan. */
   private int selectSampleSize(int minSampleSize) {
-    long largestWindow = sketchedSites.stream().mapToLong(Speculation::countBaskets).max().orElse(0);
+    long largestWindow =
+        sketchedSites.stream().mapToLong(Speculation::countBaskets).max().orElse(0);
     double ratio = Math.min(MAX_SAMPLE_RATIO, MAX_STRATA / 2.0 / Math.max(1, sketchedSites.size()));
-    return (int) Math.max(minSampleSize, Math.min(ratio * minSampleSize, MAX_SAMPLED_FRACTION * largestWindow));
+    return (int)
+        Math.max(
+            minSampleSize, Math.min(ratio * minSampleSize, MAX_SAMPLED_FRACTION * largestWindow));
   }
 
   private List<Site> selectSites(List<Site> sites, int minSampleSize) {
     List<Site> eligible =
         sites.stream()
             .filter(site ->
-                !site.isUnreachable() && countBaskets(site) >= (long) MIN_WINDOW_RATIO * minSampleSize)
+                !site.isUnreachable()
+                    && countBaskets(site) >= (long) MIN_WINDOW_RATIO * minSampleSize)
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(eligible, context.runtime().random());
     return eligible.subList(0, Math.min(eligible.size(), MAX_SKETCHED_SITES));
@@ -206,7 +212,7 @@ public final class Speculation {
   private double computeMinSupport(SampleSums sums) {
     double floor = Floor.below(goal.support());
     double widened = goal.support() - STANDARD_ERRORS * sums.computeStandardError(goal.support());
-    
+
     widened = Math.max(widened, MIN_QUOTA_RATIO * quotaSupport);
     return goal.withMargin() ? Math.min(widened, floor) : widened;
   }

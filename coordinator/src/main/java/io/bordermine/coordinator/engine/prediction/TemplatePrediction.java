@@ -25,7 +25,9 @@ public final class TemplatePrediction {
   /** An itemset with less than this fraction of the support rarely has caps that reach it. */
   private static final double MIN_SUPPORT_RATIO = 0.5;
 
-  /** A set of sites needs a second step for its own assortment anyway, so its plan can be narrow. */
+  /**
+   * A set of sites needs a second step for its own assortment anyway, so its plan can be narrow.
+   */
   private static final double MIN_SITE_SET_SUPPORT_RATIO = 0.75;
 
   /**
@@ -55,7 +57,11 @@ public final class TemplatePrediction {
     space = goal.space();
     isFirstPlan = goal.base().getItemNames().isEmpty();
     basketCount = (double) Math.max(1, template.getLayout().basketCount());
-    minSupport = goal.support() * (space.scope().equals(PlanScope.ALL) ? MIN_SITE_SET_SUPPORT_RATIO : MIN_SUPPORT_RATIO);
+    minSupport =
+        goal.support()
+            * (space.scope().equals(PlanScope.ALL)
+                ? MIN_SITE_SET_SUPPORT_RATIO
+                : MIN_SUPPORT_RATIO);
     maxDepth = Math.max(1, space.maxLength() - space.scope().requiredItems().size());
     itemNames = new ArrayList<>();
     selection = new SampleSums.Selection(itemNames);

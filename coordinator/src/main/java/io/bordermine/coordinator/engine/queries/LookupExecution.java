@@ -119,7 +119,9 @@ public final class LookupExecution extends Execution {
       return;
     }
     if (calls.isEmpty()) {
-      sites.stream().filter(site -> site.isUnreachable() && mayLag(site)).forEach(this::prepareReport);
+      sites.stream()
+          .filter(site -> site.isUnreachable() && mayLag(site))
+          .forEach(this::prepareReport);
     }
     askSites(
         sites.stream()
@@ -132,7 +134,11 @@ public final class LookupExecution extends Execution {
 
   /** Decodes the vector of {@code site} while the others count. */
   private void prepareReport(Site site) {
-    sources.tiers().findVectorSource(site, scope).ifPresent(tier -> sources.tiers().getAbsentReports().prepareReport(site, tier.getCounts()));
+    sources
+        .tiers()
+        .findVectorSource(site, scope)
+        .ifPresent(
+            tier -> sources.tiers().getAbsentReports().prepareReport(site, tier.getCounts()));
   }
 
   private boolean mayLag(Site site) {

@@ -55,7 +55,11 @@ public final class AbsentReports {
 
   void removeUnusedReports() {
     boolean isIdle = context.hasElapsed(lastUseNanos, context.tuning().activePeriod());
-    entries.entrySet().removeIf(entry ->
-        isIdle || !entry.getKey().isUnreachable() || entry.getValue().report().isCompletedExceptionally());
+    entries
+        .entrySet()
+        .removeIf(entry ->
+            isIdle
+                || !entry.getKey().isUnreachable()
+                || entry.getValue().report().isCompletedExceptionally());
   }
 }

@@ -63,7 +63,7 @@ public final class TierManager {
   private final RestrictedCurves restrictedCurves;
   private final Templates templates;
   private final AbsentItemBounds absentItemBounds;
- private final AbsentReports absentReports;
+  private final AbsentReports absentReports;
   private final Map<Long, Tier> tiers = new LinkedHashMap<>();
   private final Set<Tier> refreshRequests = new HashSet<>();
   private List<Tier> repeatedTiers = List.of();
@@ -88,7 +88,7 @@ public final class TierManager {
     history = new BuildHistory(context::nanoTime, observer::countExpiredBaskets);
     absentItemBounds = new AbsentItemBounds(context, site -> findVectorSource(site, PlanScope.ALL));
     absentReports = new AbsentReports(context);
- templates = new Templates(context, tiers.values());
+    templates = new Templates(context, tiers.values());
     restrictedCurves = new RestrictedCurves(context, this::findCurveSource);
   }
 
@@ -139,10 +139,10 @@ public final class TierManager {
   }
 
   public AbsentReports getAbsentReports() {
- return absentReports;
- }
+    return absentReports;
+  }
 
- public AbsentItemBounds getAbsentItemBounds() {
+  public AbsentItemBounds getAbsentItemBounds() {
     return absentItemBounds;
   }
 
@@ -276,9 +276,9 @@ public final class TierManager {
             .limit(context.tuning().maxTierCount())
             .toList();
     updateAbsentItemBounds();
- absentReports.removeUnusedReports();
+    absentReports.removeUnusedReports();
 
- // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
+    // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
     Predicate<Site> isBusy =
         site -> tiers.values().stream().anyMatch(tier -> tier.advancer.hasBulkAdvance(site));
     for (Tier tier : tiers.values()) {
