@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 final class BatchReader {
   static final int MAX_BODY_BYTES = 64 << 20;
   private static final int MIN_BUFFER_BYTES = 64 << 10;
+  private static final int MAX_SMALL_BODY_BYTES = 256 << 10;
   private static final int PARSE_TIMEOUT_SECONDS = 10;
 
   // Upper estimates of the heap that parsing and encoding take.
@@ -32,6 +33,13 @@ final class BatchReader {
   private final Semaphore bufferedBytes;
   private final Semaphore parserKibibytes;
   private final BatchLimits limits;
+
+  /**
+   * More runnable parsers than cores would starve the JIT compiler. A large body needs no permit,
+   * because small ones must not wait for it.
+   */
+  private final Semaphore smallBodyParsers =
+      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
 
   /**
    * A request body. Absent headers are empty strings.
@@ -66,10 +74,21 @@ final class BatchReader {
         throw createOverloadedError();
       }
       try {
-        return EncodedBatch.of(parseContent(content, body.contentType));
+        return encodeContent(content, body.contentType);
       } finally {
         parserKibibytes.release(kibibytes);
       }
+    }
+  }
+
+  private EncodedBatch encodeContent(byte[] content, String contentType)
+      throws InterruptedException {
+    int permitCount = content.length <= MAX_SMALL_BODY_BYTES ? 1 : 0;
+    smallBodyParsers.acquire(permitCount);
+    try {
+      return EncodedBatch.of(parseContent(content, contentType));
+    } finally {
+      smallBodyParsers.release(permitCount);
     }
   }
 
