@@ -1,5 +1,7 @@
 package io.bordermine.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.javalin.http.Context;
@@ -9,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Converts exceptions to the JSON error format of the public API. */
 public final class ErrorResponses {
@@ -55,16 +58,26 @@ public final class ErrorResponses {
       Requests.getEndPoint(context).close(failure);
       return;
     }
+    ErrorResponse response = createResponse(failure);
+    context.res().reset();
+    response.headers.forEach(context::header);
+    context.status(response.status).result(response.body);
+  }
+
+  record ErrorResponse(int status, Map<String, String> headers, byte[] body) {}
+
+  static ErrorResponse createResponse(Throwable failure) {
     BordermineException error = toPublicError(failure);
     int status = error.getCode().getHttpStatus();
-    context.res().reset();
+    Map<String, String> headers = new LinkedHashMap<>();
+    headers.put(Header.CONTENT_TYPE, "application/json");
     if (status == 503) {
-      context.header("Retry-After", "1");
+      headers.put("Retry-After", "1");
     } else if (status == 401) {
-      context.header(Header.WWW_AUTHENTICATE, "Bearer");
+      headers.put(Header.WWW_AUTHENTICATE, "Bearer");
     }
-    context.status(status).json(Map.of("error", toErrorObject(error)));
-    // A client that reads a stream by lines would otherwise miss its refusal.
-    context.result(context.result() + "\n");
+    // A client that reads a stream by lines would miss its refusal without the line break.
+    String body = JsonMapper.shared().writeValueAsString(Map.of("error", toErrorObject(error)));
+    return new ErrorResponse(status, headers, (body + "\n").getBytes(UTF_8));
   }
 }

@@ -15,16 +15,14 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson3;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -49,7 +47,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final Options options;
   private final Routes routes = new Routes();
-  private final Map<Map.Entry<String, Integer>, Timer> latencyTimers = new ConcurrentHashMap<>();
+  private final RequestLatencies latencies;
   private final RequestGuard guard;
   private final Javalin javalin;
 
@@ -84,6 +82,7 @@ public final class HttpServer implements AutoCloseable {
     registration.accept(routes);
     Gauge.builder("bordermine.ready", () -> options.notReadyReason().get().isEmpty() ? 1 : 0)
         .register(options.metrics());
+    latencies = new RequestLatencies(options.metrics());
     guard = new RequestGuard(options.credentials(), options.trustedOrigins());
     javalin = Javalin.start(this::configureJavalin);
     Server server = javalin.jettyServer().server();
@@ -137,10 +136,10 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void serveEndpoints(Context context) {
-    record Endpoint(String method, String path, Access access) {}
     context.json(
-        routes.toList().stream()
-            .map(route -> new Endpoint(route.method().name(), route.path(), route.access()))
+        Stream.concat(
+                routes.getHandlers().keySet().stream(),
+                routes.getDirectHandlers().keySet().stream())
             .toList());
   }
 
@@ -154,6 +153,8 @@ public final class HttpServer implements AutoCloseable {
     threads.setName("http");
     config.jetty.threadPool = threads;
     config.jetty.addConnector(this::createConnector);
+    config.jetty.modifyServer(
+        server -> server.insertHandler(new DirectRouter(routes, guard, latencies)));
     config.requestLogger.http(this::recordLatency);
     configureRoutes(config.routes);
   }
@@ -162,28 +163,45 @@ public final class HttpServer implements AutoCloseable {
     ExceptionHandler<Exception> errorHandler =
         (failure, context) -> {
           ErrorResponses.writeResponse(failure, context);
-          guard.addResponseHeaders(context);
+          addResponseHeaders(context);
         };
     config.exception(Exception.class, errorHandler);
     config.exception(HttpResponseException.class, errorHandler);
-    config.options("*", guard::addResponseHeaders);
-    for (Routes.Route route : routes.toList()) {
-      Handler handler =
-          context -> {
-            context.attribute(ROUTE_ATTRIBUTE, route.method() + " " + route.path());
-            try {
-              guard.handleRequest(context, route);
-            } catch (Error e) {
-              // Javalin would end a committed response normally, and send an empty 500 otherwise.
-              throw new IllegalStateException(e);
-            }
-          };
-      config.addHttpHandler(route.method(), route.path(), handler);
-      if (route.method().equals(HandlerType.GET)) {
-        // Javalin would answer HEAD with 200, without the guard and the handler.
-        config.addHttpHandler(HandlerType.HEAD, route.path(), handler);
-      }
+    config.options("*", this::addResponseHeaders);
+    routes
+        .getHandlers()
+        .forEach((endpoint, handler) -> {
+          Handler guarded = context -> serveRequest(context, endpoint, handler);
+          config.addHttpHandler(
+              HandlerType.findOrCreate(endpoint.method()), endpoint.path(), guarded);
+          if (endpoint.method().equals("GET")) {
+            // Javalin would answer HEAD with 200, without the guard and the handler.
+            config.addHttpHandler(HandlerType.HEAD, endpoint.path(), guarded);
+          }
+        });
+  }
+
+  private void serveRequest(Context context, Routes.Endpoint endpoint, Handler handler)
+      throws Exception {
+    context.attribute(ROUTE_ATTRIBUTE, endpoint);
+    addResponseHeaders(context);
+    try {
+      guard.runIfAdmitted(
+          Requests.getJettyRequest(context),
+          endpoint.access(),
+          context.pathParamMap(),
+          token -> {
+            context.attribute(Requests.TOKEN_ATTRIBUTE, token);
+            handler.handle(context);
+          });
+    } catch (Error e) {
+      // Javalin would end a committed response normally, and send an empty 500 otherwise.
+      throw new IllegalStateException(e);
     }
+  }
+
+  private void addResponseHeaders(Context context) {
+    guard.addResponseHeaders(Requests.getJettyRequest(context), context::header);
   }
 
   private ServerConnector createConnector(Server server, HttpConfiguration http) {
@@ -212,18 +230,9 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void recordLatency(Context context, Float millis) {
-    String route = context.attribute(ROUTE_ATTRIBUTE);
-    if (route != null) {
-      latencyTimers
-          .computeIfAbsent(Map.entry(route, context.statusCode()), this::createLatencyTimer)
-          .record(Duration.ofNanos((long) (millis * 1e6)));
+    Routes.Endpoint endpoint = context.attribute(ROUTE_ATTRIBUTE);
+    if (endpoint != null) {
+      latencies.recordLatency(endpoint, context.statusCode(), (long) (millis * 1e6));
     }
-  }
-
-  private Timer createLatencyTimer(Map.Entry<String, Integer> routeAndStatus) {
-    return LatencyTimers.createBuilder(
-            "bordermine.http.request", 10, 50, 200, 1000, 2000, 5000, 30_000)
-        .tags("route", routeAndStatus.getKey(), "status", routeAndStatus.getValue().toString())
-        .register(options.metrics());
   }
 }

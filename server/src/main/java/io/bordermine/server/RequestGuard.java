@@ -6,7 +6,6 @@ import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Loopback;
 import io.bordermine.runtime.security.RevocationList;
 import io.bordermine.runtime.security.Token;
-import io.javalin.http.Context;
 import io.javalin.http.Header;
 import java.net.URI;
 import java.time.Duration;
@@ -15,7 +14,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -33,20 +34,26 @@ final class RequestGuard {
     this.trustedOrigins = trustedOrigins.stream().map(URI::toString).toList();
   }
 
-  /** Runs the handler of {@code route} if the request has the access that it requires. */
-  void handleRequest(Context context, Routes.Route route) throws Exception {
-    EndPoint socket = Requests.getEndPoint(context);
+  /** The handling of an admitted request, whose token is null if it needs none. */
+  interface Action {
+    void run(@Nullable Token token) throws Exception;
+  }
+
+  /** Runs {@code action} if {@code request} has {@code access}, and throws otherwise. */
+  void runIfAdmitted(
+      Request request, Access access, Map<String, String> pathParameters, Action action)
+      throws Exception {
+    EndPoint socket = request.getConnectionMetaData().getConnection().getEndPoint();
+    Token token = null;
     if (credentials == null) {
-      checkBrowserHeaders(context, route.access());
-    } else if (route.access() != Access.PUBLIC) {
-      Token token = verifyToken(context, credentials);
-      checkPermission(context, route.access(), token);
+      checkBrowserHeaders(request, access);
+    } else if (access != Access.PUBLIC) {
+      token = verifyToken(request, credentials);
+      checkPermission(request, access, token, pathParameters);
       activeTokens.put(socket, token);
-      context.attribute(Requests.TOKEN_ATTRIBUTE, token);
     }
     try {
-      addResponseHeaders(context);
-      route.handler().handle(context);
+      action.run(token);
     } finally {
       activeTokens.remove(socket);
     }
@@ -66,16 +73,16 @@ final class RequestGuard {
   }
 
   /** Lets the console of one coordinator call the others. */
-  void addResponseHeaders(Context context) {
-    context.header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff").header(Header.X_FRAME_OPTIONS, "DENY");
-    String origin = context.header(Header.ORIGIN);
+  void addResponseHeaders(Request request, BiConsumer<String, String> headers) {
+    headers.accept(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
+    headers.accept(Header.X_FRAME_OPTIONS, "DENY");
+    String origin = request.getHeaders().get(Header.ORIGIN);
     if (origin != null && isTrustedOrigin(origin)) {
-      context
-          .header(Header.VARY, Header.ORIGIN)
-          .header(Header.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
-          .header(Header.ACCESS_CONTROL_ALLOW_METHODS, "*")
-          .header(Header.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, *")
-          .header(Header.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
+      headers.accept(Header.VARY, Header.ORIGIN);
+      headers.accept(Header.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+      headers.accept(Header.ACCESS_CONTROL_ALLOW_METHODS, "*");
+      headers.accept(Header.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, *");
+      headers.accept(Header.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
     }
   }
 
@@ -84,24 +91,27 @@ final class RequestGuard {
         || trustedOrigins.contains(origin.replace("://localhost:", "://127.0.0.1:"));
   }
 
-  private void checkBrowserHeaders(Context context, Access access) {
-    String host = context.req().getServerName();
+  private void checkBrowserHeaders(Request request, Access access) {
+    String host = Request.getServerName(request);
     if (!Loopback.isLoopback(host)) {
       throw createDenial("header Host is " + host + ", expected a loopback address");
     }
-    String origin = context.header(Header.ORIGIN);
-    if (origin != null && !origin.equals("http://" + context.host()) && !isTrustedOrigin(origin)) {
+    String origin = request.getHeaders().get(Header.ORIGIN);
+    if (origin != null
+        && !origin.equals("http://" + request.getHeaders().get(Header.HOST))
+        && !isTrustedOrigin(origin)) {
       throw createDenial("header Origin is " + origin + ", which is outside this cluster");
     }
     // Browsers send no Origin when a page loads a URL as an image, a script or a link.
-    String fetchSite = Objects.requireNonNullElse(context.header("Sec-Fetch-Site"), "none");
+    String fetchSite =
+        Objects.requireNonNullElse(request.getHeaders().get("Sec-Fetch-Site"), "none");
     if (origin == null && access != Access.PUBLIC && fetchSite.endsWith("-site")) {
       throw createDenial("header Sec-Fetch-Site is " + fetchSite + ", expected same-origin");
     }
   }
 
-  private static Token verifyToken(Context context, Credentials credentials) {
-    String header = Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), "");
+  private static Token verifyToken(Request request, Credentials credentials) {
+    String header = Objects.requireNonNullElse(request.getHeaders().get(Header.AUTHORIZATION), "");
     if (!header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       throw new BordermineException(
           ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer TOKEN'");
@@ -114,7 +124,8 @@ final class RequestGuard {
                 "the token is malformed, revoked or from another cluster"));
   }
 
-  private static void checkPermission(Context context, Access access, Token token) {
+  private static void checkPermission(
+      Request request, Access access, Token token, Map<String, String> pathParameters) {
     Token.Role role = token.role();
     boolean permitted =
         switch (access) {
@@ -122,14 +133,14 @@ final class RequestGuard {
           case MONITORING -> role == Token.Role.MONITORING || role == Token.Role.ANALYST;
           case ANALYST -> role == Token.Role.ANALYST;
           case INGESTION ->
-              role == Token.Role.INGESTION && token.site().equals(context.pathParam("site"));
+              role == Token.Role.INGESTION && token.site().equals(pathParameters.get("site"));
           case ADMINISTRATOR -> false;
         };
     if (!permitted && role != Token.Role.ADMINISTRATOR) {
       throw createDenial(
           "%s requires %s access, but the token is for %s"
               .formatted(
-                  context.path(),
+                  request.getHttpURI().getPath(),
                   access.name().toLowerCase(Locale.ROOT),
                   token.site().isEmpty() ? role : role + " at " + token.site()));
     }

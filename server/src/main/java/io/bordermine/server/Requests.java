@@ -17,6 +17,7 @@ import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.UrlEncoded;
+import org.jspecify.annotations.Nullable;
 
 /** Operations on a request that Javalin does not provide. */
 public final class Requests {
@@ -34,7 +35,11 @@ public final class Requests {
    * the charset of the body, and drop each value that fails.
    */
   public static Map<String, List<String>> getQueryParameters(Context context) {
-    String query = Objects.requireNonNullElse(context.queryString(), "");
+    return parseQuery(context.queryString());
+  }
+
+  static Map<String, List<String>> parseQuery(@Nullable String queryString) {
+    String query = Objects.requireNonNullElse(queryString, "");
     Map<String, List<String>> parameters = new LinkedHashMap<>();
     // Jetty has already replaced unescaped bytes that are not UTF-8.
     if (query.contains("\uFFFD")) {
@@ -77,9 +82,11 @@ public final class Requests {
 
   /** Returns the socket on which the request arrived. */
   public static EndPoint getEndPoint(Context context) {
-    return ServletContextRequest.getServletContextRequest(context.req())
-        .getServletChannel()
-        .getEndPoint();
+    return getJettyRequest(context).getServletChannel().getEndPoint();
+  }
+
+  static ServletContextRequest getJettyRequest(Context context) {
+    return ServletContextRequest.getServletContextRequest(context.req());
   }
 
   /** Makes the client repeat the request at {@code baseUrl}, which has no trailing slash. */

@@ -1,9 +1,8 @@
 package io.bordermine.server;
 
 import io.javalin.http.Handler;
-import io.javalin.http.HandlerType;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Collects the endpoints of a server. Each request has its own thread, so a handler may block. To
@@ -11,28 +10,41 @@ import java.util.List;
  * flush, throw {@link io.bordermine.core.BordermineException}.
  */
 public final class Routes {
-  private final List<Route> routes = new ArrayList<>();
+  private final Map<Endpoint, Handler> handlers = new LinkedHashMap<>();
+  private final Map<Endpoint, JsonExchange.Handler> directHandlers = new LinkedHashMap<>();
 
-  /** One endpoint. {@code path} uses Javalin's syntax, such as {@code /v1/sites/{site}/log}. */
-  public record Route(HandlerType method, String path, Access access, Handler handler) {}
+  /** {@code path} uses Javalin's syntax, such as {@code /v1/sites/{site}/log}. */
+  record Endpoint(String method, String path, Access access) {}
 
   public void get(String path, Access access, Handler handler) {
-    routes.add(new Route(HandlerType.GET, path, access, handler));
+    handlers.put(new Endpoint("GET", path, access), handler);
   }
 
   public void post(String path, Access access, Handler handler) {
-    routes.add(new Route(HandlerType.POST, path, access, handler));
+    handlers.put(new Endpoint("POST", path, access), handler);
   }
 
   public void put(String path, Access access, Handler handler) {
-    routes.add(new Route(HandlerType.PUT, path, access, handler));
+    handlers.put(new Endpoint("PUT", path, access), handler);
   }
 
   public void delete(String path, Access access, Handler handler) {
-    routes.add(new Route(HandlerType.DELETE, path, access, handler));
+    handlers.put(new Endpoint("DELETE", path, access), handler);
   }
 
-  public List<Route> toList() {
-    return List.copyOf(routes);
+  /**
+   * Adds an endpoint that bypasses Javalin and the servlet layer, which cost more than a small
+   * write does; see journal/small-batch-cost.md.
+   */
+  public void addDirect(String method, String path, Access access, JsonExchange.Handler handler) {
+    directHandlers.put(new Endpoint(method, path, access), handler);
+  }
+
+  Map<Endpoint, Handler> getHandlers() {
+    return handlers;
+  }
+
+  Map<Endpoint, JsonExchange.Handler> getDirectHandlers() {
+    return directHandlers;
   }
 }

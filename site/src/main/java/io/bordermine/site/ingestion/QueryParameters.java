@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
-import io.bordermine.server.Requests;
-import io.javalin.http.Context;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
@@ -26,8 +24,8 @@ final class QueryParameters {
   /**
    * Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day.
    */
-  QueryParameters(Context context, String... expectedNames) {
-    valuesByName = Requests.getQueryParameters(context);
+  QueryParameters(Map<String, List<String>> valuesByName, String... expectedNames) {
+    this.valuesByName = valuesByName;
     valuesByName.forEach((name, values) -> {
       if (!Arrays.asList(expectedNames).contains(name)) {
         throw createError("a parameter name", name, String.join(" or ", expectedNames));

@@ -7,6 +7,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.server.Access;
+import io.bordermine.server.JsonExchange;
 import io.bordermine.server.Requests;
 import io.bordermine.server.Routes;
 import io.bordermine.site.log.EncodedBatch;
@@ -14,7 +15,6 @@ import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.replication.WriteRequest;
 import io.bordermine.site.replication.WriteResult;
 import io.javalin.http.Context;
-import io.javalin.http.Handler;
 import io.javalin.http.Header;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -47,7 +47,7 @@ public final class SiteRoutes {
 
   /** A request that only the primary serves. */
   private interface PrimaryHandler {
-    CompletableFuture<?> startRequest(IngestionService site, Context context)
+    CompletableFuture<?> startRequest(IngestionService site, JsonExchange exchange)
         throws InterruptedException;
   }
 
@@ -64,33 +64,40 @@ public final class SiteRoutes {
   }
 
   public void registerRoutes(Routes routes) {
-    routes.put(
-        BATCH_PATH, Access.INGESTION, new DrainingHandler(routeToPrimary(this::insertBatch)));
-    routes.delete(BATCH_PATH, Access.INGESTION, routeToPrimary(SiteRoutes::expireBatch));
+    routes.addDirect(
+        "PUT",
+        BATCH_PATH,
+        Access.INGESTION,
+        new DrainingHandler(routeToPrimary(this::insertBatch)));
+    routes.addDirect(
+        "DELETE", BATCH_PATH, Access.INGESTION, routeToPrimary(SiteRoutes::expireBatch));
     routes.get("/v1/sites/{site}/log", Access.INGESTION, this::listOperations);
     routes.get("/v1/sites/{site}/batches", Access.INGESTION, this::listLiveBatches);
     routes.get(
         BATCH_PATH,
         Access.INGESTION,
-        context -> new LogListing(findSite(context), context).writeBatch(parseBatchId(context)));
-    routes.post(
+        context ->
+            new LogListing(findSite(context.pathParam("site")), context)
+                .writeBatch(checkBatchId(context.pathParam("batchId"))));
+    routes.addDirect(
+        "POST",
         "/v1/sites/{site}/clock/confirm",
         Access.ADMINISTRATOR,
         routeToPrimary(
             (site, _) -> site.confirmClock().thenApply(time -> Map.of("time", time.toString()))));
   }
 
-  private Handler routeToPrimary(PrimaryHandler handler) {
-    return context -> {
-      IngestionService site = findSite(context);
+  private JsonExchange.Handler routeToPrimary(PrimaryHandler handler) {
+    return exchange -> {
+      IngestionService site = findSite(exchange.getPathParameter("site"));
       String primaryUrl = site.getRedirectUrl();
       if (!primaryUrl.isEmpty()) {
-        Requests.redirectRequest(context, primaryUrl);
+        exchange.setRedirect(primaryUrl);
         return;
       }
       try {
-        context.json(
-            handler.startRequest(site, context).get(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+        exchange.setReply(
+            handler.startRequest(site, exchange).get(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
       } catch (TimeoutException e) {
         throw new BordermineException(
             ErrorCode.UNAVAILABLE,
@@ -99,21 +106,27 @@ public final class SiteRoutes {
     };
   }
 
-  private CompletableFuture<?> insertBatch(IngestionService site, Context context)
+  private CompletableFuture<?> insertBatch(IngestionService site, JsonExchange exchange)
       throws InterruptedException {
-    String batchId = parseBatchId(context);
+    String batchId = checkBatchId(exchange.getPathParameter("batchId"));
     var parameters =
         new QueryParameters(
-            context, "date", "replace", "additional", "replaceDates", "stage", "parts");
+            exchange.getQueryParameters(),
+            "date",
+            "replace",
+            "additional",
+            "replaceDates",
+            "stage",
+            "parts");
     LocalDate date = parameters.parseDate("date");
     InsertOptions options = parseInsertOptions(parameters, date != null);
     EncodedBatch batch =
         batches.readBatch(
             new BatchReader.Body(
-                context.bodyInputStream(),
-                context.req().getContentLengthLong(),
-                requireNonNullElse(context.header(Header.CONTENT_TYPE), ""),
-                requireNonNullElse(context.header(Header.CONTENT_ENCODING), "")));
+                exchange.getBody(),
+                exchange.getContentLength(),
+                exchange.getHeader(Header.CONTENT_TYPE),
+                exchange.getHeader(Header.CONTENT_ENCODING)));
     return site.insertBatch(batchId, date, batch, options).thenApply(SiteRoutes::formatReply);
   }
 
@@ -138,11 +151,11 @@ public final class SiteRoutes {
     return new InsertOptions(mode, parameters.parseFlag("additional"), (int) partCount);
   }
 
-  private static CompletableFuture<?> expireBatch(IngestionService site, Context context) {
-    var parameters = new QueryParameters(context, "force", "ignore");
+  private static CompletableFuture<?> expireBatch(IngestionService site, JsonExchange exchange) {
+    var parameters = new QueryParameters(exchange.getQueryParameters(), "force", "ignore");
     var expiry =
         new WriteRequest.Expiry(
-            parseBatchId(context),
+            checkBatchId(exchange.getPathParameter("batchId")),
             parameters.parseFlag("force"),
             Set.copyOf(parameters.getValues("ignore")));
     return site.expireBatch(expiry).thenApply(SiteRoutes::formatReply);
@@ -167,15 +180,17 @@ public final class SiteRoutes {
   }
 
   private void listOperations(Context context) throws IOException {
-    IngestionService site = findSite(context);
-    var parameters = new QueryParameters(context, "from");
+    IngestionService site = findSite(context.pathParam("site"));
+    var parameters = new QueryParameters(Requests.getQueryParameters(context), "from");
     long from = parameters.parseNumber("from", Long.MAX_VALUE, "a sequence number");
     new LogListing(site, context).writeOperations(from, _ -> true);
   }
 
   private void listLiveBatches(Context context) throws IOException {
-    IngestionService site = findSite(context);
-    var parameters = new QueryParameters(context, "fromDate", "toDate", "prefix", "expired");
+    IngestionService site = findSite(context.pathParam("site"));
+    var parameters =
+        new QueryParameters(
+            Requests.getQueryParameters(context), "fromDate", "toDate", "prefix", "expired");
     long firstDay =
         requireNonNullElse(parameters.parseDate("fromDate"), LocalDate.MIN).toEpochDay();
     long lastDay = requireNonNullElse(parameters.parseDate("toDate"), LocalDate.MAX).toEpochDay();
@@ -188,17 +203,15 @@ public final class SiteRoutes {
     }
   }
 
-  private IngestionService findSite(Context context) {
-    IngestionService site = sites.get(context.pathParam("site"));
+  private IngestionService findSite(String name) {
+    IngestionService site = sites.get(name);
     if (site == null) {
-      throw new BordermineException(
-          ErrorCode.NOT_FOUND, "this node holds no copy of site " + context.pathParam("site"));
+      throw new BordermineException(ErrorCode.NOT_FOUND, "this node holds no copy of site " + name);
     }
     return site;
   }
 
-  private static String parseBatchId(Context context) {
-    String batchId = context.pathParam("batchId");
+  private static String checkBatchId(String batchId) {
     int size = batchId.getBytes(UTF_8).length;
     if (size > MAX_BATCH_ID_BYTES) {
       throw Validation.createError(
