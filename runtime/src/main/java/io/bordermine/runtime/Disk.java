@@ -24,7 +24,12 @@ public interface Disk {
 
   /** Returns whether so little space is free that only irreplaceable data should be written. */
   default boolean isAlmostFull() throws IOException {
-    return false;
+    return getSpareBytes() < 0;
+  }
+
+  /** Returns the free space above the reserve, which is 1 GiB or a tenth of a smaller disk. */
+  default long getSpareBytes() {
+    return getFreeBytes() - Math.min(1L << 30, getCapacityBytes() / 10);
   }
 
   default long getFreeBytes() {

@@ -68,7 +68,7 @@ public final class SimulatedDisk {
     this.full = full;
   }
 
-  /** Sets what {@link Disk#getCapacityBytes} reports. It limits no write. */
+  /** Sets the size from which {@link Disk} reports the free space. It limits no write. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
@@ -121,6 +121,10 @@ public final class SimulatedDisk {
   /** Returns the number of file and directory syncs so far. */
   public long getSyncCount() {
     return syncCount;
+  }
+
+  public long countStoredBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
   }
 
   public long getWrittenBytes() {
@@ -187,8 +191,15 @@ public final class SimulatedDisk {
     }
 
     @Override
+    public long getFreeBytes() {
+      return capacityBytes == Long.MAX_VALUE
+          ? Long.MAX_VALUE
+          : Math.max(0, capacityBytes - countStoredBytes());
+    }
+
+    @Override
     public boolean isAlmostFull() {
-      return almostFull;
+      return almostFull || getSpareBytes() < 0;
     }
 
     private void changeDirectory(Consumer<Map<String, SimulatedFile>> change) throws IOException {

@@ -74,13 +74,6 @@ public final class FileDisk implements Disk {
     syncPath(directory);
   }
 
-  /** Returns whether less than both 1 GiB and a tenth of the file system are free. */
-  @Override
-  public boolean isAlmostFull() {
-    var file = directory.toFile();
-    return file.getUsableSpace() < Math.min(1L << 30, file.getTotalSpace() / 10);
-  }
-
   @Override
   public long getFreeBytes() {
     return directory.toFile().getUsableSpace();

@@ -21,15 +21,21 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The size of the reply log, and what it preserves while coordinators fail. */
 class ReplyLogSimulationTest extends SimulatedClusterTest {
   private static final int SITE_COUNT = 20;
   private static final int SEGMENT_BYTES = 2048;
+
+  /** The least size at which segments have parts. */
+  private static final int SPLIT_SEGMENT_BYTES = 8192;
+
   private static final String BASKETS = "40x tea jam / 30x tea rye / 20x a b c d e f g / 10x oat";
   private static final String READ_BYTES = "bordermine.reply.log.read.bytes";
 
@@ -45,10 +51,14 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
   }
 
   private void startWithSmallSegments(Shape shape) {
+    startWithSegments(shape, SEGMENT_BYTES);
+  }
+
+  private void startWithSegments(Shape shape, int segmentBytes) {
     startCluster(
         shape.withEngine(
             EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-                .withTuning(SimulatedTuning.createEngineTuning(200_000, SEGMENT_BYTES))));
+                .withTuning(SimulatedTuning.createEngineTuning(200_000, segmentBytes))));
     insertAtEverySite(BASKETS);
     client.queryCounts("10%");
   }
@@ -105,9 +115,10 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     assertEquals(storedBytes, countStoredBytes(cluster.getLeader()));
   }
 
-  @Test
-  void absentVectorSurvivesTheReplacementOfEachDiskAfterReadiness() {
-    startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+  @ParameterizedTest
+  @ValueSource(ints = {SEGMENT_BYTES, SPLIT_SEGMENT_BYTES})
+  void absentVectorSurvivesTheReplacementOfEachDiskAfterReadiness(int segmentBytes) {
+    startWithSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators(), segmentBytes);
     stopFirstSite();
     commitBatches(200);
     Map<String, Long> expected = client.runQuery("10%", AllowLag.UNREACHABLE).getCounts();
@@ -127,10 +138,17 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     assertFirstSiteCanBeSubtracted();
   }
 
+  static Stream<Arguments> listFollowerFaults() {
+    return Stream.of(FollowerFault.values())
+        .flatMap(fault ->
+            Stream.of(
+                Arguments.of(fault, SEGMENT_BYTES), Arguments.of(fault, SPLIT_SEGMENT_BYTES)));
+  }
+
   @ParameterizedTest
-  @EnumSource
-  void electedFollowerHasEveryTierAndAsksNoSiteAgain(FollowerFault fault) {
-    startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+  @MethodSource("listFollowerFaults")
+  void electedFollowerHasEveryTierAndAsksNoSiteAgain(FollowerFault fault, int segmentBytes) {
+    startWithSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators(), segmentBytes);
     stopFirstSite();
     Coordinator follower = findFollower();
     SimulatedDisk disk = follower.machine.getDisk();
@@ -167,9 +185,10 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     assertFirstSiteCanBeSubtracted();
   }
 
-  @Test
-  void leaderWithoutTheLogFetchesItBeforeItWrites() {
-    startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+  @ParameterizedTest
+  @ValueSource(ints = {SEGMENT_BYTES, SPLIT_SEGMENT_BYTES})
+  void leaderWithoutTheLogFetchesItBeforeItWrites(int segmentBytes) {
+    startWithSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators(), segmentBytes);
     stopFirstSite();
     Coordinator follower = findFollower();
     dropLogMessagesTo(follower);
@@ -184,9 +203,10 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     assertFirstSiteCanBeSubtracted();
   }
 
-  @Test
-  void singleCoordinatorRestoresItsTierAfterPowerLoss() {
-    startWithSmallSegments(Shape.createFlat(SITE_COUNT));
+  @ParameterizedTest
+  @ValueSource(ints = {SEGMENT_BYTES, SPLIT_SEGMENT_BYTES})
+  void singleCoordinatorRestoresItsTierAfterPowerLoss(int segmentBytes) {
+    startWithSegments(Shape.createFlat(SITE_COUNT), segmentBytes);
     for (int restart = 0; restart < 5; restart++) {
       commitBatches(70);
       runSeconds(2);
@@ -199,9 +219,10 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     }
   }
 
-  @Test
-  void vectorsThatAFullDiskHasLostAreFetchedAgain() {
-    startWithSmallSegments(Shape.createFlat(SITE_COUNT));
+  @ParameterizedTest
+  @ValueSource(ints = {SEGMENT_BYTES, SPLIT_SEGMENT_BYTES})
+  void vectorsThatAFullDiskHasLostAreFetchedAgain(int segmentBytes) {
+    startWithSegments(Shape.createFlat(SITE_COUNT), segmentBytes);
     Coordinator leader = cluster.getLeader();
     leader.machine.getDisk().setAlmostFull(true);
     client.insertBatch(0, BASKETS);
@@ -237,10 +258,15 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
   /** The restored sums include the site, so the loss shows only when a fork reads its vector. */
   @Test
   void lowerThresholdConvergesAlthoughAnAbsentSitesPayloadIsCorrupt() {
-    startWithSmallSegments(Shape.createFlat(SITE_COUNT));
+    startWithSegments(Shape.createFlat(SITE_COUNT), 1 << 20);
+    Coordinator leader = cluster.getLeader();
+    runSeconds(12);
+    // A term starts a new segment. A restart would cut the last one at its first corrupt record.
+    leader.machine.crash();
+    cluster.startIfStopped(leader.machine);
+    runSeconds(5);
     stopFirstSite();
     Map<String, Long> expected = client.runQuery("10%", AllowLag.UNREACHABLE).getCounts();
-    Coordinator leader = cluster.getLeader();
     leader.machine.crash();
     assertTrue(corruptPayloads(leader, cluster.sites.getFirst().id()) > 0);
     cluster.startIfStopped(leader.machine);

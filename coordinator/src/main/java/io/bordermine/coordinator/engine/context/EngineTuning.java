@@ -20,7 +20,7 @@ import java.time.Duration;
  *     one
  * @param minStepTimeout the least time that a step waits for a reachable site
  * @param checkpointInterval the least time between two checkpoints of a tier's sums
- * @param logSegmentBytes the largest size at which the reply log starts a new file
+ * @param logSegmentBytes the largest size at which the reply log starts a new segment
  */
 public record EngineTuning(
     long memoryBytes,
@@ -53,6 +53,6 @@ public record EngineTuning(
         Duration.ofHours(2),
         Duration.ofSeconds(3),
         Duration.ofSeconds(10),
-        64 << 20);
+        256 << 20);
   }
 }

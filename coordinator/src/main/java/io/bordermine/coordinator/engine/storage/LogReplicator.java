@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +39,9 @@ public final class LogReplicator {
   private static final Duration MAX_USABLE_AGE = Duration.ofMinutes(1);
 
   private static final long MAX_TAKEOVER_BYTES = 64 << 20;
+
+  /** No record is deleted that a follower lacks, unless it lags by more than this. */
+  private static final int MAX_PROTECTED_SEGMENT_COUNT = 8;
 
   private final Network network;
   private final EventLoop loop;
@@ -69,6 +72,9 @@ public final class LogReplicator {
 
     /** The copy has changed otherwise than at its end. */
     void onRewind();
+
+    /** Returns the offset before which no record causes any more reads. */
+    long getAppliedOffset();
   }
 
   public LogReplicator(
@@ -113,6 +119,11 @@ public final class LogReplicator {
 
   CompletableFuture<Void> awaitFollowers() {
     return server.awaitFollowers();
+  }
+
+  /** A follower that misses a deleted record has to add up all vectors again. */
+  long getDeletionLimit() {
+    return server.getCopiedOffset(MAX_PROTECTED_SEGMENT_COUNT * log.computeSegmentBytes());
   }
 
   List<LogPeer> listResponsiveFollowers() {
@@ -208,7 +219,14 @@ public final class LogReplicator {
     }
 
     private CompletableFuture<LogReply> sendRequest(Segments copied) {
-      return peer.sendRequest(createRequest(kind).addAllSegments(copied.list()), FETCH_TIMEOUT);
+      return peer.sendRequest(
+          createRequest(kind).addAllSegments(copied.list()).setMinOffset(getMinOffset(copied)),
+          FETCH_TIMEOUT);
+    }
+
+    /** What a current copy lacks before its end is obsolete, and must not delay a new leader. */
+    private long getMinOffset(Segments copied) {
+      return kind == LogRequest.Kind.FETCH && current ? copied.getEnd() : 0;
     }
 
     /** Copies the next bytes, and returns whether this copy then has all that the peer had. */
@@ -222,63 +240,101 @@ public final class LogReplicator {
               return CompletableFuture.completedFuture(false);
             }
             Segments source = new Segments(reply.getSegmentsList());
-            long end = reply.getOffset() + reply.getContent().size();
-            if (!reply.getContent().isEmpty()
-                && reply.getOffset() >= log.files.getSegments().getEnd()
-                && end < source.getEnd()) {
-              nextReply = sendRequest(source.limitTo(end));
+            Segments own = log.files.getSegments();
+            if (own.equals(source)) {
+              return CompletableFuture.completedFuture(true);
             }
-            return storeReply(reply);
+            List<LogSegment> divergent = listDivergentSegments(own, source);
+            if (divergent.isEmpty() && reply.getRangesCount() > 0) {
+              Segments extended =
+                  own.withSegment(
+                      Segments.withRanges(own.getCopy(getSegment(reply)), reply.getRangesList()));
+              if (!isComplete(extended, source)) {
+                nextReply = sendRequest(extended);
+              }
+            }
+            return storeReply(reply, divergent)
+                .thenApply(_ -> isComplete(log.files.getSegments(), source));
           })
           .whenComplete((_, failure) -> nextReply = failure == null ? nextReply : null);
     }
+
+    private boolean isComplete(Segments copied, Segments source) {
+      return source.findIncomplete(copied, getMinOffset(copied)).isEmpty();
+    }
   }
 
-  private CompletableFuture<Boolean> storeReply(LogReply reply) {
+  private static LogSegment getSegment(LogReply reply) {
+    return new Segments(reply.getSegmentsList()).findNext(reply.getSegmentStart()).orElseThrow();
+  }
+
+  private CompletableFuture<Void> storeReply(LogReply reply, List<LogSegment> divergent) {
     Segments source = new Segments(reply.getSegmentsList());
     Segments own = log.files.getSegments();
-    if (own.equals(source)) {
-      return CompletableFuture.completedFuture(true);
-    }
-    List<LogSegment> divergent = listDivergentSegments(own, source);
-    boolean rewinds =
-        !divergent.isEmpty()
-            || (!reply.getContent().isEmpty() && reply.getOffset() != own.getEnd());
-    if (rewinds) {
+    if (!divergent.isEmpty()
+        || (current && Math.max(reply.getDeletionEnd(), reply.getSegmentStart()) > own.getEnd())) {
       current = false;
       deletionBasis = source;
       Optional.ofNullable(listener).ifPresent(Listener::onRewind);
     }
-    // The records that replace those of a deleted segment must be here before it is deleted.
-    Segments basis = deletionBasis;
-    if (own.getEnd() >= deletionBasis.getEnd()) {
-      deletionBasis = source;
-    }
+    BiPredicate<LogSegment, Integer> isDeleted = takeDeletions(own, source);
     return log.submitWrite(
             () -> {
               for (LogSegment segment : divergent.reversed()) {
-                log.files.truncateSegment(segment, source.getCopiedEnd(segment));
+                log.files.truncateSegment(intersectCopies(segment, source.getCopy(segment)));
               }
-              Predicate<LogSegment> isDeleted =
-                  segment ->
-                      segment.getEnd() <= basis.getEnd()
-                          && !basis.contains(segment)
-                          && !source.contains(segment);
-              if (own.getEnd() >= basis.getEnd() && own.list().stream().anyMatch(isDeleted)) {
+              if (divergent.isEmpty()) {
+                trimLastSegment(source);
+              }
+              if (log.files.getSegments().hasPart(isDeleted)) {
                 log.files.syncFiles();
-                log.files.deleteSegments(isDeleted);
+                log.files.deleteParts(isDeleted);
               }
-              writeContent(source, reply);
+              if (reply.getRangesCount() > 0) {
+                log.files.requireFreeSpace();
+                log.files.writeRanges(getSegment(reply), reply.getRangesList());
+              }
             })
-        .handleAsync(
-            (_, failure) -> {
-              if (failure != null) {
-                log.recordWriteFailure(failure);
-                throw new IllegalStateException("cannot copy the reply log", failure);
-              }
-              return source.findMissingRange(log.files.getSegments()).isEmpty();
-            },
-            loop);
+        .whenCompleteAsync(
+            (_, failure) -> Optional.ofNullable(failure).ifPresent(log::recordWriteFailure), loop);
+  }
+
+  /** A file is deleted when the records that replace it are here, and nothing reads it any more. */
+  private BiPredicate<LogSegment, Integer> takeDeletions(Segments own, Segments source) {
+    Segments basis = deletionBasis;
+    if (own.getEnd() < basis.getEnd()
+        || (current && listener != null && listener.getAppliedOffset() < basis.getEnd())) {
+      return (_, _) -> false;
+    }
+    deletionBasis = source;
+    return (segment, part) ->
+        segment.getEnd() <= basis.getEnd()
+            && Segments.getSize(basis.getCopy(segment), part) == 0
+            && Segments.getSize(source.getCopy(segment), part) == 0;
+  }
+
+  /** Drops the payloads whose headers an earlier leader did not send any more. */
+  private void trimLastSegment(Segments source) throws IOException {
+    Segments own = log.files.getSegments();
+    LogSegment last = own.findNext(own.getEnd() - 1).filter(source::contains).orElse(null);
+    if (last != null) {
+      LogSegment common = intersectCopies(last, source.getCopy(last));
+      if (!common.equals(last)) {
+        log.files.truncateSegment(common);
+      }
+    }
+  }
+
+  /** Keeps the parts that {@code other} has deleted, until their replacements are here. */
+  private static LogSegment intersectCopies(LogSegment own, LogSegment other) {
+    LogSegment common = own;
+    for (int part : Segments.listParts(own)) {
+      long size = Segments.getSize(other, part);
+      if (size < Segments.getSize(own, part) && (size > 0 || part == LogParts.MAIN)) {
+        common = Segments.withSize(common, part, size);
+      }
+    }
+    return common;
   }
 
   /**
@@ -299,16 +355,6 @@ public final class LogReplicator {
         .filter(segment -> segment.getStart() >= commonOffset || source.contains(segment))
         .filter(segment -> source.getCopiedEnd(segment) < segment.getEnd())
         .toList();
-  }
-
-  private void writeContent(Segments source, LogReply reply) throws IOException {
-    if (!reply.getContent().isEmpty()) {
-      log.files.requireFreeSpace();
-      log.files.writeBytes(
-          source.findNext(reply.getOffset()).orElseThrow(),
-          reply.getOffset(),
-          reply.getContent().asReadOnlyByteBuffer());
-    }
   }
 
   /** Completes on the event loop when the log accepts appends, and never if the term ends first. */
@@ -365,7 +411,7 @@ public final class LogReplicator {
   private boolean isCheaperToAskSites(Segments best) {
     return current
         && loop.nanoTime() - lastCurrentNanos < MAX_USABLE_AGE.toNanos()
-        && best.getEnd() - log.files.getSegments().getEnd() > MAX_TAKEOVER_BYTES;
+        && best.countMissingBytes(log.files.getSegments()) > MAX_TAKEOVER_BYTES;
   }
 
   private CompletableFuture<Void> fetchAllRecords(LogPeer peer, long started) {
@@ -429,13 +475,16 @@ public final class LogReplicator {
 
   private CompletableFuture<Void> copyRecord(LogPeer peer, Chunk chunk) {
     LogSegment segment = log.files.getSegments().findContaining(chunk).orElseThrow();
-    LogSegment range = segment.toBuilder().setStart(chunk.offset()).setEnd(chunk.getEnd()).build();
-    return peer.sendRequest(createRequest(LogRequest.Kind.REPAIR).addSegments(range), SHORT_TIMEOUT)
+    return peer.sendRequest(
+            createRequest(LogRequest.Kind.REPAIR)
+                .addSegments(segment)
+                .setVector(SiteVector.of(List.of(chunk)).encode()),
+            SHORT_TIMEOUT)
         .thenCompose(reply ->
             log.submitWrite(() -> {
-              if (log.files.getSegments().getCopiedEnd(segment) >= chunk.getEnd()) {
-                log.files.writeBytes(
-                    segment, chunk.offset(), reply.getContent().asReadOnlyByteBuffer());
+              LogSegment own = log.files.getSegments().getCopy(segment);
+              if (Segments.withRanges(own, reply.getRangesList()).equals(own)) {
+                log.files.writeRanges(own, reply.getRangesList());
               }
             }));
   }

@@ -1,12 +1,14 @@
 package io.bordermine.coordinator.engine.storage;
 
 import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.protocol.wire.LogRange;
 import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.protocol.wire.LogRequest;
 import io.bordermine.protocol.wire.LogSegment;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,7 +77,7 @@ final class LogServer {
               new Follower(
                   copy,
                   loop.nanoTime(),
-                  old != null && old.segments().getEnd() == copy.getEnd()
+                  old != null && old.segments().equals(copy)
                       ? old.lastProgressNanos()
                       : loop.nanoTime()));
       // The wait also covers a leader that is still fetching a peer's records.
@@ -140,32 +142,36 @@ final class LogServer {
         LogReply.newBuilder()
             .setCallId(request.getCallId())
             .setRefused(refused)
-            .addAllSegments(own.list());
-    Optional<LogSegment> range = refused ? Optional.empty() : selectRange(request, own);
-    if (range.isEmpty()) {
+            .addAllSegments(own.list())
+            .setDeletionEnd(log.files.getDeletionEnd());
+    Optional<LogSegment> segment = refused ? Optional.empty() : selectSegment(request, own);
+    if (segment.isEmpty()) {
       call.connection().send(reply.build().toByteArray());
       return;
     }
-    reply.setOffset(range.get().getStart());
+    reply.setSegmentStart(segment.get().getStart());
     var _ =
         Tasks.supplyAsync(
                 diskExecutor,
-                () -> reply.setContent(log.files.readBytes(range.get())).build().toByteArray())
+                () -> reply.addAllRanges(readRanges(request, segment.get())).build().toByteArray())
             .exceptionally(_ -> reply.setRefused(true).build().toByteArray())
             .thenAccept(call.connection()::sendBulk);
   }
 
-  private static Optional<LogSegment> selectRange(LogRequest request, Segments own) {
+  private static Optional<LogSegment> selectSegment(LogRequest request, Segments own) {
     return switch (request.getKind()) {
       case DESCRIBE, MERGE, UNRECOGNIZED -> Optional.empty();
       case REPAIR -> request.getSegmentsList().stream().findFirst();
       case FETCH, FOLLOW ->
-          own.findMissingRange(new Segments(request.getSegmentsList()))
-              .map(range ->
-                  range.toBuilder()
-                      .setEnd(Math.min(range.getEnd(), range.getStart() + MAX_FETCH_BYTES))
-                      .build());
+          own.findIncomplete(new Segments(request.getSegmentsList()), request.getMinOffset());
     };
+  }
+
+  private List<LogRange> readRanges(LogRequest request, LogSegment segment) throws IOException {
+    return request.getKind() == LogRequest.Kind.REPAIR
+        ? log.files.readRecord(segment, SiteVector.decode(request.getVector()).chunks().getFirst())
+        : log.files.readMissingRanges(
+            segment, new Segments(request.getSegmentsList()).getCopy(segment), MAX_FETCH_BYTES);
   }
 
   /** Completes when each responsive follower has all records, or 1 s after the local disk. */
@@ -185,11 +191,23 @@ final class LogServer {
             () ->
                 followers.values().stream()
                     .allMatch(follower ->
-                        log.getEndOffset() - follower.segments().getEnd() <= MAX_LAG_BYTES
+                        log.getUnwrittenBytes()
+                                    + log.files.getSegments().countMissingBytes(follower.segments())
+                                <= MAX_LAG_BYTES
                             || loop.nanoTime() - follower.lastProgressNanos()
                                 > MAX_SILENCE.toNanos()),
             MAX_PACING_DELAY)
         .thenAccept(_ -> {});
+  }
+
+  /** Returns the least end among the responsive followers that lack at most {@code maxLagBytes}. */
+  long getCopiedOffset(long maxLagBytes) {
+    return followers.entrySet().stream()
+        .filter(entry -> isResponsive(entry.getKey()))
+        .map(entry -> entry.getValue().segments())
+        .filter(copy -> log.files.getSegments().countMissingBytes(copy) <= maxLagBytes)
+        .mapToLong(Segments::getEnd)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   private boolean haveFollowersCopied(Segments own) {

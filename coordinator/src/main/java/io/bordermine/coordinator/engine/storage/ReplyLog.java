@@ -17,12 +17,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -47,8 +45,11 @@ public final class ReplyLog {
   /** A segment holds the records of about this period, or a share of the log if that is more. */
   private static final Duration SEGMENT_PERIOD = Duration.ofSeconds(30);
 
-  private static final int SEGMENTS_PER_LOG = 128;
+  private static final int SEGMENTS_PER_LOG = 32;
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
+
+  /** Smaller segments would have parts of a few records. */
+  private static final int MIN_SPLIT_SEGMENT_BYTES = 256 * LogParts.GROUP_COUNT;
 
   /** The random low bits of an epoch, which differ even if a lost disk repeats a term. */
   private static final int EPOCH_RANDOM_BITS = 24;
@@ -57,6 +58,7 @@ public final class ReplyLog {
   private final NodeRuntime runtime;
   private final long maxSegmentBytes;
   private final Counter readBytes;
+  private final Counter writeFailures;
   private final SerialQueue writer;
   private final List<SerialQueue> readers;
   private final AtomicInteger readCount = new AtomicInteger();
@@ -73,9 +75,7 @@ public final class ReplyLog {
   private long periodBytes;
   private long previousPeriodBytes;
 
-  /** From this offset on, only records that no vector refers to are missing. */
-  private long intactStart;
-
+  private boolean usesParts;
   private long writeFailureCount;
   private long lastFailureNanos;
   private boolean syncScheduled;
@@ -91,7 +91,7 @@ public final class ReplyLog {
     synchronized boolean add(Append append) {
       if (!closed) {
         appends.add(append);
-        byteCount += append.chunk().length();
+        byteCount += append.chunk().countBytes();
         closed = byteCount >= MAX_BATCH_BYTES;
         return true;
       }
@@ -112,6 +112,7 @@ public final class ReplyLog {
     periodStartNanos = runtime.loop().nanoTime();
     files = new SegmentFiles(runtime.disk());
     readBytes = registry.counter("bordermine.reply.log.read.bytes");
+    writeFailures = registry.counter("bordermine.reply.log.write.failures");
     registry.gauge("bordermine.reply.log.bytes", files, own -> own.getSegments().countBytes());
     writer = new SerialQueue(runtime.diskExecutor());
     readers =
@@ -130,29 +131,38 @@ public final class ReplyLog {
         (Math.max(term, previousTerm + 1) << EPOCH_RANDOM_BITS)
             | runtime.random().nextInt(1 << EPOCH_RANDOM_BITS);
     endOffset = files.getSegments().getEnd();
-    intactStart = files.getSegments().getContiguousStart();
     corruptOffsets.clear();
+    updateSegmentBytes();
   }
 
-  /** Queues a record, which can be read at once. A failed write makes it unreadable. */
-  Chunk appendRecord(LogRecord header, MessageLite payload) {
-    Chunk chunk =
-        new Chunk(
-            endOffset,
-            SegmentFiles.computeRecordLength(
-                header.getSerializedSize(), payload.getSerializedSize()));
+  /**
+   * Queues a record, which can be read at once. A failed write makes it unreadable. The payload
+   * goes to {@code part} only if the log is large or busy, so that a small one has few files.
+   */
+  Chunk appendRecord(LogRecord.Builder fields, MessageLite payload, int part) {
+    if (usesParts && part != LogParts.MAIN) {
+      fields.setPart(part).setPartPosition(0);
+    }
+    LogRecord header = fields.build();
+    Chunk chunk = SegmentFiles.locateRecord(endOffset, header, payload.getSerializedSize());
     endOffset = chunk.getEnd();
-    unwrittenBytes += chunk.length();
-    periodBytes += chunk.length();
+    unwrittenBytes += chunk.countBytes();
+    periodBytes += chunk.countBytes();
     unwrittenPayloads.put(chunk.offset(), payload);
     Append append = new Append(chunk, header, payload);
     if (!openBatch.add(append)) {
       openBatch = new Batch();
       openBatch.closed = false;
       openBatch.add(append);
-      writeBatch(openBatch, epoch, computeSegmentBytes());
+      writeBatch(openBatch, epoch, updateSegmentBytes());
     }
     return chunk;
+  }
+
+  private long updateSegmentBytes() {
+    long segmentBytes = computeSegmentBytes();
+    usesParts = segmentBytes >= Math.max(maxSegmentBytes / 4, MIN_SPLIT_SEGMENT_BYTES);
+    return segmentBytes;
   }
 
   /** Returns the size of new segments, which keeps the log of a small or quiet cluster small. */
@@ -167,7 +177,8 @@ public final class ReplyLog {
     return Math.min(
         maxSegmentBytes,
         Math.max(
-            Math.max(MIN_SEGMENT_BYTES, shareBytes), Math.max(periodBytes, previousPeriodBytes)));
+            Math.max(MIN_SEGMENT_BYTES, shareBytes),
+            Math.min(maxSegmentBytes / 4, Math.max(periodBytes, previousPeriodBytes))));
   }
 
   private void writeBatch(Batch batch, long batchEpoch, long segmentBytes) {
@@ -187,11 +198,9 @@ public final class ReplyLog {
     var _ =
         written.whenCompleteAsync(
             (_, failure) -> {
-              List<Append> appends = batch.close();
-              appends.forEach(append -> unwrittenPayloads.remove(append.chunk().offset()));
+              batch.close().forEach(append -> unwrittenPayloads.remove(append.chunk().offset()));
               unwrittenBytes -= batch.byteCount;
               if (failure != null) {
-                intactStart = Math.max(intactStart, appends.getLast().chunk().getEnd());
                 recordWriteFailure(failure);
               }
               onWrite.run();
@@ -206,6 +215,7 @@ public final class ReplyLog {
           failure.toString());
     }
     writeFailureCount++;
+    writeFailures.increment();
     lastFailureNanos = runtime.loop().nanoTime();
   }
 
@@ -243,34 +253,24 @@ public final class ReplyLog {
         .submitOperation(() -> Tasks.supplyAsync(Runnable::run, read));
   }
 
-  /** Deletes the segments that end before {@code offset} and have no chunk of {@code vectors}. */
-  CompletableFuture<Void> deleteUnusedSegments(long offset, List<SiteVector> vectors) {
-    return submitWrite(
-            () -> {
-              Segments segments = files.getSegments();
-              Set<Long> usedStarts = new HashSet<>();
-              for (SiteVector vector : vectors) {
-                vector
-                    .chunks()
-                    .forEach(chunk ->
-                        segments
-                            .findContaining(chunk)
-                            .ifPresent(segment -> usedStarts.add(segment.getStart())));
-              }
-              files.deleteSegments(segment ->
-                  segment.getEnd() <= offset && !usedStarts.contains(segment.getStart()));
-            })
-        .thenRunAsync(
-            () -> {
-              long start = files.getSegments().getStart();
-              intactStart = Math.max(intactStart, start);
-              corruptOffsets.headSet(start).clear();
-            },
-            runtime.loop());
+  /** Completes when all earlier writes have failed or can be read from the files. */
+  CompletableFuture<Void> awaitWrites() {
+    return writer.submitOperation(() -> CompletableFuture.completedFuture(null));
+  }
+
+  CompletableFuture<Void> deleteUnusedFiles(LogUsage usage) {
+    return submitWrite(() -> {
+      files.deleteParts(usage.findUnusedParts(files.getSegments()));
+      corruptOffsets.headSet(files.getSegments().getStart()).clear();
+    });
   }
 
   long getEndOffset() {
     return endOffset;
+  }
+
+  public long getWrittenEnd() {
+    return files.getSegments().getEnd();
   }
 
   long getUnwrittenBytes() {
@@ -285,17 +285,13 @@ public final class ReplyLog {
     return corruptOffsets.size();
   }
 
-  /** Returns whether the leader has all of {@code vector}, as far as is known. */
-  boolean isReadable(SiteVector vector) {
-    if (vector.oldestOffset() >= intactStart
-        && corruptOffsets.ceiling(vector.oldestOffset()) == null) {
-      return true;
-    }
+  /** Returns whether this copy has all of {@code vector}, as far as is known. */
+  public boolean isReadable(SiteVector vector) {
+    Segments segments = files.getSegments();
     return vector.chunks().stream()
         .allMatch(chunk ->
             !corruptOffsets.contains(chunk.offset())
-                && (unwrittenPayloads.containsKey(chunk.offset())
-                    || files.getSegments().findContaining(chunk).isPresent()));
+                && (unwrittenPayloads.containsKey(chunk.offset()) || segments.hasRecord(chunk)));
   }
 
   /** Returns the headers from {@code offset} on, at most {@code maxCount}. */
@@ -305,7 +301,7 @@ public final class ReplyLog {
 
   /** Parses a payload on {@code executor}. Fails if no responsive coordinator has it intact. */
   public <T> CompletableFuture<T> readPayload(Chunk chunk, Parser<T> parser, Executor executor) {
-    readBytes.increment(chunk.length());
+    readBytes.increment((double) chunk.countBytes());
     MessageLite unwritten = unwrittenPayloads.get(chunk.offset());
     CompletableFuture<byte[]> bytes =
         unwritten == null
@@ -329,7 +325,7 @@ public final class ReplyLog {
                 ? CompletableFuture.completedFuture(payload)
                 : repairer.apply(chunk).thenCompose(_ -> findPayload(chunk)))
         .thenApply(payload -> {
-          if (payload.isEmpty() && files.getSegments().findContaining(chunk).isPresent()) {
+          if (payload.isEmpty() && files.getSegments().hasRecord(chunk)) {
             corruptOffsets.add(chunk.offset());
           }
           return payload.orElseThrow(() ->

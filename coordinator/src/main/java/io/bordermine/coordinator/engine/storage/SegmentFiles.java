@@ -1,135 +1,188 @@
 package io.bordermine.coordinator.engine.storage;
 
-import com.google.protobuf.ByteString;
+import static io.bordermine.coordinator.engine.storage.LogParts.MAIN;
+import static io.bordermine.coordinator.engine.storage.Segments.getSize;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.UnsafeByteOperations;
 import io.bordermine.coordinator.state.io.Frames;
+import io.bordermine.protocol.wire.LogRange;
 import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.protocol.wire.LogSegment;
 import io.bordermine.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * The files of the reply log. A record is two frames: the payload's length with the header, and the
- * payload. Methods block on the disk. Any threads may read while one writes.
+ * payload. The first is in the main file of a segment, and the second after it or in a part.
+ * Methods block on the disk. Any threads may read while one writes.
  */
 final class SegmentFiles {
   private static final String PREFIX = "replies-";
-  private static final String NAME_FORMAT = PREFIX + "v1-%016x-%016x";
   private static final Pattern NAME_PATTERN =
-      Pattern.compile(PREFIX + "v1-([0-7][0-9a-f]{15})-([0-7][0-9a-f]{15})");
-  private static final int OVERHEAD_BYTES = 2 * Frames.HEADER_BYTES + Integer.BYTES;
+      Pattern.compile(PREFIX + "v1-([0-7][0-9a-f]{15})-([0-7][0-9a-f]{15})(?:-([0-9]{2}))?");
 
   private final Disk disk;
-  private final Map<Long, Disk.File> filesByStart = new ConcurrentHashMap<>();
-  private final Set<Disk.File> unsyncedFiles = new LinkedHashSet<>();
+  private final Map<PartId, Disk.File> files = new ConcurrentHashMap<>();
+  private final Map<Disk.File, Long> unsyncedBytes = new LinkedHashMap<>();
   private volatile Segments segments = new Segments(List.of());
-  private volatile long freeBytes = Long.MAX_VALUE;
-  private long unsyncedBytes;
+  private volatile long spareBytes = Long.MAX_VALUE;
+  private volatile long deletionEnd;
 
   /** Opens the segments, and deletes those of other formats and what a power loss has torn. */
   SegmentFiles(Disk disk) throws IOException {
     this.disk = disk;
-    for (String name : disk.listFiles().stream().filter(file -> file.startsWith(PREFIX)).toList()) {
-      Matcher matcher = NAME_PATTERN.matcher(name);
-      if (matcher.matches() && Long.parseLong(matcher.group(1), 16) >= segments.getEnd()) {
-        long start = Long.parseLong(matcher.group(1), 16);
-        LogSegment segment = openSegment(start, Long.parseLong(matcher.group(2), 16));
-        setEnd(segment, start + getFile(segment).size());
-      } else {
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(PREFIX) && !adoptFile(name)) {
         disk.delete(name);
       }
     }
     if (!segments.list().isEmpty()) {
-      LogSegment last = segments.list().getLast();
-      truncateSegment(last, findIntactEnd(last));
+      deletionEnd = segments.list().getLast().getStart();
+      truncateSegment(findIntactPrefix(segments.list().getLast()));
     }
   }
 
-  static int computeRecordLength(int headerBytes, int payloadBytes) {
-    return OVERHEAD_BYTES + headerBytes + payloadBytes;
+  /** A main file's name sorts before those of its parts. */
+  private boolean adoptFile(String name) throws IOException {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    if (!matcher.matches()) {
+      return false;
+    }
+    LogSegment empty =
+        Segments.createEmpty(
+            Long.parseLong(matcher.group(1), 16), Long.parseLong(matcher.group(2), 16));
+    int part = Integer.parseInt(requireNonNullElse(matcher.group(3), "0"));
+    if (part == MAIN
+        ? empty.getStart() < segments.getEnd()
+        : (part > LogParts.TIERS || !segments.contains(empty))) {
+      return false;
+    }
+    long size = openFile(empty, part).size();
+    segments = segments.withSegment(Segments.withSize(segments.getCopy(empty), part, size));
+    // An empty part shows that its payloads were torn, and not deleted.
+    if (size == 0 && part == MAIN) {
+      deleteFile(empty, part);
+    }
+    return true;
+  }
+
+  /** Only the last segment can be torn, because each is synced before its successor is created. */
+  private LogSegment findIntactPrefix(LogSegment segment) throws IOException {
+    LogSegment intact = Segments.createEmpty(segment.getStart(), segment.getEpoch());
+    for (Optional<LogEntry> entry = readEntry(segment, intact.getEnd());
+        entry.isPresent();
+        entry = readEntry(segment, intact.getEnd())) {
+      Chunk chunk = entry.get().chunk();
+      if (files.containsKey(new PartId(segment.getStart(), chunk.part()))) {
+        if (readPayload(chunk).isEmpty()) {
+          break;
+        }
+        long partEnd = entry.get().header().getPartPosition() + (long) chunk.partLength();
+        intact = Segments.withSize(intact, chunk.part(), partEnd);
+      }
+      intact = intact.toBuilder().setEnd(chunk.getEnd()).build();
+    }
+    return intact;
+  }
+
+  /** Returns the location of a record whose header has the final size. */
+  static Chunk locateRecord(long offset, LogRecord header, int payloadBytes) {
+    int headerLength = Frames.HEADER_BYTES + Integer.BYTES + header.getSerializedSize();
+    int payloadLength = Frames.HEADER_BYTES + payloadBytes;
+    return header.getPart() == MAIN
+        ? new Chunk(offset, headerLength + payloadLength, MAIN, 0)
+        : new Chunk(offset, headerLength, header.getPart(), payloadLength);
   }
 
   Segments getSegments() {
     return segments;
   }
 
-  /** Only the last segment can be torn, because each is synced before its successor is created. */
-  private long findIntactEnd(LogSegment segment) throws IOException {
-    long offset = segment.getStart();
-    for (Optional<LogEntry> entry = readEntry(segment, offset);
-        entry.isPresent() && readPayload(entry.get().chunk()).isPresent();
-        entry = readEntry(segment, offset)) {
-      offset = entry.get().chunk().getEnd();
-    }
-    return offset;
+  /** Returns the offset from which no record has been deleted. */
+  long getDeletionEnd() {
+    return deletionEnd;
   }
 
-  private LogSegment openSegment(long start, long epoch) throws IOException {
-    filesByStart.put(start, disk.open(NAME_FORMAT.formatted(start, epoch)));
-    return LogSegment.newBuilder().setStart(start).setEnd(start).setEpoch(epoch).build();
+  private static String formatName(LogSegment segment, int part) {
+    return PREFIX
+        + "v1-%016x-%016x".formatted(segment.getStart(), segment.getEpoch())
+        + (part == MAIN ? "" : "-" + part / 10 + part % 10);
   }
 
-  private Disk.File getFile(LogSegment segment) throws IOException {
-    Disk.File file = filesByStart.get(segment.getStart());
+  private Disk.File openFile(LogSegment segment, int part) throws IOException {
+    Disk.File file = disk.open(formatName(segment, part));
+    files.put(new PartId(segment.getStart(), part), file);
+    return file;
+  }
+
+  private Disk.File getFile(LogSegment segment, int part) throws IOException {
+    Disk.File file = files.get(new PartId(segment.getStart(), part));
     if (file == null) {
-      throw new IOException("the segment at offset " + segment.getStart() + " has been deleted");
+      throw new IOException(formatName(segment, part) + " has been deleted");
     }
     return file;
   }
 
-  /** Shows readers the bytes of {@code segment} up to {@code end}. Deletes an empty segment. */
-  private void setEnd(LogSegment segment, long end) throws IOException {
-    List<LogSegment> updated = new ArrayList<>(segments.list());
-    updated.removeIf(other -> other.getStart() == segment.getStart());
-    if (end > segment.getStart()) {
-      updated.add(segment.toBuilder().setEnd(end).build());
-      updated.sort(Comparator.comparingLong(LogSegment::getStart));
-    }
-    segments = new Segments(List.copyOf(updated));
-    if (end == segment.getStart()) {
-      Disk.File file = getFile(segment);
-      filesByStart.remove(segment.getStart());
-      unsyncedFiles.remove(file);
+  private void deleteFile(LogSegment segment, int part) throws IOException {
+    Disk.File file = files.remove(new PartId(segment.getStart(), part));
+    if (file != null) {
+      unsyncedBytes.remove(file);
       file.close();
-      disk.delete(NAME_FORMAT.formatted(segment.getStart(), segment.getEpoch()));
-      disk.syncDirectory();
+      disk.delete(formatName(segment, part));
+      // A main file without its parts would look complete.
+      if (part == MAIN) {
+        disk.syncDirectory();
+      }
     }
   }
 
-  /** Deletes the bytes of {@code segment} from offset {@code end} on. */
-  void truncateSegment(LogSegment segment, long end) throws IOException {
-    setEnd(segment, end);
-    if (end > segment.getStart()) {
-      getFile(segment).truncate(end - segment.getStart());
-      getFile(segment).sync();
+  /** Cuts each file of a segment to its size in {@code target}, and deletes the empty ones. */
+  void truncateSegment(LogSegment target) throws IOException {
+    segments = segments.withSegment(target);
+    for (int part = MAIN; part <= LogParts.TIERS; part++) {
+      long size = getSize(target, part);
+      if (size == 0 || getSize(target, MAIN) == 0) {
+        deleteFile(target, part);
+      } else if (getFile(target, part).size() > size) {
+        getFile(target, part).truncate(size);
+        getFile(target, part).sync();
+      }
     }
   }
 
-  void deleteSegments(Predicate<LogSegment> filter) throws IOException {
-    for (LogSegment segment : segments.list().stream().filter(filter).toList()) {
-      setEnd(segment, segment.getStart());
+  /** Deletes the selected parts. The main file takes the whole segment with it. */
+  void deleteParts(BiPredicate<LogSegment, Integer> filter) throws IOException {
+    for (LogSegment segment : segments.list()) {
+      LogSegment kept = segment;
+      for (int part : Segments.listParts(segment)) {
+        kept = filter.test(segment, part) ? Segments.withSize(kept, part, 0) : kept;
+      }
+      if (!kept.equals(segment)) {
+        deletionEnd = Math.max(deletionEnd, segment.getEnd());
+        truncateSegment(kept);
+        spareBytes = disk.getSpareBytes();
+      }
     }
   }
 
-  /** Returns the free space at the last write. Does not block. */
-  long getFreeBytes() {
-    return freeBytes;
+  /** Returns the free space above the reserve at the last write or deletion. Does not block. */
+  long getSpareBytes() {
+    return spareBytes;
   }
 
   void requireFreeSpace() throws IOException {
-    freeBytes = disk.getFreeBytes();
+    spareBytes = disk.getSpareBytes();
     if (disk.isAlmostFull()) {
       throw new IOException(
           "the disk is almost full; its remaining space is reserved for the cluster state");
@@ -139,78 +192,137 @@ final class SegmentFiles {
   /** Starts a new segment if the last one is full, has another epoch or ends before the offset. */
   void appendRecord(long epoch, long offset, LogRecord header, byte[] payload, long segmentBytes)
       throws IOException {
-    long start =
+    LogSegment segment =
         segments
             .findNext(offset - 1)
-            .filter(last -> last.getEpoch() == epoch && offset - last.getStart() < segmentBytes)
-            .map(LogSegment::getStart)
-            .orElse(offset);
-    ByteBuffer first = ByteBuffer.allocate(Integer.BYTES + header.getSerializedSize());
-    first.putInt(payload.length).put(header.toByteArray());
-    writeBytes(
-        LogSegment.newBuilder().setStart(start).setEpoch(epoch).build(),
-        offset,
-        Frames.encodeFrames(first.array(), payload));
+            .filter(last -> last.getEpoch() == epoch && Segments.countBytes(last) < segmentBytes)
+            .orElse(Segments.createEmpty(offset, epoch));
+    int part = header.getPart();
+    LogRecord stored =
+        part == MAIN
+            ? header
+            : header.toBuilder().setPartPosition(Math.toIntExact(getSize(segment, part))).build();
+    ByteBuffer first = ByteBuffer.allocate(Integer.BYTES + stored.getSerializedSize());
+    first.putInt(payload.length).put(stored.toByteArray());
+    writeRanges(
+        segment,
+        part == MAIN
+            ? List.of(encodeFrames(segment, MAIN, first.array(), payload))
+            : List.of(
+                encodeFrames(segment, part, payload), encodeFrames(segment, MAIN, first.array())));
   }
 
-  /** Extends the copy of {@code segment}, or overwrites corrupt bytes in it. */
-  void writeBytes(LogSegment segment, long offset, ByteBuffer bytes) throws IOException {
-    long oldEnd = segments.getCopiedEnd(segment);
-    long newEnd = Math.max(oldEnd, offset + bytes.remaining());
-    boolean isNew = oldEnd == segment.getStart();
-    if (isNew) {
+  private static LogRange encodeFrames(LogSegment segment, int part, byte[]... payloads) {
+    return createRange(part, getSize(segment, part), Frames.encodeFrames(payloads));
+  }
+
+  private static LogRange createRange(int part, long position, ByteBuffer content) {
+    return LogRange.newBuilder()
+        .setPart(part)
+        .setPosition(position)
+        .setContent(UnsafeByteOperations.unsafeWrap(content))
+        .build();
+  }
+
+  /** Extends the copy of {@code source}, or overwrites corrupt bytes in it. */
+  void writeRanges(LogSegment source, List<LogRange> ranges) throws IOException {
+    LogSegment old = segments.getCopy(source);
+    if (getSize(old, MAIN) == 0) {
       syncFiles();
-      openSegment(segment.getStart(), segment.getEpoch());
     }
     try {
-      if (isNew) {
-        disk.syncDirectory();
+      for (LogRange range : ranges) {
+        writeRange(old, range);
       }
-      unsyncedBytes += bytes.remaining();
-      unsyncedFiles.add(getFile(segment));
-      getFile(segment).write(offset - segment.getStart(), bytes);
     } catch (IOException e) {
-      truncateSegment(segment, oldEnd);
+      truncateSegment(old);
       throw e;
     }
-    setEnd(segment, newEnd);
-    if (unsyncedBytes >= Frames.CHUNK_BYTES) {
-      syncFiles();
+    segments = segments.withSegment(Segments.withRanges(old, ranges));
+  }
+
+  private void writeRange(LogSegment segment, LogRange range) throws IOException {
+    Disk.File file = files.get(new PartId(segment.getStart(), range.getPart()));
+    if (file == null) {
+      file = openFile(segment, range.getPart());
+      disk.syncDirectory();
+    }
+    long byteCount = unsyncedBytes.merge(file, (long) range.getContent().size(), Long::sum);
+    file.write(range.getPosition(), range.getContent().asReadOnlyByteBuffer());
+    if (byteCount >= Frames.CHUNK_BYTES) {
+      file.sync();
+      unsyncedBytes.remove(file);
     }
   }
 
   void syncFiles() throws IOException {
-    for (Disk.File file : unsyncedFiles) {
+    for (Disk.File file : unsyncedBytes.keySet()) {
       file.sync();
     }
-    unsyncedFiles.clear();
-    unsyncedBytes = 0;
+    unsyncedBytes.clear();
   }
 
-  /** Returns the bytes of {@code range}, which must lie within one segment of its epoch. */
-  ByteString readBytes(LogSegment range) throws IOException {
-    byte[] bytes = new byte[Math.toIntExact(range.getEnd() - range.getStart())];
-    LogSegment segment =
-        segments
-            .findContaining(new Chunk(range.getStart(), bytes.length))
-            .filter(found -> found.getEpoch() == range.getEpoch())
-            .orElseThrow(() -> new IOException("no segment has offset " + range.getStart()));
-    getFile(segment).read(range.getStart() - segment.getStart(), ByteBuffer.wrap(bytes));
-    return UnsafeByteOperations.unsafeWrap(bytes);
+  /**
+   * Returns at most {@code maxBytes} of {@code segment} that {@code copy} lacks. The headers come
+   * after their payloads, except for the first byte, without which the copy has no segment.
+   */
+  List<LogRange> readMissingRanges(LogSegment segment, LogSegment copy, long maxBytes)
+      throws IOException {
+    List<LogRange> ranges = new ArrayList<>();
+    if (getSize(copy, MAIN) == 0) {
+      ranges.add(readRange(segment, MAIN, 0, 1));
+    }
+    long remainingBytes = maxBytes;
+    for (int part : Segments.listParts(segment)) {
+      long position = getSize(copy, part);
+      long length = Math.min(remainingBytes, getSize(segment, part) - position);
+      if (length > 0) {
+        ranges.add(readRange(segment, part, position, length));
+        remainingBytes -= length;
+      }
+    }
+    return ranges;
+  }
+
+  /**
+   * Returns the bytes of the record at {@code chunk}, which must be in a copy of {@code segment}.
+   */
+  List<LogRange> readRecord(LogSegment segment, Chunk chunk) throws IOException {
+    LogEntry entry =
+        readEntry(segments.getCopy(segment), chunk.offset())
+            .orElseThrow(() -> new IOException("no intact header at offset " + chunk.offset()));
+    LogRange main = readRange(segment, MAIN, chunk.offset() - segment.getStart(), chunk.length());
+    return chunk.part() == MAIN
+        ? List.of(main)
+        : List.of(
+            readRange(segment, chunk.part(), entry.header().getPartPosition(), chunk.partLength()),
+            main);
+  }
+
+  private LogRange readRange(LogSegment segment, int part, long position, long length)
+      throws IOException {
+    Disk.File file = getFile(segment, part);
+    if (!segments.contains(segment)) {
+      throw new IOException(formatName(segment, MAIN) + " has been replaced");
+    }
+    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(length));
+    file.read(position, content);
+    return createRange(part, position, content.clear());
   }
 
   /** Returns the payload of a record; empty if it is absent or corrupt. */
   Optional<byte[]> readPayload(Chunk chunk) throws IOException {
     LogSegment segment = segments.findContaining(chunk).orElse(null);
-    if (segment == null) {
+    LogEntry entry = segment == null ? null : readEntry(segment, chunk.offset()).orElse(null);
+    if (segment == null || entry == null || getSize(segment, chunk.part()) == 0) {
       return Optional.empty();
     }
-    Disk.File file = getFile(segment);
-    long position = chunk.offset() - segment.getStart();
-    Optional<byte[]> first = Frames.readFrame(file, position);
-    return first.isEmpty()
-        ? first
-        : Frames.readFrame(file, position + Frames.HEADER_BYTES + first.get().length);
+    int headerLength = Frames.HEADER_BYTES + Integer.BYTES + entry.header().getSerializedSize();
+    return Frames.readFrame(
+        getFile(segment, chunk.part()),
+        chunk.part() == MAIN
+            ? chunk.offset() - segment.getStart() + headerLength
+            : entry.header().getPartPosition());
   }
 
   /** Returns up to {@code maxCount} headers. It skips gaps, and a segment's rest if corrupt. */
@@ -228,15 +340,17 @@ final class SegmentFiles {
   }
 
   private Optional<LogEntry> readEntry(LogSegment segment, long offset) throws IOException {
-    byte[] first = Frames.readFrame(getFile(segment), offset - segment.getStart()).orElse(null);
+    byte[] first =
+        Frames.readFrame(getFile(segment, MAIN), offset - segment.getStart()).orElse(null);
     if (first == null) {
       return Optional.empty();
     }
     ByteBuffer buffer = ByteBuffer.wrap(first);
     int payloadBytes = buffer.getInt();
-    Chunk chunk = new Chunk(offset, computeRecordLength(buffer.remaining(), payloadBytes));
+    LogRecord header = LogRecord.parseFrom(buffer);
+    Chunk chunk = locateRecord(offset, header, payloadBytes);
     return chunk.getEnd() > segment.getEnd()
         ? Optional.empty()
-        : Optional.of(new LogEntry(chunk, LogRecord.parseFrom(buffer)));
+        : Optional.of(new LogEntry(chunk, header));
   }
 }

@@ -25,7 +25,7 @@ public record SiteVector(List<Chunk> chunks, long oldestOffset, Chunk largestChu
   }
 
   private static Chunk selectLarger(Chunk first, Chunk second) {
-    return second.length() > first.length() ? second : first;
+    return second.countBytes() > first.countBytes() ? second : first;
   }
 
   public static SiteVector decode(StoredChunks stored) {
@@ -33,7 +33,13 @@ public record SiteVector(List<Chunk> chunks, long oldestOffset, Chunk largestChu
     long offset = 0;
     for (int index = 0; index < stored.getOffsetsCount(); index++) {
       offset += stored.getOffsets(index);
-      chunks.add(new Chunk(offset, stored.getLengths(index)));
+      boolean hasParts = stored.getPartsCount() > 0;
+      chunks.add(
+          new Chunk(
+              offset,
+              stored.getLengths(index),
+              hasParts ? stored.getParts(index) : LogParts.MAIN,
+              hasParts ? stored.getPartLengths(index) : 0));
     }
     return of(chunks);
   }
@@ -45,6 +51,9 @@ public record SiteVector(List<Chunk> chunks, long oldestOffset, Chunk largestChu
       stored.addOffsets(chunk.offset() - previousOffset).addLengths(chunk.length());
       previousOffset = chunk.offset();
     }
+    if (chunks.stream().anyMatch(chunk -> chunk.part() != LogParts.MAIN)) {
+      chunks.forEach(chunk -> stored.addParts(chunk.part()).addPartLengths(chunk.partLength()));
+    }
     return stored.build();
   }
 
@@ -53,7 +62,7 @@ public record SiteVector(List<Chunk> chunks, long oldestOffset, Chunk largestChu
   }
 
   public long countBytes() {
-    return chunks.stream().mapToLong(Chunk::length).sum();
+    return chunks.stream().mapToLong(Chunk::countBytes).sum();
   }
 
   public SiteVector append(SiteVector suffix) {

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One leader's access to the reply log. Confined to the event loop, except for reads. */
@@ -38,7 +39,7 @@ public final class VectorStore {
   private final Map<Long, Backlog> backlogsByTier = new HashMap<>();
   private final Map<Long, Map<String, StoredForecast>> forecastsByTier = new HashMap<>();
   private CompletableFuture<Void> lastFlush = CompletableFuture.completedFuture(null);
-  private long replyCount;
+  private final long[] replyCountsByGroup = new long[LogParts.GROUP_COUNT];
   private long refreshBytes;
   private Overload cleanerOverload = Overload.NONE;
   private boolean closed;
@@ -77,12 +78,16 @@ public final class VectorStore {
       long tierId, StoredAdvance.Builder advance, Reply reply, SiteVector forecast) {
     unflushedSites.add(advance.getTarget().getSite());
     reply.getRangesList().forEach(range -> advance.setNode(range.getNode()));
+    int group = LogParts.computeGroup(advance.getTarget().getSite());
     SiteVector chunk =
-        saveRecord(createHeader(tierId).setAdvance(advance.setForecast(forecast.encode())), reply);
+        saveRecord(
+            createHeader(tierId).setAdvance(advance.setForecast(forecast.encode())),
+            reply,
+            LogParts.getVectorPart(group));
     SiteVector replayed = chunk.append(forecast);
     backlogsByTier.merge(
         tierId, new Backlog(replayed.countBytes(), replayed.oldestOffset()), Backlog::add);
-    replyCount++;
+    replyCountsByGroup[group]++;
     if (advance.getBaseVersion() == advance.getTarget().getPlanVersion()) {
       refreshBytes += replayed.countBytes();
     }
@@ -93,19 +98,34 @@ public final class VectorStore {
     return LogRecord.newBuilder().setTierId(tierId);
   }
 
-  /** Saves a value that only other records refer to. */
+  /** Saves the plan deltas or the sums of a tier, which only other records refer to. */
   public SiteVector savePayload(MessageLite payload) {
-    return saveRecord(LogRecord.newBuilder(), payload);
+    return saveRecord(LogRecord.newBuilder(), payload, LogParts.TIERS);
+  }
+
+  /** Saves a sum of the replies of {@code site}, which only other records refer to. */
+  public SiteVector saveReport(Site site, Reply report) {
+    return saveRecord(
+        LogRecord.newBuilder(),
+        report,
+        LogParts.getVectorPart(LogParts.computeGroup(site.getName())));
   }
 
   public SiteVector saveHeader(LogRecord.Builder header) {
-    return saveRecord(header, Reply.getDefaultInstance());
+    return saveRecord(header, Reply.getDefaultInstance(), LogParts.MAIN);
   }
 
-  private SiteVector saveRecord(LogRecord.Builder header, MessageLite payload) {
+  private SiteVector saveRecord(LogRecord.Builder header, MessageLite payload, int part) {
     return closed
         ? SiteVector.UNKNOWN
-        : SiteVector.of(List.of(log.appendRecord(header.build(), payload)));
+        : SiteVector.of(List.of(log.appendRecord(header, payload, part)));
+  }
+
+  private SiteVector saveForecastRecord(long tierId, ForecastHeader header, Reply changes) {
+    return saveRecord(
+        createHeader(tierId).setForecast(header),
+        changes,
+        LogParts.getForecastPart(LogParts.computeGroup(header.getSite())));
   }
 
   /** Replaces the forecast of {@code site}. */
@@ -119,7 +139,7 @@ public final class VectorStore {
             .setObsoleteAt(obsoleteAt)
             .putHolders(holder.getNode(), holder.status().getStateStartMillis())
             .build();
-    putForecast(tierId, header, saveRecord(createHeader(tierId).setForecast(header), changes));
+    putForecast(tierId, header, saveForecastRecord(tierId, header, changes));
   }
 
   /** Records that {@code holder} has computed {@code forecast} too. */
@@ -160,9 +180,11 @@ public final class VectorStore {
     return loadReply(forecast.changes.chunks().getFirst())
         .thenAcceptAsync(
             changes -> {
-              if (forecastsByTier.getOrDefault(forecast.tierId, Map.of()).containsValue(forecast)) {
-                forecast.changes =
-                    saveRecord(createHeader(forecast.tierId).setForecast(forecast.header), changes);
+              if (forecast.equals(
+                  forecastsByTier
+                      .getOrDefault(forecast.tierId, Map.of())
+                      .get(forecast.header.getSite()))) {
+                forecast.changes = saveForecastRecord(forecast.tierId, forecast.header, changes);
               }
             },
             context.loop());
@@ -191,7 +213,7 @@ public final class VectorStore {
     cleanerOverload = overload;
   }
 
-  /** Returns the bytes from the start of the log to its end. */
+  /** Returns the bytes of all files, once the queued records are written. */
   public long getLogBytes() {
     return log.files.getSegments().countBytes() + log.getUnwrittenBytes();
   }
@@ -200,16 +222,16 @@ public final class VectorStore {
     return log.computeSegmentBytes();
   }
 
-  public long getFreeBytes() {
-    return log.files.getFreeBytes();
+  public long getSpareBytes() {
+    return log.files.getSpareBytes();
   }
 
   public long getEndOffset() {
     return log.getEndOffset();
   }
 
-  public long getReplyCount() {
-    return replyCount;
+  public long getReplyCount(int group) {
+    return replyCountsByGroup[group];
   }
 
   /** Returns the bytes of all replies that changed a vector without making it longer. */
@@ -249,9 +271,9 @@ public final class VectorStore {
     return replicator.flushRecords();
   }
 
-  /** Completes when all earlier writes have failed or are durable. */
-  public CompletableFuture<Void> syncRecords() {
-    return log.syncWrites();
+  /** Completes when all earlier writes have succeeded or failed. */
+  public CompletableFuture<Void> awaitWrites() {
+    return log.awaitWrites();
   }
 
   /** Keeps the records of {@code vector} until {@code read} ends, however long that is queued. */
@@ -264,12 +286,40 @@ public final class VectorStore {
             context.loop());
   }
 
-  /** Deletes the segments before {@code offset} that neither {@code used} nor a read refers to. */
-  public CompletableFuture<Void> deleteUnusedSegments(long offset, List<SiteVector> used) {
+  /** Deletes the files that neither {@code usage} nor a read needs. */
+  public CompletableFuture<Void> deleteUnusedFiles(LogUsage usage) {
     return closed
         ? CompletableFuture.completedFuture(null)
-        : log.deleteUnusedSegments(
-            offset, Stream.concat(used.stream(), readCounts.keySet().stream()).toList());
+        : log.deleteUnusedFiles(
+            new LogUsage(
+                usage.headerOffset(),
+                Math.min(usage.payloadOffset(), replicator.getDeletionLimit()),
+                usage.groupOffsets(),
+                Stream.concat(usage.vectors().stream(), readCounts.keySet().stream()).toList()));
+  }
+
+  /**
+   * Returns a test of whether one of {@code chunks} is in a file that they fill to three quarters.
+   * Moving it would free little. They must be all that stays in their parts.
+   */
+  public Predicate<Chunk> findCompactChunks(List<Chunk> chunks) {
+    Segments segments = log.files.getSegments();
+    Map<PartId, Long> usedBytes = new HashMap<>();
+    for (Chunk chunk : chunks) {
+      segments
+          .findContaining(chunk)
+          .ifPresent(segment ->
+              usedBytes.merge(
+                  new PartId(segment.getStart(), chunk.part()), chunk.countBytes(), Long::sum));
+    }
+    return chunk ->
+        chunk.part() != LogParts.MAIN
+            && segments
+                .findContaining(chunk)
+                .filter(segment ->
+                    4 * usedBytes.getOrDefault(new PartId(segment.getStart(), chunk.part()), 0L)
+                        >= 3 * Segments.getSize(segment, chunk.part()))
+                .isPresent();
   }
 
   public boolean isReadable(SiteVector vector) {
@@ -291,8 +341,8 @@ public final class VectorStore {
     return replicator.mergePrefix(vector);
   }
 
-  public int countMergingCoordinators() {
-    return Math.max(1, replicator.listResponsiveFollowers().size());
+  public int countResponsiveFollowers() {
+    return replicator.listResponsiveFollowers().size();
   }
 
   /** Completes when no follower lags, so that rewritten values do not delay the replies. */

@@ -26,6 +26,9 @@ final class CheckpointWriter {
   /** Saving sums takes at most the inverse of this fraction of the time of one core. */
   private static final int PAUSE_RATIO = 50;
 
+  /** A new leader needs its cores for the queries that have waited for it. */
+  private static final int TAKEOVER_INTERVAL_COUNT = 6;
+
   private final EngineContext context;
   private final VectorStore vectors;
   private final Tier tier;
@@ -34,22 +37,29 @@ final class CheckpointWriter {
   private SiteVector chain = SiteVector.EMPTY;
   private Map<SharedPlan, SiteVector> otherChains = Map.of();
   private SiteVector manifest = SiteVector.EMPTY;
+  private SiteVector sums;
   private long structureRevision = -1;
 
-  /** The size of the saved sums, and the least offset that they need besides their backlog. */
-  private Backlog checkpoint;
+  /** The least offset that the saved sums need besides their backlog. */
+  private long checkpointOffset;
 
   private Backlog backlog = Backlog.NONE;
   private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
   private long nextSaveNanos;
   private boolean closed;
 
-  CheckpointWriter(EngineContext context, VectorStore vectors, Tier tier, Backlog checkpoint) {
+  CheckpointWriter(
+      EngineContext context, VectorStore vectors, Tier tier, StoredCheckpoint restored) {
     this.context = context;
     this.vectors = vectors;
     this.tier = tier;
-    this.checkpoint = checkpoint;
-    nextSaveNanos = context.nanoTime();
+    sums = SiteVector.decode(restored.getParts());
+    checkpointOffset = sums.isEmpty() ? Long.MAX_VALUE : restored.getManifestOffset();
+    nextSaveNanos =
+        context.nanoTime()
+            + (sums.isEmpty()
+                ? 0
+                : TAKEOVER_INTERVAL_COUNT * context.tuning().checkpointInterval().toNanos());
   }
 
   Tier getTier() {
@@ -61,15 +71,16 @@ final class CheckpointWriter {
     backlog = backlog.add(vectors.takeBacklog(tier.getId()));
     return Math.min(
         streamRecords().mapToLong(SiteVector::oldestOffset).min().orElseThrow(),
-        checkpoint.add(backlog).oldestOffset());
+        Math.min(checkpointOffset, backlog.oldestOffset()));
   }
 
   long countLiveBytes() {
-    return checkpoint.byteCount() + streamRecords().mapToLong(SiteVector::countBytes).sum();
+    return streamRecords().mapToLong(SiteVector::countBytes).sum();
   }
 
-  private Stream<SiteVector> streamRecords() {
-    return Stream.concat(Stream.of(chain, manifest), otherChains.values().stream());
+  /** Returns the records of the plans, the manifest and the sums. */
+  Stream<SiteVector> streamRecords() {
+    return Stream.concat(Stream.of(chain, manifest, sums), otherChains.values().stream());
   }
 
   void saveChanges() {
@@ -85,22 +96,29 @@ final class CheckpointWriter {
     }
     if (tier.isServing() && saving.isDone() && context.nanoTime() >= nextSaveNanos) {
       backlog = backlog.add(vectors.takeBacklog(tier.getId()));
-      if (backlog.byteCount() >= checkpoint.byteCount()) {
+      if (sums.isEmpty() || backlog.byteCount() >= countLiveBytes()) {
         saving = saveSums();
       }
     }
   }
 
-  /** Saves everything again, so that no earlier record is needed. The result never fails. */
-  CompletableFuture<Void> saveAgain() {
+  /** Saves everything again, so that no earlier record is needed. The sums may follow later. */
+  void saveAgain() {
     if (closed || !saving.isDone() || tier.getCounts().getPlan().getVersion().isEmpty()) {
-      return saving;
+      return;
     }
     version = PlanVersion.EMPTY;
     chain = SiteVector.EMPTY;
     otherChains = Map.of();
-    saving = saveSums();
-    return saving;
+    if (context.nanoTime() >= nextSaveNanos) {
+      saving = saveSums();
+    } else {
+      saveTier(true);
+      sums = SiteVector.EMPTY;
+      checkpointOffset = Long.MAX_VALUE;
+      backlog = Backlog.NONE;
+      vectors.takeBacklog(tier.getId());
+    }
   }
 
   /** A later manifest would bring the deleted tier back. */
@@ -151,7 +169,7 @@ final class CheckpointWriter {
     saveTier(true);
     long manifestOffset = manifest.oldestOffset();
     // The old checkpoint stays usable until the new one is complete.
-    checkpoint = new Backlog(checkpoint.byteCount(), getOldestOffset());
+    checkpointOffset = getOldestOffset();
     backlog = Backlog.NONE;
     return tier.getCounts()
         .copySums()
@@ -170,14 +188,13 @@ final class CheckpointWriter {
   }
 
   private void saveParts(List<Reply> parts, long manifestOffset) {
-    SiteVector saved =
-        parts.stream().map(vectors::savePayload).reduce(SiteVector.EMPTY, SiteVector::append);
+    sums = parts.stream().map(vectors::savePayload).reduce(SiteVector.EMPTY, SiteVector::append);
     vectors.saveHeader(
         VectorStore.createHeader(tier.getId())
             .setCheckpoint(
                 StoredCheckpoint.newBuilder()
                     .setManifestOffset(manifestOffset)
-                    .setParts(saved.encode())));
-    checkpoint = new Backlog(saved.countBytes(), manifestOffset);
+                    .setParts(sums.encode())));
+    checkpointOffset = manifestOffset;
   }
 }

@@ -1,70 +1,86 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import static io.bordermine.coordinator.engine.storage.LogParts.GROUP_COUNT;
+
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.Futures;
-import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.storage.Chunk;
+import io.bordermine.coordinator.engine.storage.LogUsage;
 import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.coordinator.engine.storage.VectorStore.Overload;
+import io.bordermine.coordinator.engine.tiers.LiveValues.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Bounds the reply log. In each round it writes the oldest live values again at the end, a vector
- * as the sum of its replies, and then deletes the segments that are no longer used. A round visits
- * every vector, and starts only after as many replies or a share of the log's bytes.
+ * Bounds the reply log. It cleans the groups of sites in a cycle: it writes each vector of a group
+ * again as the sum of its replies, and deletes the files that are then unused. In between it
+ * inspects the groups, for lost vectors and very long ones. A round visits only a few groups.
  */
 final class LogCleaner {
-  /**
-   * The bytes written again for each byte of a refresh. The log levels at 1 + 1 / this times its
-   * live bytes. A threshold instead of this pace would merge all vectors at once.
-   */
-  private static final int REWRITE_RATIO = 3;
+  /** A round takes no further group after this many values, which bounds its time on the loop. */
+  private static final int MAX_ROUND_VALUE_COUNT = 128;
 
-  /**
-   * Above this multiple of the live bytes, as after a tier's eviction, rounds follow each other.
-   */
-  private static final double MAX_SIZE_RATIO = 1.4;
+  /** The replies that a checkpoint needs stay for at most this many groups after their merge. */
+  private static final int MAX_DELETION_LAG = GROUP_COUNT / 8;
 
-  /** Above this multiple, or with less free space than live bytes, merges run in parallel. */
-  private static final double URGENT_SIZE_RATIO = 2;
-
-  private static final long MIN_SEGMENT_COUNT = 4;
-
-  /** A round writes about this fraction of the live bytes, which are stored twice until it ends. */
-  private static final int ROUNDS_PER_CYCLE = 32;
-
-  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
+  private static final Duration BACKOFF = Duration.ofSeconds(10);
 
   private final EngineContext context;
   private final VectorStore vectors;
-  private final VectorRepair repair;
   private final Collection<CheckpointWriter> writers;
-  private long liveBytes;
-  private long paidRefreshBytes;
-  private long dueReplyCount;
-  private long dueEndOffset;
+  private final LiveValues values;
+  private final CleaningPace pace;
+  private final List<Group> groups = IntStream.range(0, GROUP_COUNT).mapToObj(Group::new).toList();
+
+  /** The groups in which many values may have become obsolete or been lost. */
+  private final Set<Group> changedGroups = new LinkedHashSet<>();
+
+  private int nextGroupIndex;
+
+  /** The groups cleaned in a log that is too large, since the refreshes had these bytes. */
+  private int forcedGroupCount;
+
+  private long forcedRefreshBytes;
+
   private long knownLossRevision;
-  private long nextRoundNanos;
-  private boolean hasDeleted;
+  private long nextLossCheckNanos;
+  private long nextRewriteNanos;
   private boolean running;
   private boolean closed;
 
-  /**
-   * A value in the log, and the task that writes it again.
-   *
-   * @param offset where most of its bytes are
-   */
-  private record LiveValue(
-      SiteVector records, long offset, long byteCount, Supplier<CompletableFuture<?>> rewriter) {}
+  /** A later value of a site refers only to its earlier values' records, and to new ones. */
+  private record Inspection(long endOffset, List<SiteVector> used, long liveBytes) {}
 
-  /** The log needs everything from {@code replayOffset} on, and before it only {@code vectors}. */
-  private record Usage(long replayOffset, List<SiteVector> vectors) {}
+  private static final class Group {
+    final int index;
+    Inspection inspection = new Inspection(0, List.of(), 0);
+    long dueReplyCount;
+
+    /** The end of the log when the group was last cleaned. */
+    long cleanedOffset;
+
+    Group(int index) {
+      this.index = index;
+    }
+  }
+
+  private static final class Round {
+    final Set<Group> groups = new LinkedHashSet<>();
+    final List<Value> rewrites = new ArrayList<>();
+    int valueCount;
+    boolean deletes;
+  }
 
   LogCleaner(
       EngineContext context,
@@ -73,193 +89,206 @@ final class LogCleaner {
       Collection<CheckpointWriter> writers) {
     this.context = context;
     this.vectors = vectors;
-    this.repair = repair;
     this.writers = writers;
-    nextRoundNanos = context.nanoTime();
+    values = new LiveValues(context, vectors, repair, writers);
+    pace = new CleaningPace(context, vectors);
+    nextLossCheckNanos = context.nanoTime();
+    nextRewriteNanos = context.nanoTime();
   }
 
-  /** Makes a round due, because many values may have become obsolete. */
-  void requestRound() {
-    hasDeleted = false;
-    dueEndOffset = 0;
+  /** Has all groups inspected, because many values may have become obsolete. */
+  void requestInspection() {
+    changedGroups.addAll(groups);
+    values.retainCurrentTiers();
   }
 
   void startRoundIfDue() {
-    if (running) {
-      vectors.setCleanerOverload(computeOverload());
-    } else if (!closed
-        && context.nanoTime() >= nextRoundNanos
-        && (vectors.getEndOffset() >= dueEndOffset
-            || vectors.getReplyCount() >= dueReplyCount
-            || vectors.getLossRevision() != knownLossRevision)) {
-      startRound();
+    if (vectors.getLossRevision() != knownLossRevision
+        && context.nanoTime() >= nextLossCheckNanos) {
+      knownLossRevision = vectors.getLossRevision();
+      nextLossCheckNanos = context.nanoTime() + BACKOFF.toNanos();
+      requestInspection();
     }
+    if (!running && !closed) {
+      Round round = planRound();
+      if (!round.groups.isEmpty()) {
+        runRound(round);
+      }
+    }
+    vectors.setCleanerOverload(running ? pace.computeOverload() : Overload.NONE);
   }
 
   void close() {
     closed = true;
   }
 
-  /** Paused refreshes delay queries, so they are the last resort before a full disk. */
-  private Overload computeOverload() {
-    if (vectors.hasFailedRecently()
-        || !exceedsRatio(MAX_SIZE_RATIO)
-        || vectors.getFreeBytes() > liveBytes / 2) {
-      return Overload.NONE;
+  private Round planRound() {
+    Round round = new Round();
+    boolean mayRewrite = context.nanoTime() >= nextRewriteNanos;
+    if (mayRewrite && changedGroups.isEmpty()) {
+      addCleanedGroups(round);
     }
-    return vectors.getFreeBytes() > liveBytes / 5 ? Overload.MODERATE : Overload.SEVERE;
+    for (Group group : groups) {
+      if (round.valueCount < MAX_ROUND_VALUE_COUNT
+          && !round.groups.contains(group)
+          && (changedGroups.contains(group)
+              || vectors.getReplyCount(group.index) > group.dueReplyCount)) {
+        round.deletes |= changedGroups.remove(group) && changedGroups.isEmpty();
+        addGroup(round, group).stream()
+            .filter(value ->
+                mayRewrite && value.records().chunks().size() > context.tuning().maxChunkCount())
+            .forEach(round.rewrites::add);
+      }
+    }
+    return round;
   }
 
-  private boolean exceedsRatio(double sizeRatio) {
-    return vectors.getLogBytes()
-        > sizeRatio * liveBytes + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes();
+  private void addCleanedGroups(Round round) {
+    boolean isForced = pace.isLogTooLarge();
+    if (!isForced || vectors.getRefreshBytes() > forcedRefreshBytes + pace.computeRoundBytes()) {
+      forcedGroupCount = 0;
+      forcedRefreshBytes = vectors.getRefreshBytes();
+    }
+    if (!isForced && !pace.isCleaningOwed()) {
+      return;
+    }
+    if (forcedGroupCount >= 2 * GROUP_COUNT) {
+      // Reads or failed writes keep the log large, and another cycle would not change that.
+      forcedGroupCount = 0;
+      nextRewriteNanos = context.nanoTime() + BACKOFF.toNanos();
+      return;
+    }
+    long byteCount = 0;
+    while (2 * byteCount < pace.computeRoundBytes()
+        && round.valueCount < MAX_ROUND_VALUE_COUNT
+        && round.groups.size() < GROUP_COUNT) {
+      Group group = groups.get(nextGroupIndex);
+      round.rewrites.addAll(selectWastefulValues(addGroup(round, group)));
+      group.cleanedOffset = vectors.getEndOffset();
+      byteCount += group.inspection.liveBytes();
+      nextGroupIndex = (nextGroupIndex + 1) % GROUP_COUNT;
+      if (nextGroupIndex == 0) {
+        byteCount += countTierBytes();
+        writers.forEach(CheckpointWriter::saveAgain);
+      }
+    }
+    round.deletes = true;
+    forcedGroupCount += isForced ? round.groups.size() : 0;
+    pace.recordCleaning(Math.max(1, byteCount));
   }
 
-  /** One merge at a time on each follower leaves most of the network to answers. */
-  private int selectConcurrency() {
-    boolean isUrgent = exceedsRatio(URGENT_SIZE_RATIO) || vectors.getFreeBytes() < liveBytes;
-    return vectors.countMergingCoordinators()
-        * (isUrgent ? Math.max(1, context.runtime().parallelism() / 2) : 1);
+  private List<Value> addGroup(Round round, Group group) {
+    List<Value> listed = values.listValues(group.index);
+    round.groups.add(group);
+    round.valueCount += listed.size();
+    group.dueReplyCount =
+        vectors.getReplyCount(group.index) + listed.size() + context.tuning().maxChunkCount();
+    recordInspection(group, createInspection(listed));
+    return listed;
   }
 
-  private long computeOwedBytes() {
-    return REWRITE_RATIO * (vectors.getRefreshBytes() - paidRefreshBytes);
+  private Inspection createInspection(List<Value> listed) {
+    return new Inspection(
+        vectors.getEndOffset(),
+        listed.stream().map(Value::records).toList(),
+        listed.stream().mapToLong(Value::byteCount).sum());
   }
 
-  private void startRound() {
+  private void recordInspection(Group group, Inspection inspection) {
+    group.inspection = inspection;
+    pace.setLiveBytes(
+        countTierBytes() + groups.stream().mapToLong(other -> other.inspection.liveBytes()).sum());
+  }
+
+  private long countTierBytes() {
+    return writers.stream().mapToLong(CheckpointWriter::countLiveBytes).sum();
+  }
+
+  /** Returns the values that have several records, or keep a mostly obsolete file. */
+  private List<Value> selectWastefulValues(List<Value> listed) {
+    Predicate<Value> isMerged = value -> value.records().chunks().size() == 1;
+    Predicate<Chunk> isCompact =
+        vectors.findCompactChunks(
+            listed.stream()
+                .filter(isMerged)
+                .map(value -> value.records().largestChunk())
+                .distinct()
+                .toList());
+    return listed.stream()
+        .filter(value -> !isMerged.test(value) || !isCompact.test(value.records().largestChunk()))
+        .toList();
+  }
+
+  private void runRound(Round round) {
     running = true;
-    knownLossRevision = vectors.getLossRevision();
     long failureCount = vectors.getWriteFailureCount();
-    List<LiveValue> values = listLiveValues();
-    liveBytes = values.stream().mapToLong(LiveValue::byteCount).sum();
-    long roundBytes = Math.max(vectors.computeSegmentBytes(), liveBytes / ROUNDS_PER_CYCLE);
-    dueEndOffset = vectors.getEndOffset() + roundBytes;
-    dueReplyCount = vectors.getReplyCount() + values.size() + context.tuning().maxChunkCount();
-    Usage usage = describeUsage(values);
+    round.rewrites.sort(Comparator.comparingLong(Value::byteCount).reversed());
     var _ =
         Futures.runForEach(
-                selectValues(values, roundBytes),
+                round.rewrites,
                 selectConcurrency(),
                 value ->
                     vectors
                         .awaitFollowers()
                         .thenCompose(_ -> value.rewriter().get())
                         .handleAsync((_, _) -> true, context.loop()))
-            .thenComposeAsync(_ -> deleteSegments(usage, failureCount), context.loop())
+            .thenComposeAsync(_ -> deleteUnusedFiles(round, failureCount), context.loop())
             .whenCompleteAsync(
                 (_, _) -> {
                   running = false;
-                  vectors.setCleanerOverload(Overload.NONE);
                   startRoundIfDue();
                 },
                 context.loop());
   }
 
-  private List<LiveValue> selectValues(List<LiveValue> values, long roundBytes) {
-    long logBytes = vectors.getLogBytes();
-    if (logBytes <= liveBytes + MIN_SEGMENT_COUNT * vectors.computeSegmentBytes() / 2) {
-      paidRefreshBytes = vectors.getRefreshBytes();
-    }
-    long owedBytes = computeOwedBytes();
-    boolean isTooLarge = hasDeleted && exceedsRatio(MAX_SIZE_RATIO);
-    long budget = isTooLarge ? 2 * roundBytes : Math.min(owedBytes, 2 * roundBytes);
-    values.sort(Comparator.comparingLong(LiveValue::offset));
-    List<LiveValue> selected = new ArrayList<>();
-    long selectedBytes = 0;
-    for (LiveValue value : values) {
-      if (selectedBytes < budget
-          || value.records().chunks().size() > context.tuning().maxChunkCount()) {
-        selected.add(value);
-        selectedBytes += value.byteCount();
-      }
-    }
-    // More than all live bytes are never owed, and merging long vectors earns no credit.
-    owedBytes = Math.clamp(owedBytes - selectedBytes, -roundBytes, liveBytes - selectedBytes);
-    paidRefreshBytes = vectors.getRefreshBytes() - owedBytes / REWRITE_RATIO;
-    if (exceedsRatio(MAX_SIZE_RATIO) || owedBytes >= roundBytes) {
-      dueEndOffset = 0;
-    }
-    return selected;
+  /** A leader that has to merge by itself spares its cores until space is short. */
+  private int selectConcurrency() {
+    int laneCount = Math.ceilDiv(context.runtime().parallelism(), 3);
+    int followerCount = vectors.countResponsiveFollowers();
+    return followerCount > 0 || pace.isLogTooLarge() ? laneCount * Math.max(1, followerCount) : 1;
   }
 
-  private CompletableFuture<Void> deleteSegments(Usage previous, long failureCount) {
-    Usage current = describeUsage(listLiveValues());
-    boolean isStuck = hasDeleted && dueEndOffset == 0 && current.equals(previous);
-    hasDeleted = true;
+  private CompletableFuture<Void> deleteUnusedFiles(Round round, long failureCount) {
+    if (closed || (!round.deletes && round.rewrites.isEmpty())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    LogUsage previous = describeUsage();
+    List<Inspection> previousInspections = groups.stream().map(group -> group.inspection).toList();
+    if (!round.rewrites.isEmpty()) {
+      round.groups.forEach(
+          group -> recordInspection(group, createInspection(values.listValues(group.index))));
+    }
+    LogUsage current = describeUsage();
     return vectors
         .flushRecords()
         .thenComposeAsync(
             _ -> {
-              boolean hasFailed = vectors.getWriteFailureCount() > failureCount;
-              if (hasFailed || isStuck) {
-                nextRoundNanos = context.nanoTime() + FAILURE_BACKOFF.toNanos();
+              if (vectors.getWriteFailureCount() == failureCount) {
+                return vectors.deleteUnusedFiles(current);
               }
-              Usage usage = hasFailed ? previous : current;
-              return vectors.deleteUnusedSegments(usage.replayOffset(), usage.vectors());
+              // The records that replace the earlier values may be missing.
+              nextRewriteNanos = context.nanoTime() + BACKOFF.toNanos();
+              round.groups.forEach(
+                  group -> recordInspection(group, previousInspections.get(group.index)));
+              return vectors.deleteUnusedFiles(previous);
             },
             context.loop());
   }
 
-  private Usage describeUsage(List<LiveValue> values) {
-    return new Usage(
+  private LogUsage describeUsage() {
+    long replayOffset =
         writers.stream()
             .mapToLong(CheckpointWriter::getOldestOffset)
-            .reduce(vectors.getEndOffset(), Math::min),
-        values.stream().map(LiveValue::records).toList());
-  }
-
-  private List<LiveValue> listLiveValues() {
-    List<LiveValue> values = new ArrayList<>();
-    for (CheckpointWriter writer : writers) {
-      Tier tier = writer.getTier();
-      values.add(
-          new LiveValue(
-              SiteVector.EMPTY,
-              writer.getOldestOffset(),
-              writer.countLiveBytes(),
-              writer::saveAgain));
-      tier.getCounts()
-          .getContributions()
-          .forEach((site, contribution) -> {
-            if (!vectors.isReadable(contribution.vector())) {
-              repair.addLostVector(tier, site);
-            } else if (!contribution.vector().isEmpty()) {
-              values.add(
-                  describeVector(tier, contribution.vector(), () -> mergeVector(tier, site)));
-            }
-            vectors
-                .findForecast(tier.getId(), site)
-                .filter(forecast -> !forecast.isObsoleteAt(contribution.state().position()))
-                .ifPresent(forecast ->
-                    values.add(
-                        describeVector(
-                            tier, forecast.getChanges(), () -> vectors.moveForecast(forecast))));
-          });
-    }
-    return values;
-  }
-
-  /** The replies of a tier in construction have no counts in common, so they merge to their sum. */
-  private static LiveValue describeVector(
-      Tier tier, SiteVector vector, Supplier<CompletableFuture<?>> rewriter) {
-    return new LiveValue(
-        vector,
-        vector.largestChunk().offset(),
-        tier.isServing() ? vector.largestChunk().length() : vector.countBytes(),
-        rewriter);
-  }
-
-  private CompletableFuture<Void> mergeVector(Tier tier, Site site) {
-    Contribution contribution = tier.getCounts().getContributions().get(site);
-    if (contribution == null
-        || contribution.vector().isEmpty()
-        || writers.stream().noneMatch(writer -> writer.getTier().equals(tier))) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return vectors
-        .mergePrefix(contribution.vector())
-        .thenComposeAsync(
-            merged -> repair.replaceVector(tier, site, merged.prefix(), merged.sum()),
-            context.loop());
+            .reduce(vectors.getEndOffset(), Math::min);
+    long recentOffset =
+        groups.get(Math.floorMod(nextGroupIndex - MAX_DELETION_LAG, GROUP_COUNT)).cleanedOffset;
+    return new LogUsage(
+        replayOffset,
+        Math.max(replayOffset, recentOffset),
+        groups.stream().map(group -> group.inspection.endOffset()).toList(),
+        Stream.concat(
+                writers.stream().flatMap(CheckpointWriter::streamRecords),
+                groups.stream().flatMap(group -> group.inspection.used().stream()))
+            .toList());
   }
 }

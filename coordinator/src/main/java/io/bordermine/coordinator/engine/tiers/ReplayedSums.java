@@ -54,12 +54,19 @@ final class ReplayedSums {
     long offset();
 
     StoredContribution state();
+
+    SiteVector records();
   }
 
   record Advance(long offset, StoredAdvance advance, Chunk reply) implements Change {
     @Override
     public StoredContribution state() {
       return advance.getTarget();
+    }
+
+    @Override
+    public SiteVector records() {
+      return SiteVector.of(List.of(reply)).append(SiteVector.decode(advance.getForecast()));
     }
   }
 
@@ -68,6 +75,11 @@ final class ReplayedSums {
     @Override
     public StoredContribution state() {
       return contribution.stored();
+    }
+
+    @Override
+    public SiteVector records() {
+      return contribution.vector();
     }
   }
 

@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.tiers;
 import io.bordermine.coordinator.engine.storage.LogEntry;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
 import io.bordermine.coordinator.engine.storage.SiteVector;
-import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.coordinator.engine.tiers.ReplayedSums.Change;
 import io.bordermine.protocol.wire.StoredAdvance;
 import io.bordermine.protocol.wire.StoredCheckpoint;
@@ -62,6 +61,13 @@ final class StandbyTier {
   /** Why the plan cannot be read. Only a new record of it can change that. */
   private @Nullable Throwable planFailure;
 
+  /**
+   * The end of the log at the last request for an update, and at the start of the last one that has
+   * ended.
+   */
+  private long requestedOffset;
+
+  private long appliedOffset;
   private boolean planChanged;
   private boolean updating;
   private boolean taken;
@@ -98,11 +104,9 @@ final class StandbyTier {
     return nodesBySite;
   }
 
-  VectorStore.Backlog describeCheckpoint() {
-    return checkpoint == null
-        ? VectorStore.Backlog.NONE
-        : new VectorStore.Backlog(
-            SiteVector.decode(checkpoint.getParts()).countBytes(), checkpoint.getManifestOffset());
+  /** Returns the last checkpoint, which has no parts if there is none. */
+  StoredCheckpoint getCheckpoint() {
+    return Objects.requireNonNullElse(checkpoint, StoredCheckpoint.getDefaultInstance());
   }
 
   private LoggedContribution getContribution(String site) {
@@ -160,12 +164,12 @@ final class StandbyTier {
             .setPosition(advance.getFrom())
             .build();
     if (hasManifest() && old.addsSameAs(new LoggedContribution(from, SiteVector.EMPTY))) {
-      SiteVector added =
-          SiteVector.of(List.of(entry.chunk())).append(SiteVector.decode(advance.getForecast()));
+      Change change = new ReplayedSums.Advance(entry.chunk().offset(), advance, entry.chunk());
+      SiteVector added = change.records();
       contributions.put(
           target.getSite(),
           new LoggedContribution(target, old.isSummed() ? old.vector().append(added) : added));
-      addChange(new ReplayedSums.Advance(entry.chunk().offset(), advance, entry.chunk()));
+      addChange(change);
     }
   }
 
@@ -236,8 +240,20 @@ final class StandbyTier {
     closed = true;
   }
 
+  /** Returns the offset before which no entry causes any more reads. */
+  long getAppliedOffset() {
+    return updating ? appliedOffset : Long.MAX_VALUE;
+  }
+
+  /** Applies the entries so far, which include all before {@code endOffset}. */
+  void updateSums(long endOffset) {
+    appliedOffset = updating ? appliedOffset : requestedOffset;
+    requestedOffset = endOffset;
+    updateSums();
+  }
+
   /** Brings the sums up to date: by the new changes, from the checkpoint, or from the vectors. */
-  void updateSums() {
+  private void updateSums() {
     if (updating || closed || !hasManifest()) {
       return;
     }
@@ -257,7 +273,9 @@ final class StandbyTier {
   }
 
   private void computeSums() {
-    StoredCheckpoint start = checkpoint;
+    // In a busy cluster, the cleaner soon deletes replies that a checkpoint needs.
+    StoredCheckpoint start =
+        history.stream().allMatch(change -> log.isReadable(change.records())) ? checkpoint : null;
     List<Change> changes = start == null ? List.of() : List.copyOf(history);
     CompletableFuture<ReplayedSums> empty =
         loadPlans(CompletableFuture.completedFuture(new ReplayedSums(runtime, log)), changes);
@@ -301,12 +319,14 @@ final class StandbyTier {
       Function<ReplayedSums, CompletableFuture<Void>> update,
       Consumer<Throwable> onFailure) {
     updating = true;
+    long startOffset = requestedOffset;
     pending.clear();
     sums = base.thenCompose(replayed -> update.apply(replayed).thenApply(_ -> replayed));
     var _ =
         sums.whenCompleteAsync(
             (_, failure) -> {
               updating = false;
+              appliedOffset = startOffset;
               if (failure != null && !closed) {
                 LOGGER.info("Cannot replay a tier from the reply log: {}", failure.toString());
                 sums = null;

@@ -38,6 +38,13 @@ public final class StandbyTiers implements LogReplicator.Listener {
     replay = new Replay();
   }
 
+  @Override
+  public long getAppliedOffset() {
+    return replay.tiers.values().stream()
+        .mapToLong(StandbyTier::getAppliedOffset)
+        .reduce(replay.readOffset, Math::min);
+  }
+
   /** Returns the tiers at the end of the log, on the event loop; never if the term ends first. */
   CompletableFuture<List<StandbyTier>> startLeading(long term) {
     leading = true;
@@ -58,6 +65,10 @@ public final class StandbyTiers implements LogReplicator.Listener {
     private final Map<Long, StandbyTier> tiers = new LinkedHashMap<>();
     private @Nullable CompletableFuture<List<StandbyTier>> result;
     private long nextOffset;
+
+    /** The tiers have all entries before it, and have started on their sums. */
+    private long readOffset;
+
     private boolean reading;
     private boolean hasUnreadRecords;
     private boolean closed;
@@ -77,16 +88,18 @@ public final class StandbyTiers implements LogReplicator.Listener {
       hasUnreadRecords = reading;
       if (!reading) {
         reading = true;
+        long endOffset = replicator.getLog().getWrittenEnd();
         var _ =
             replicator
                 .getLog()
                 .readEntries(nextOffset, MAX_ENTRIES_PER_READ)
                 .exceptionally(_ -> List.of())
-                .thenAccept(entries -> runtime.loop().execute(() -> applyEntries(entries)));
+                .thenAccept(
+                    entries -> runtime.loop().execute(() -> applyEntries(entries, endOffset)));
       }
     }
 
-    private void applyEntries(List<LogEntry> entries) {
+    private void applyEntries(List<LogEntry> entries, long endOffset) {
       reading = false;
       if (closed) {
         return;
@@ -95,7 +108,8 @@ public final class StandbyTiers implements LogReplicator.Listener {
       boolean isAtEnd = entries.size() < MAX_ENTRIES_PER_READ;
       if (isAtEnd) {
         // Until here, a later checkpoint could have made the work needless.
-        tiers.values().forEach(StandbyTier::updateSums);
+        readOffset = endOffset;
+        tiers.values().forEach(tier -> tier.updateSums(endOffset));
       }
       if (!isAtEnd || hasUnreadRecords) {
         readEntries();
@@ -109,7 +123,7 @@ public final class StandbyTiers implements LogReplicator.Listener {
     }
 
     private void applyEntry(LogEntry entry) {
-      nextOffset = entry.chunk().offset() + entry.chunk().length();
+      nextOffset = entry.chunk().getEnd();
       LogRecord header = entry.header();
       if (header.hasLiveTiers()) {
         for (StandbyTier tier : List.copyOf(tiers.values())) {

@@ -12,6 +12,7 @@ import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.sites.VerifiedPosition;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.protocol.wire.LogRecord;
+import io.bordermine.protocol.wire.StoredCheckpoint;
 import io.bordermine.protocol.wire.StoredContribution;
 import io.bordermine.protocol.wire.TierIds;
 import java.time.Duration;
@@ -35,7 +36,7 @@ final class TierStorage {
   private final SiteDirectory directory;
   private final VectorStore vectors;
   private final Map<Long, CheckpointWriter> writers = new LinkedHashMap<>();
-  private final Map<Long, VectorStore.Backlog> restoredCheckpoints = new HashMap<>();
+  private final Map<Long, StoredCheckpoint> restoredCheckpoints = new HashMap<>();
   private final VectorRepair repair;
   private final LogCleaner cleaner;
   private long knownFailureCount;
@@ -76,7 +77,7 @@ final class TierStorage {
               if (!closed) {
                 TierCounts counts = createCounts(tier, sums);
                 tier.getForecasts().forEach(vectors::restoreForecast);
-                restoredCheckpoints.put(tier.getId(), tier.describeCheckpoint());
+                restoredCheckpoints.put(tier.getId(), tier.getCheckpoint());
                 Tier adopted =
                     receiver.apply(
                         StoredForms.decodeDescription(tier.getId(), tier.getStored()), counts);
@@ -153,14 +154,14 @@ final class TierStorage {
         vectors,
         tier,
         Optional.ofNullable(restoredCheckpoints.remove(tier.getId()))
-            .orElse(VectorStore.Backlog.NONE));
+            .orElse(StoredCheckpoint.getDefaultInstance()));
   }
 
   private void saveTierIds() {
     vectors.saveHeader(
         LogRecord.newBuilder().setLiveTiers(TierIds.newBuilder().addAllIds(writers.keySet())));
     vectors.retainTiers(writers.keySet());
-    cleaner.requestRound();
+    cleaner.requestInspection();
   }
 
   void deleteTier(Tier tier) {
@@ -182,9 +183,7 @@ final class TierStorage {
         && context.hasElapsed(lastRecoveryNanos, FAILURE_BACKOFF)) {
       knownFailureCount = vectors.getWriteFailureCount();
       lastRecoveryNanos = context.nanoTime();
-      for (CheckpointWriter writer : writers.values()) {
-        var _ = writer.saveAgain();
-      }
+      writers.values().forEach(CheckpointWriter::saveAgain);
       saveTierIds();
     }
     cleaner.startRoundIfDue();

@@ -103,7 +103,7 @@ final class VectorRepair {
             new Call.Handler() {
               @Override
               public void onReply(Reply reply, List<Site> sites) {
-                replacePrefix(entry, SiteVector.UNKNOWN, vectors.savePayload(reply));
+                replacePrefix(entry, SiteVector.UNKNOWN, vectors.saveReport(entry.site(), reply));
               }
 
               @Override
@@ -119,9 +119,9 @@ final class VectorRepair {
 
   /** Saves {@code report}, and puts it in place of {@code prefix} once it is on the disk. */
   CompletableFuture<Void> replaceVector(Tier tier, Site site, SiteVector prefix, Reply report) {
-    SiteVector saved = vectors.savePayload(report);
+    SiteVector saved = vectors.saveReport(site, report);
     return vectors
-        .syncRecords()
+        .awaitWrites()
         .thenRunAsync(() -> replacePrefix(new Entry(tier, site), prefix, saved), context.loop());
   }
 

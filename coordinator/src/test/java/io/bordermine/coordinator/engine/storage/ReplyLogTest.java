@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -17,33 +18,45 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplyLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int SEGMENT_BYTES = 100;
 
+  /** The least size at which segments have parts. It holds four padded records. */
+  private static final int SPLIT_SEGMENT_BYTES = 8192;
+
   /** One coordinator's log. Each record has its number in both the header and the payload. */
   private static final class Fixture {
     final Simulation simulation;
     final SimulatedNode node;
+    final int segmentBytes;
     NodeRuntime runtime;
     ReplyLog log;
 
     Fixture(long seed) throws IOException {
+      this(seed, SEGMENT_BYTES);
+    }
+
+    Fixture(long seed, int segmentBytes) throws IOException {
+      this.segmentBytes = segmentBytes;
       simulation = new Simulation(seed);
       node = simulation.addNode("coordinator");
       runtime = node.start();
       log = openLog(runtime);
     }
 
-    private static ReplyLog openLog(NodeRuntime runtime) throws IOException {
-      ReplyLog opened = new ReplyLog(runtime, SEGMENT_BYTES, new SimpleMeterRegistry());
+    private ReplyLog openLog(NodeRuntime runtime) throws IOException {
+      ReplyLog opened = new ReplyLog(runtime, segmentBytes, new SimpleMeterRegistry());
       opened.startEpoch(1);
       return opened;
     }
@@ -57,9 +70,17 @@ class ReplyLogTest {
       return LongStream.rangeClosed(first, last)
           .mapToObj(number ->
               log.appendRecord(
-                  LogRecord.newBuilder().setTierId(number).build(),
-                  Reply.newBuilder().setRequestId(number).build()))
+                  LogRecord.newBuilder().setTierId(number),
+                  createPayload(number),
+                  LogParts.getVectorPart((int) number % 2)))
           .toList();
+    }
+
+    private Reply createPayload(long number) {
+      return Reply.newBuilder()
+          .setRequestId(number)
+          .setCounts(ByteString.copyFrom(new byte[segmentBytes == SEGMENT_BYTES ? 0 : 2048]))
+          .build();
     }
 
     void syncWrites() {
@@ -88,17 +109,26 @@ class ReplyLogTest {
     }
   }
 
+  private static LogUsage createUsage(long offset, SiteVector... used) {
+    return new LogUsage(offset, offset, List.of(), List.of(used));
+  }
+
   private static List<Long> listNumbers(long first, long last) {
     return LongStream.rangeClosed(first, last).boxed().toList();
   }
 
-  @Test
-  void powerLossAtAnyDiskOperationLeavesAPrefixWithAllSyncedRecords() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {SEGMENT_BYTES, SPLIT_SEGMENT_BYTES})
+  void powerLossAtAnyDiskOperationLeavesAPrefixWithAllSyncedRecords(int segmentBytes)
+      throws IOException {
     for (int seed = 0; seed < 300; seed++) {
-      Fixture fixture = new Fixture(seed);
+      Fixture fixture = new Fixture(seed, segmentBytes);
       fixture.appendRecords(1, 5);
       fixture.syncWrites();
-      fixture.node.getDisk().scheduleFault(seed % 20, fixture.node::losePower);
+      fixture
+          .node
+          .getDisk()
+          .scheduleFault(seed % (segmentBytes == SEGMENT_BYTES ? 20 : 50), fixture.node::losePower);
       fixture.appendRecords(6, 15);
       fixture.simulation.runFor(Duration.ofMillis(500));
       fixture.node.losePower();
@@ -161,9 +191,27 @@ class ReplyLogTest {
     List<Chunk> chunks = fixture.appendRecords(1, 9);
     SiteVector used = SiteVector.of(chunks.subList(0, 1));
     fixture.simulation.waitFor(
-        fixture.log.deleteUnusedSegments(chunks.get(7).offset(), List.of(used)), TIMEOUT);
+        fixture.log.deleteUnusedFiles(createUsage(chunks.get(7).offset(), used)), TIMEOUT);
     assertEquals(List.of(1L, 2L, 3L, 7L, 8L, 9L), fixture.readNumbers());
     assertTrue(fixture.log.isReadable(used));
+  }
+
+  @Test
+  void partOfOneGroupIsDeletedWhileOtherGroupsHaveNotBeenInspected() throws IOException {
+    Fixture fixture = new Fixture(1, SPLIT_SEGMENT_BYTES);
+    List<Chunk> chunks = fixture.appendRecords(1, 10);
+    long end = fixture.log.getEndOffset();
+    List<Long> groupOffsets = new ArrayList<>(Collections.nCopies(LogParts.GROUP_COUNT, 0L));
+    groupOffsets.set(0, end);
+    SiteVector used = SiteVector.of(chunks.subList(5, 6));
+    fixture.simulation.waitFor(
+        fixture.log.deleteUnusedFiles(new LogUsage(end, end, groupOffsets, List.of(used))),
+        TIMEOUT);
+    fixture.syncWrites();
+    assertFalse(fixture.log.isReadable(SiteVector.of(chunks.subList(1, 2))));
+    fixture.node.crash();
+    fixture.restart();
+    assertEquals(List.of(1L, 3L, 5L, 6L, 7L, 8L, 9L, 10L), fixture.readNumbers());
   }
 
   @Test
@@ -185,13 +233,13 @@ class ReplyLogTest {
     vectors.retainUntil(vector, CompletableFuture.completedFuture(null));
     fixture.syncWrites();
     fixture.simulation.waitFor(
-        vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
+        vectors.deleteUnusedFiles(createUsage(vectors.getEndOffset() - 1)), TIMEOUT);
     assertEquals(listNumbers(4, 9), fixture.readNumbers());
 
     read.cancel(false);
     fixture.syncWrites();
     fixture.simulation.waitFor(
-        vectors.deleteUnusedSegments(vectors.getEndOffset() - 1, List.of()), TIMEOUT);
+        vectors.deleteUnusedFiles(createUsage(vectors.getEndOffset() - 1)), TIMEOUT);
     assertEquals(listNumbers(7, 9), fixture.readNumbers());
     assertFalse(vectors.isReadable(vector));
   }

@@ -1,0 +1,213 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.Threshold;
+import io.bordermine.node.NodeTuning;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.site.border.BorderTuning;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The coordinators' disks in a busy day, with vectors that are much longer than a refresh. */
+class ReplyLogSizeTest extends SimulatedClusterTest {
+  private static final int ITEM_COUNT = 12;
+  private static final int ABSENT_SITE_COUNT = 2;
+  private static final int NIGHT_COUNT = 2;
+  private static final String REFRESHES = "bordermine.site.refreshes";
+  private static final String HIGH_SUPPORT = "45%";
+  private static final String LOW_SUPPORT = "3%";
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private List<Site> runningSites = List.of();
+
+  /** For each night, the batch that each running site expires. */
+  private final List<List<String>> oldBatchIds = new ArrayList<>();
+
+  /** The bytes on the leader's disk after the tiers were built, which are nearly all live. */
+  private long initialBytes;
+
+  private void startDay(Shape shape, int segmentBytes) {
+    Duration period = Duration.ofSeconds(30);
+    BorderTuning border =
+        new BorderTuning(
+            250_000,
+            period,
+            50_000,
+            5_000_000,
+            32_000_000,
+            period,
+            period,
+            period,
+            period,
+            2000,
+            1);
+    EngineSettings engine =
+        EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+            .withTuning(SimulatedTuning.createEngineTuning(100, segmentBytes));
+    startCluster(
+        new Shape(
+            shape.siteCount(),
+            0,
+            shape.coordinatorCount(),
+            null,
+            new NodeTuning(engine, shape.tuning().log(), border, 256 << 20)));
+    runningSites = cluster.sites.subList(ABSENT_SITE_COUNT, cluster.sites.size());
+    writeAtEach(cluster.sites, site -> client.sendWrite(site, createBatch(site, 200), true));
+    for (int night = 0; night < NIGHT_COUNT; night++) {
+      int age = NIGHT_COUNT - night + 10;
+      List<String> batchIds = new ArrayList<>();
+      writeAtEach(
+          runningSites,
+          site -> {
+            batchIds.add(createBatch(site, 8));
+            client.history.datesByBatchId.put(
+                batchIds.getLast(), SimulatedHistory.START_DATE.minusDays(age));
+            return client.sendWrite(site, batchIds.getLast(), true);
+          });
+      oldBatchIds.add(batchIds);
+    }
+    runQuery(HIGH_SUPPORT);
+    runQuery(LOW_SUPPORT);
+    cluster.sites.subList(0, ABSENT_SITE_COUNT).stream()
+        .flatMap(site -> site.nodes().stream())
+        .forEach(node -> node.machine.losePower());
+    runSeconds(12);
+    initialBytes = getLeaderDisk().countStoredBytes();
+  }
+
+  private void writeAtEach(List<Site> sites, Function<Site, CompletableFuture<Void>> writer) {
+    sites.stream()
+        .map(writer)
+        .toList()
+        .forEach(write -> cluster.simulation.waitFor(write, SimulatedCluster.TIMEOUT));
+  }
+
+  private String createBatch(Site site, int basketCount) {
+    return client.createBatch(site, Stream.generate(this::drawBasket).limit(basketCount).toList());
+  }
+
+  private List<String> drawBasket() {
+    return IntStream.range(0, ITEM_COUNT)
+        .filter(_ -> random.nextInt(5) > 0)
+        .mapToObj(item -> "item-" + item)
+        .toList();
+  }
+
+  private void runQuery(String support) {
+    client.runUntilConverged(
+        Threshold.parseSupport(support), QueryEngine.Scope.ALL, Duration.ofSeconds(20));
+  }
+
+  /**
+   * Each running site commits once in 4 s, as in the real day. Returns the most bytes on a
+   * coordinator's disk, as a multiple of the initial ones.
+   */
+  private double runCommits(int roundCount) {
+    long maxBytes = 0;
+    for (int round = 0; round < roundCount; round++) {
+      for (Site site : runningSites) {
+        var _ = client.sendWrite(site, createBatch(site, 1), true);
+        cluster.simulation.runFor(Duration.ofSeconds(4).dividedBy(runningSites.size()));
+        for (Coordinator coordinator : cluster.coordinators) {
+          maxBytes = Math.max(maxBytes, coordinator.machine.getDisk().countStoredBytes());
+        }
+      }
+    }
+    return (double) maxBytes / initialBytes;
+  }
+
+  private void expireOldestDay() {
+    var batchIds = oldBatchIds.removeFirst().iterator();
+    writeAtEach(runningSites, site -> client.sendWrite(site, batchIds.next(), false));
+  }
+
+  private SimulatedDisk getLeaderDisk() {
+    return cluster.getLeader().machine.getDisk();
+  }
+
+  /** Only the stored vector lets the tiers drop an absent site without counting again. */
+  private void assertAbsentVectorsAreIntact() {
+    long constructionCount = cluster.sumCounter("bordermine.tier.constructions");
+    List<Site> absent = cluster.sites.subList(0, ABSENT_SITE_COUNT);
+    for (Site site : absent) {
+      client.history.startAbsence(site);
+      cluster.simulation.waitFor(
+          cluster.getLeader().getMembership().retireSite(site.id()), SimulatedCluster.TIMEOUT);
+    }
+    runSeconds(1);
+    client.queryCounts(LOW_SUPPORT);
+    assertEquals(constructionCount, cluster.sumCounter("bordermine.tier.constructions"));
+    for (Site site : absent) {
+      cluster.simulation.waitFor(
+          cluster.getLeader().getMembership().addSite(site.toSiteNodes()),
+          SimulatedCluster.TIMEOUT);
+    }
+  }
+
+  @Test
+  void storedBytesLevelOff() {
+    startDay(Shape.createFlat(200).withThreeCoordinators(), 32 << 10);
+    long stepCount = cluster.sumCounter("bordermine.expansion.steps");
+    for (int night = 0; night < NIGHT_COUNT; night++) {
+      expireOldestDay();
+      double peakRatio = runCommits(4);
+      client.insertBatch(ABSENT_SITE_COUNT, "3000x new-" + night);
+      runQuery(LOW_SUPPORT);
+      double levelRatio = runCommits(4);
+      assertTrue(peakRatio < 2, "peak ratio " + peakRatio);
+      // Headers are a third of these short replies, and stay for a whole cycle.
+      assertTrue(levelRatio < 1.7, "level ratio " + levelRatio);
+    }
+    assertTrue(cluster.sumCounter("bordermine.expansion.steps") >= stepCount + NIGHT_COUNT);
+    assertAbsentVectorsAreIntact();
+  }
+
+  /** The manual asks for about 3.7 times the live bytes. */
+  @Test
+  void diskOfTheDocumentedSizePausesNoRefresh() {
+    startDay(Shape.createFlat(50), 8 << 10);
+    getLeaderDisk().setCapacityBytes((long) (3.7 * initialBytes));
+    expireOldestDay();
+    runCommits(1);
+    long refreshCount = cluster.sumCounter(REFRESHES);
+    runCommits(10);
+    assertEquals(countTierCommits(10), cluster.sumCounter(REFRESHES) - refreshCount);
+  }
+
+  /** Returns the refreshes of two tiers that follow every commit. */
+  private long countTierCommits(int roundCount) {
+    return 2L * roundCount * runningSites.size();
+  }
+
+  @Test
+  void almostFullDiskDelaysRefreshesAndLosesNoVector() {
+    startDay(Shape.createFlat(50).withThreeCoordinators(), 24 << 10);
+    getLeaderDisk().setCapacityBytes((long) (1.9 * initialBytes));
+    // Each merge takes a round trip, so the cleaner cannot keep up.
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(240), Duration.ofMillis(250));
+    long refreshCount = cluster.sumCounter(REFRESHES);
+    for (int period = 0; period < 5; period++) {
+      runCommits(2);
+      runQuery(HIGH_SUPPORT);
+    }
+    assertTrue(cluster.sumCounter(REFRESHES) - refreshCount < 0.8 * countTierCommits(10));
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(1), Duration.ofMillis(2));
+    runQuery(LOW_SUPPORT);
+    assertEquals(0, cluster.sumCounter("bordermine.reply.log.write.failures"));
+    assertAbsentVectorsAreIntact();
+  }
+}
