@@ -1,5 +1,9 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -48,6 +52,32 @@ class ScopeResolutionTest extends SimulatedClusterTest {
     runSeconds(20);
     assertEquals(Set.of("milk", "jam"), watch.getCounts().keySet());
     assertEquals(Set.of("milk", "jam"), laterWatch.getCounts().keySet());
+  }
+
+  @Test
+  void countAtACutFromBeforeARestoreDoesNotUseTheRestoredHistory() {
+    startCluster(2);
+    client.insertBatch(0, "100x milk jam");
+    Site site = cluster.sites.getLast();
+    var faults = new FaultInjector(cluster);
+    var administrator = new RandomAdministrator(cluster, client, faults);
+    var backup = administrator.takeBackup(site);
+    client.insertBatch(1, "100x milk");
+    AnswerStream earlier = client.runQuery("10%", AllowLag.NONE);
+    administrator.restoreBackup(site, backup, 0);
+    administrator.acceptRestoredSite(site);
+    client.history.recordRestoreAcceptance();
+    cluster.waitUntilHealthy();
+    client.insertBatch(1, "100x tea");
+    client.queryCounts("10%");
+    stopSecondSite();
+
+    var counts = earlier.countAtLastCut(List.of(List.of("milk")));
+    var failure =
+        assertThrows(
+            CompletionException.class,
+            () -> cluster.simulation.waitFor(counts, SimulatedCluster.TIMEOUT));
+    assertEquals(ErrorCode.RESULT_EXPIRED, ((BordermineException) failure.getCause()).getCode());
   }
 
   @Test
