@@ -1,6 +1,7 @@
 import json
 import os
 import signal
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -110,14 +111,32 @@ def test_rules_equal_those_of_mlxtend(client: Client, file: str, basket_column: 
     pd.testing.assert_frame_equal(index_rules(derived), expected)
 
 
+def find_leader_pid(client: Client, cluster_directory: Path) -> int:
+    processes = json.loads((cluster_directory / "cluster.json").read_text())["processes"]
+    pid_files = {process["id"]: Path(process["pidFile"]) for process in processes}
+    return int(pid_files[client.get_status()["coordinator"]].read_text())
+
+
+def test_download_leaves_a_frozen_leader(client: Client, cluster_directory: Path) -> None:
+    client.insert_baskets([["tea"]] * 3, site="site-000", batch_id="frozen")
+    saved = client.save_result("frozen", client.run_query(min_count=1))
+    leader_pid = find_leader_pid(client, cluster_directory)
+    os.kill(leader_pid, signal.SIGSTOP)
+    try:
+        start_seconds = time.monotonic()
+        assert saved.fetch_itemsets()["count"].tolist() == [3]
+        assert time.monotonic() - start_seconds < 30
+    finally:
+        os.kill(leader_pid, signal.SIGCONT)
+    assert client.delete_saved_result("frozen")
+
+
 def test_watch_and_query_survive_leader_failure(client: Client, cluster_directory: Path) -> None:
     client.insert_baskets([["tea"]] * 3, site="site-000", batch_id="before")
     assert fetch_counts(client) == {"tea": 3}
     with closing(client.watch_itemsets(min_support=0.5)) as changes:
         assert next(changes).added == {frozenset(["tea"]): 3}
-        processes = json.loads((cluster_directory / "cluster.json").read_text())["processes"]
-        pid_files = {process["id"]: Path(process["pidFile"]) for process in processes}
-        os.kill(int(pid_files[client.get_status()["coordinator"]].read_text()), signal.SIGKILL)
+        os.kill(find_leader_pid(client, cluster_directory), signal.SIGKILL)
         client.insert_baskets([["jam"]] * 9, site="site-001", batch_id="after")
         change = next(changes)
     assert (change.added, change.removed) == ({frozenset(["jam"]): 9}, {frozenset(["tea"])})

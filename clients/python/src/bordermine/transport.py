@@ -6,8 +6,10 @@ import json
 import random
 import socket
 import ssl
+import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from concurrent.futures import Future, wait
 from contextlib import closing
 from typing import Any, TypeVar
 
@@ -20,6 +22,9 @@ T = TypeVar("T")
 _CONNECT_TIMEOUT_SECONDS = 5.0
 # Above the heartbeat interval of a watch. A read timeout doubles after each expiry.
 _INITIAL_READ_TIMEOUT_SECONDS = 15.0
+_HEALTH_CHECK_INTERVAL_SECONDS = 1.0
+# It doubles with the read timeout, so that a node that is only slow is not abandoned for ever.
+_INITIAL_HEALTH_TIMEOUT_SECONDS = 2.0
 _MAX_BACKOFF_SECONDS = 0.5
 _MAX_REDIRECTS = 3
 # These detect a machine that has lost power during a long read. Not every system has all of them.
@@ -49,7 +54,12 @@ class NodeGroup:
     ) -> bytes:
         """Return the response body. ``arguments`` are those of ``httpx.Client.build_request``."""
         (body,) = self.stream_values(
-            method, path, lambda: arguments, lambda reply: [reply.read()], read_timeout
+            method,
+            path,
+            lambda: arguments,
+            lambda reply: [reply.read()],
+            read_timeout,
+            check_health=read_timeout > _INITIAL_READ_TIMEOUT_SECONDS,
         )
         return body
 
@@ -64,19 +74,27 @@ class NodeGroup:
         get_arguments: Callable[[], dict[str, Any]],
         read_response: Callable[[httpx.Response], Iterable[T]],
         read_timeout: float = _INITIAL_READ_TIMEOUT_SECONDS,
+        *,
+        check_health: bool = False,
     ) -> Generator[T, None, None]:
-        """Yield from ``read_response``. Both callbacks are called again for each attempt."""
+        """Yield from ``read_response``. Both callbacks are called again for each attempt.
+
+        With ``check_health``, the whole body is read first, and an attempt fails as soon as its
+        node does not answer a health check.
+        """
         if not self._urls:
             raise create_input_error("query_urls is empty")
         failure_count = 0
         deadline = 0.0
+        health_timeout = _INITIAL_HEALTH_TIMEOUT_SECONDS if check_health else None
         for url_index in itertools.count(self._preferred_index):
             url = self._urls[url_index % len(self._urls)].join(path)
             timeout = httpx.Timeout(read_timeout, connect=_CONNECT_TIMEOUT_SECONDS)
             delay = min(0.05 * (failure_count + 1), _MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
             try:
                 arguments = {"timeout": timeout, **get_arguments()}
-                with closing(self._send_request(method, url, arguments)) as response:
+                response = self._send_request(method, url, arguments, health_timeout)
+                with closing(response):
                     if not response.is_success:
                         retry_after = response.headers.get("Retry-After", "")
                         delay += int(retry_after) if retry_after.isdecimal() else 0
@@ -93,6 +111,7 @@ class NodeGroup:
                 _raise_if_untrusted(url, error)
                 if isinstance(error, httpx.ReadTimeout):
                     read_timeout *= 2
+                    health_timeout = health_timeout and 2 * health_timeout
                 failure = UnavailableError("UNAVAILABLE", f"{method} {url} failed: {error!r}")
             if failure_count == 0:
                 deadline = time.monotonic() + self._retry_seconds
@@ -103,19 +122,41 @@ class NodeGroup:
             time.sleep(min(delay, remaining_seconds))
 
     def _send_request(
-        self, method: str, url: httpx.URL, arguments: dict[str, Any]
+        self, method: str, url: httpx.URL, arguments: dict[str, Any], health_timeout: float | None
     ) -> httpx.Response:
         """Follow redirects here, because httpx drops the token when the origin changes."""
         for _ in range(_MAX_REDIRECTS + 1):
             if "Authorization" in self._http.headers and not _is_confidential(url):
                 raise create_input_error(f"a token is not sent without TLS; use https for {url}")
             request = self._http.build_request(method, url, **arguments)
-            response = self._http.send(request, stream=True)
+            if health_timeout is None:
+                response = self._http.send(request, stream=True)
+            else:
+                response = self._send_with_health_checks(request, health_timeout)
             if not response.has_redirect_location:
                 return response
             response.close()
             url = url.join(response.headers["Location"])
         raise UnavailableError("UNAVAILABLE", f"more than {_MAX_REDIRECTS} redirects")
+
+    def _send_with_health_checks(self, request: httpx.Request, timeout: float) -> httpx.Response:
+        """Tell a frozen node from one that is computing. httpx cannot interrupt a blocked read."""
+        result: Future[httpx.Response] = Future()
+
+        def read_response() -> None:
+            try:
+                result.set_result(self._http.send(request))
+            except Exception as error:
+                result.set_exception(error)
+
+        threading.Thread(target=read_response, daemon=True).start()
+        while wait([result], _HEALTH_CHECK_INTERVAL_SECONDS).not_done:
+            try:
+                self._http.get(request.url.join("/health/ready"), timeout=timeout)
+            except httpx.TransportError as error:
+                if not result.done():
+                    raise httpx.ReadTimeout(f"the health check failed: {error!r}") from error
+        return result.result()
 
 
 def iter_json_lines(response: httpx.Response) -> Iterator[dict[str, Any]]:
