@@ -45,7 +45,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
 
     /** Returns the fields of both answers, without their snapshots. */
     Map<String, Object> storeComparison() {
-      services.results().checkCapacity(view);
+      services.results().checkCapacity(connection.getClientId(), view);
       DisclosurePolicy.Permit permit = checkRequest(request.scope());
       DisclosurePolicy.Permit basePermit = checkBaseline();
       AnswerQueue answers = new AnswerQueue(stages);
@@ -104,7 +104,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
             .addResult(
                 resultId,
                 ResultDescription.encodeFields(exact, request.selection(), fields),
-                session.getExecutor(),
+                session.getOwner(),
                 writer -> {
                   ResultRows rows = writer.storeTables(itemsets.itemNames(), List.of(table), false);
                   ResultRows baseRows =
@@ -153,7 +153,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       try (var lease =
           services
               .results()
-              .addAnswer(null, "{}", answer, scope.engineScope(), view, session.getExecutor())) {
+              .addAnswer(null, "{}", answer, scope.engineScope(), view, session.getOwner())) {
         return session.analyzeResult(
             lease.getResult().applyDisclosure(disclosure), otherRowCount, matches -> matches);
       }

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetSort;
@@ -20,16 +21,20 @@ record PageRequest(
     ItemsetFilter filter,
     ItemsetSort sort,
     ItemCatalog catalog) {
-  static final PageRequest NO_ROWS =
-      new PageRequest(
-          OutputFormat.NDJSON,
-          0,
-          0,
-          false,
-          ItemsetFilter.NONE,
-          ItemsetSort.RESULT_DEFAULT,
-          ItemCatalog.EMPTY);
+  static final PageRequest NO_ROWS = createDefault(0);
+  static final PageRequest ALL_ROWS = createDefault(Integer.MAX_VALUE);
   private static final int DEFAULT_INLINE_LIMIT = 1000;
+
+  private static PageRequest createDefault(int limit) {
+    return new PageRequest(
+        OutputFormat.NDJSON,
+        0,
+        limit,
+        false,
+        ItemsetFilter.NONE,
+        ItemsetSort.RESULT_DEFAULT,
+        ItemCatalog.EMPTY);
+  }
 
   /** Reads which itemsets are inside an answer. */
   static PageRequest readInlinePage(
@@ -63,12 +68,14 @@ record PageRequest(
         catalog);
   }
 
-  /** Returns whether every row of {@code result} matches, before paging. */
-  boolean selectsAll(Result result) {
-    return result.base() == null
-        && result.view().keepsAll()
-        && filter.equals(ItemsetFilter.NONE)
-        && sort.equals(ItemsetSort.RESULT_DEFAULT);
+  /** Returns the matching rows before paging, if {@code result} has stored them in this order. */
+  @Nullable ResultRows findStoredMatches(Result result) {
+    if (result.base() != null
+        || !filter.equals(ItemsetFilter.NONE)
+        || !sort.equals(ItemsetSort.RESULT_DEFAULT)) {
+      return null;
+    }
+    return result.view().keepsAll() ? result.rows() : result.viewMatches();
   }
 
   @Nullable ItemCatalog getNameCatalog() {

@@ -74,7 +74,7 @@ final class QueryEndpoint {
             parameters, services.scopes().readScope(context, parameters, "scope"));
     Execution execution = new Execution(context, request);
     try (var _ = execution.stream) {
-      services.results().checkCapacity(request.view());
+      services.results().checkCapacity(ClientConnection.of(context).getClientId(), request.view());
       execution.runQuery();
     } catch (RuntimeException e) {
       BordermineException error = ErrorResponses.toPublicError(e);
@@ -284,7 +284,7 @@ final class QueryEndpoint {
         services
             .results()
             .addAnswer(
-                resultId, description, answer, query.scope(), request.view(), session.getExecutor())
+                resultId, description, answer, query.scope(), request.view(), session.getOwner())
             .close();
       }
       return new StoredAnswer(

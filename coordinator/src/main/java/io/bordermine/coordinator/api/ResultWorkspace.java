@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
+import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.coordinator.results.SharedNdjsonWriter;
 import io.bordermine.core.ItemsetTable;
@@ -142,6 +143,10 @@ final class ResultWorkspace {
       return blockScheduler.getExecutor(connection.getClientId());
     }
 
+    ResultStore.Owner getOwner() {
+      return new ResultStore.Owner(connection.getClientId(), getExecutor());
+    }
+
     /** Returns whether there is memory to encode uncompressed blocks ahead of the client. */
     boolean tryReserveText(ResultRows rows) {
       return tableBytes.tryGrowOptionally(SharedNdjsonWriter.estimateTextBytes(rows));
@@ -153,15 +158,26 @@ final class ResultWorkspace {
 
     /** Without filters, an appendable format is read block by block and needs no reservation. */
     Page readPage(Result result, PageRequest request) {
-      if (!request.selectsAll(result)) {
+      ResultRows matches = request.findStoredMatches(result);
+      if (matches == null) {
         return readFilteredPage(result, request);
       }
-      ResultRows rows = getStoredPage(result.rows(), request.offset(), request.limit());
+      ResultRows rows = getStoredPage(matches, request.offset(), request.limit());
       if (request.format().isAppendable() && rows.getRowCount() > 0) {
-        return new Page(result.rows().getRowCount(), 0, rows, null);
+        return new Page(matches.getRowCount(), 0, rows, null);
       }
       reserveReply(rows.getRowCount(), rows.exact());
-      return new Page(result.rows().getRowCount(), 0, List.of(rows.readTable()), null);
+      return new Page(matches.getRowCount(), 0, List.of(rows.readTable()), null);
+    }
+
+    /**
+     * Returns the rows that the view of {@code result} selects, if storing them saves an analysis.
+     * Those of an approximate result depend on the token's mask.
+     */
+    @Nullable ItemsetTable findViewMatches(Result result) {
+      return result.view().keepsAll() || !result.rows().exact() || result.base() != null
+          ? null
+          : readFilteredPage(result, PageRequest.ALL_ROWS).blocks().iterator().next();
     }
 
     private ResultRows getStoredPage(ResultRows rows, int offset, int limit) {
@@ -175,7 +191,7 @@ final class ResultWorkspace {
     /** Like {@link #readPage}, but sorts all rows once, and keeps their order for further pages. */
     Page browsePage(Result result, PageRequest request) {
       // The command line prints only the first ranks, which need no complete sort.
-      if (request.selectsAll(result)
+      if (request.findStoredMatches(result) != null
           || request.limit() == 0
           || request.limit() > MAX_BROWSED_PAGE_ROWS
           || (request.sort().key() == ItemsetSort.Key.RANK && request.offset() == 0)) {

@@ -175,7 +175,10 @@ final class SavedResultEndpoints {
                   .getTable();
       // The store reads the leased rows until it completes, even if the client disconnects.
       return store
-          .saveDocument(documentName, content, ResultArchive.encodeResult(result, subsets))
+          .saveDocument(
+              documentName,
+              content,
+              ResultArchive.encodeResult(result, subsets, session.findViewMatches(result)))
           .get();
     }
   }

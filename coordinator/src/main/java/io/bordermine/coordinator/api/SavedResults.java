@@ -106,12 +106,12 @@ record SavedResults(DocumentStore store, ResultStore results) {
     if (loaded != null) {
       return loaded;
     }
-    results.checkCapacity(ResultView.ALL);
+    results.checkCapacity(connection.getClientId(), ResultView.ALL);
     Result result = ResultArchive.openResult(() -> openArchive(document.get()));
     return results.addResult(
         cacheId,
         describeDocument(document.get(), decodeDocument(document.get())).toString(),
-        Runnable::run,
+        new ResultStore.Owner(connection.getClientId(), Runnable::run),
         _ -> result);
   }
 

@@ -59,7 +59,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
     }
 
     Answer queryItems() {
-      services.results().checkCapacity(request.view());
+      services.results().checkCapacity(connection.getClientId(), request.view());
       DisclosurePolicy.Permit permit = checkRequest(request.scope());
       AnswerQueue answers = new AnswerQueue(stages);
       Cancellable query =
@@ -84,7 +84,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
           var items =
               services
                   .results()
-                  .addAnswer(null, "{}", answer, scope, request.view(), session.getExecutor())) {
+                  .addAnswer(null, "{}", answer, scope, request.view(), session.getOwner())) {
         ItemsetTable table =
             Substitutes.countPairs(
                 session.analyzeResult(
@@ -96,7 +96,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
             .addResult(
                 resultId,
                 ResultDescription.encodeFields(answer.isExact(), request.selection(), fields),
-                session.getExecutor(),
+                session.getOwner(),
                 writer ->
                     new Result(
                         writer.storeTables(table.itemNames(), List.of(table), false),
@@ -107,6 +107,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
                         1,
                         null,
                         request.view(),
+                        null,
                         null))
             .close();
       }

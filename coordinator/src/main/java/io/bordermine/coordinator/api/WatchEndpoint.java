@@ -34,7 +34,11 @@ record WatchEndpoint(ApiServices services) {
     RequestParameters parameters = services.readAuditedBody(context);
     ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
     var request = WatchRequest.readParameters(parameters, scope.catalog());
-    services.results().checkCapacity(scope.createView(request.filter(), ResultView.NO_TOP_K));
+    services
+        .results()
+        .checkCapacity(
+            ClientConnection.of(context).getClientId(),
+            scope.createView(request.filter(), ResultView.NO_TOP_K));
     JsonLineStream stream = new JsonLineStream(context, HEARTBEAT_INTERVAL, null);
     try (var subscription = new Subscription(context, request, stream)) {
       while (true) {
@@ -163,7 +167,7 @@ record WatchEndpoint(ApiServices services) {
           services
               .results()
               .addItemsets(
-                  getSetId(comparison.fingerprint()), comparison.current(), session.getExecutor());
+                  getSetId(comparison.fingerprint()), comparison.current(), session.getOwner());
       close();
       clientSet = currentSet;
       resumeToken = comparison.fingerprint();
@@ -211,7 +215,7 @@ record WatchEndpoint(ApiServices services) {
                   answer,
                   scope.engineScope(),
                   scope.createView(request.filter(), ResultView.NO_TOP_K),
-                  session.getExecutor())) {
+                  session.getOwner())) {
         return session.analyzeResult(
             lease.getResult().applyDisclosure(disclosure),
             previous == null ? 0 : previous.getRowCount(),

@@ -23,6 +23,13 @@ final class ArchiveBlocks implements BlockSource {
   private volatile WeakReference<Map<Integer, byte[]>> recentBlocks = new WeakReference<>(Map.of());
   private long scannedBytes;
 
+  /** The entry of one block in an archive's header. */
+  record Size(int rowCount, int byteCount) {
+    static Size of(byte[] block) {
+      return new Size(BlockCodec.readRowCount(block), block.length);
+    }
+  }
+
   ArchiveBlocks(Supplier<InputStream> openArchive) {
     this.openArchive = openArchive;
   }
@@ -30,9 +37,25 @@ final class ArchiveBlocks implements BlockSource {
   /** Reads the next frame of the one pass that indexes the archive. */
   byte[] scanFrame(DataInputStream input) throws IOException {
     byte[] frame = readFrame(input);
-    frameOffsets.add(scannedBytes);
-    scannedBytes += Integer.BYTES + frame.length;
+    addFrame(frame.length);
     return frame;
+  }
+
+  private void addFrame(int byteCount) {
+    frameOffsets.add(scannedBytes);
+    scannedBytes += Integer.BYTES + byteCount;
+  }
+
+  /** Indexes the next blocks without reading them. */
+  List<RowBlock> skipBlocks(DataInputStream input, List<Size> sizes) throws IOException {
+    long startOffset = scannedBytes;
+    List<RowBlock> blocks = new ArrayList<>();
+    for (Size size : sizes) {
+      blocks.add(new RowBlock(this, frameOffsets.size(), 0, size.rowCount()));
+      addFrame(size.byteCount());
+    }
+    input.skipNBytes(scannedBytes - startOffset);
+    return blocks;
   }
 
   /** Indexes the blocks before the next empty frame. */

@@ -28,7 +28,7 @@ final class BlockStorage implements BlockSource {
   private record Extent(long offset, int length, long checksum) {}
 
   private final Path file;
-  private final AtomicLong totalResidentBytes;
+  private final RetentionBudget budget;
 
   /** The spilled blocks have the lowest indexes. */
   private final List<Extent> spilled = new ArrayList<>();
@@ -38,18 +38,22 @@ final class BlockStorage implements BlockSource {
   /** The indexes of deleted blocks are not reused, because caches refer to them. */
   private int deletedCount;
 
+  /** In memory and in the file. It is read without waiting for a spill. */
+  private final AtomicLong storedBytes = new AtomicLong();
+
   private Arena arena = Arena.ofShared();
 
-  /** Adds the size of its blocks in memory to {@code totalResidentBytes}. */
-  BlockStorage(Path file, AtomicLong totalResidentBytes) {
+  /** Charges its blocks to {@code budget}. */
+  BlockStorage(Path file, RetentionBudget budget) {
     this.file = file;
-    this.totalResidentBytes = totalResidentBytes;
+    this.budget = budget;
   }
 
   /** Returns the index of the new block. */
   synchronized int addBlock(byte[] bytes) {
     resident.add(arena.allocateFrom(ValueLayout.JAVA_BYTE, bytes));
-    totalResidentBytes.addAndGet(bytes.length);
+    budget.residentBytes.addAndGet(bytes.length);
+    storedBytes.addAndGet(bytes.length);
     return deletedCount + spilled.size() + resident.size() - 1;
   }
 
@@ -78,6 +82,10 @@ final class BlockStorage implements BlockSource {
     }
   }
 
+  long getStoredBytes() {
+    return storedBytes.get();
+  }
+
   synchronized long getResidentBytes() {
     return resident.stream().mapToLong(MemorySegment::byteSize).sum();
   }
@@ -99,11 +107,13 @@ final class BlockStorage implements BlockSource {
       }
     }
     spilled.addAll(extents);
+    budget.spilledBytes.addAndGet(getResidentBytes());
     freeMemory();
   }
 
   synchronized void deleteBlocks() {
     deletedCount += spilled.size() + resident.size();
+    budget.spilledBytes.addAndGet(getResidentBytes() - storedBytes.getAndSet(0));
     spilled.clear();
     freeMemory();
     try {
@@ -115,7 +125,7 @@ final class BlockStorage implements BlockSource {
 
   synchronized void freeMemory() {
     if (!resident.isEmpty()) {
-      totalResidentBytes.addAndGet(-getResidentBytes());
+      budget.residentBytes.addAndGet(-getResidentBytes());
       resident.clear();
       arena.close();
       arena = Arena.ofShared();

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -50,8 +49,8 @@ public final class DeliveryWarmUp {
       boolean exact = repeat % 2 == 0;
       var snapshot = new CountSnapshot(plan, counts, counts, exact ? counts : counts.clone());
       // Nothing is spilled, so the path is not used.
-      var storage = new BlockStorage(Path.of(""), new AtomicLong());
-      var countStorage = new BlockStorage(Path.of(""), new AtomicLong());
+      var storage = new BlockStorage(Path.of(""), new RetentionBudget(0, Path.of("")));
+      var countStorage = new BlockStorage(Path.of(""), new RetentionBudget(0, Path.of("")));
       var sorted =
           new SortedSnapshot(
               storage, countStorage, new IncludedItems(snapshot.getItemNames(), List.of()));

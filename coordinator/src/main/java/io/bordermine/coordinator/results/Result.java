@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param searchedLength longer itemsets are not in {@code rows}
  * @param subsetSource null unless {@code rows} has only the itemsets with certain items
  * @param base null unless this is a comparison; then the same itemsets in the base scope
+ * @param viewMatches the rows that {@code view} selects, if they are stored too
  */
 public record Result(
     ResultRows rows,
@@ -31,7 +32,8 @@ public record Result(
     int searchedLength,
     @Nullable SubsetSource subsetSource,
     ResultView view,
-    @Nullable Result base) {
+    @Nullable Result base,
+    @Nullable ResultRows viewMatches) {
 
   /** Returns a result that needs neither further subsets nor supersets. */
   public static Result ofRows(
@@ -42,7 +44,16 @@ public record Result(
       ResultView view,
       @Nullable Result base) {
     return new Result(
-        rows, basketCount, basketCountBounds, minCount, 0, Integer.MAX_VALUE, null, view, base);
+        rows,
+        basketCount,
+        basketCountBounds,
+        minCount,
+        0,
+        Integer.MAX_VALUE,
+        null,
+        view,
+        base,
+        null);
   }
 
   /** Where to count the subsets of the rows. */
@@ -101,7 +112,8 @@ public record Result(
         searchedLength,
         subsetSource,
         view,
-        base == null ? null : base.applyDisclosure(disclosure));
+        base == null ? null : base.applyDisclosure(disclosure),
+        viewMatches);
   }
 
   public Result withView(ResultView newView) {
@@ -114,7 +126,8 @@ public record Result(
         searchedLength,
         subsetSource,
         newView,
-        base);
+        base,
+        null);
   }
 
   /** Reads all listed itemsets onto the heap. */

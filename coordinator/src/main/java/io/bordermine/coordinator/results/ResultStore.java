@@ -27,8 +27,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,28 +37,27 @@ import org.slf4j.LoggerFactory;
  * Keeps each result for the retention time after its last use. Results of one snapshot share their
  * rows. Above three quarters of the memory budget, rows that can be stored again are discarded.
  * Then the oldest of the rest are spilled to disk, from where they are still read. No result is
- * dropped early: if spilling fails, new work is refused.
+ * dropped early: as the {@link RetentionBudget} fills, new work is refused.
  */
 public final class ResultStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultStore.class);
 
-  /** Spilling leaves this much free for the coordinator's durable state. */
-  private static final long MIN_FREE_DISK_BYTES = 256L << 20;
-
   /** Long enough for the watches at one cut to share their rows. */
   private static final Duration TEMPORARY_RETENTION = Duration.ofMillis(500);
 
-  /** Filters stay on the heap. Those above this size share a part of the memory budget. */
+  /** A smaller filter is never refused. */
   private static final long SMALL_VIEW_BYTES = 4096;
-
-  private static final int VIEW_BUDGET_DIVISOR = 16;
 
   /** Packed snapshots keep plans and bases on the heap, up to the memory budget divided by this. */
   private static final int PACKING_BUDGET_DIVISOR = 3;
 
   private static final int RESULT_OVERHEAD_BYTES = 512;
 
+  /** The client that a result is charged to, and the threads that store its rows. */
+  public record Owner(String clientId, Executor executor) {}
+
   private static final class Entry {
+    final String clientId;
     final Result result;
     final String description;
     final List<BlockStorage> storages;
@@ -66,19 +65,29 @@ public final class ResultStore implements AutoCloseable {
     int leaseCount;
     long lastUseNanos;
 
-    Entry(Result result, String description, List<BlockStorage> storages, Duration retention) {
+    Entry(
+        String clientId,
+        Result result,
+        String description,
+        List<BlockStorage> storages,
+        Duration retention) {
+      this.clientId = clientId;
       this.description = description;
       this.result = result;
       this.storages = storages;
       this.retention = retention;
     }
+
+    long getOverheadBytes() {
+      return RESULT_OVERHEAD_BYTES + description.length();
+    }
   }
 
   private final Path spillDirectory;
-  private final long memoryBudgetBytes;
+  private final RetentionBudget budget;
   private final Duration retention;
-  private final AtomicLong residentBytes = new AtomicLong();
   private final Map<String, Entry> entriesById = new HashMap<>();
+  private final Map<String, Set<Entry>> entriesByClient = new HashMap<>();
   private final Map<CountSnapshot, SortedSnapshot> sortedSnapshots = new WeakHashMap<>();
 
   /** In order of creation. */
@@ -87,14 +96,13 @@ public final class ResultStore implements AutoCloseable {
   /** In order of creation. */
   private final Set<SortedSnapshot> packedSnapshots = new LinkedHashSet<>();
 
-  private long viewBytes;
   private long storageCount;
 
   /** Deletes the files that an earlier process left in {@code spillDirectory}. */
   public ResultStore(Path spillDirectory, long memoryBudgetBytes, Duration retention)
       throws IOException {
     this.spillDirectory = Files.createDirectories(spillDirectory);
-    this.memoryBudgetBytes = memoryBudgetBytes;
+    budget = new RetentionBudget(memoryBudgetBytes, spillDirectory);
     this.retention = retention;
     try (DirectoryStream<Path> files = Files.newDirectoryStream(spillDirectory, "*.result")) {
       for (Path file : files) {
@@ -141,7 +149,8 @@ public final class ResultStore implements AutoCloseable {
       Answer answer,
       QueryEngine.Scope scope,
       ResultView view,
-      Executor executor) {
+      Owner owner) {
+    Executor executor = owner.executor();
     ItemsetListing listing = answer.listing();
     CountSnapshot snapshot = listing.snapshot();
     SortedSnapshot sorted =
@@ -179,12 +188,13 @@ public final class ResultStore implements AutoCloseable {
                   ? Result.SiteSubsets.of(answer.toAnsweredCut(), scope)
                   : null,
               view,
+              null,
               null);
       return id == null
           ? addEntry(
               UUID.randomUUID().toString(),
-              new Entry(result, description, storages, TEMPORARY_RETENTION))
-          : addEntry(id, new Entry(result, description, storages, retention));
+              new Entry(owner.clientId(), result, description, storages, TEMPORARY_RETENTION))
+          : addEntry(id, new Entry(owner.clientId(), result, description, storages, retention));
     } finally {
       addReferences(storages, -1);
     }
@@ -193,11 +203,11 @@ public final class ResultStore implements AutoCloseable {
   /**
    * Stores the itemsets of {@code table}, unless {@code id} exists, which must have the same ones.
    */
-  public Lease addItemsets(String id, ItemsetTable table, Executor executor) {
+  public Lease addItemsets(String id, ItemsetTable table, Owner owner) {
     return addResult(
         id,
         "{}",
-        executor,
+        owner,
         writer ->
             Result.ofRows(
                 writer.storeTables(table.itemNames(), List.of(table), true),
@@ -216,7 +226,7 @@ public final class ResultStore implements AutoCloseable {
 
   /** Stores the result that {@code builder} creates, unless {@code id} exists. */
   public Lease addResult(
-      String id, String description, Executor executor, Function<RowWriter, Result> builder) {
+      String id, String description, Owner owner, Function<RowWriter, Result> builder) {
     Lease existing = findResult(id);
     if (existing != null) {
       return existing;
@@ -232,12 +242,12 @@ public final class ResultStore implements AutoCloseable {
                       table.getRowCount(),
                       (from, to) -> Tables.sliceRows(table, from, to),
                       storages.getFirst(),
-                      executor));
+                      owner.executor()));
             }
             return new ResultRows(
                 itemNames, null, blocks, exact, Widening.NONE, Disclosure.UNRESTRICTED);
           });
-      return addEntry(id, new Entry(result, description, storages, retention));
+      return addEntry(id, new Entry(owner.clientId(), result, description, storages, retention));
     } finally {
       addReferences(storages, -1);
     }
@@ -250,41 +260,48 @@ public final class ResultStore implements AutoCloseable {
   }
 
   /**
-   * Fails with {@code OVERLOADED} unless a result with {@code view} fits, after spilling if
-   * necessary.
+   * Fails with {@code OVERLOADED} unless the client may retain a result with {@code view}, after
+   * spilling if necessary.
    */
-  public void checkCapacity(ResultView view) {
-    if (!spillRows(memoryBudgetBytes)) {
+  public void checkCapacity(String clientId, ResultView view) {
+    if (!spillRows(budget.memoryBytes)) {
       throw new BordermineException(
           ErrorCode.OVERLOADED,
-          "retained results exceed the memory budget of " + memoryBudgetBytes + " bytes");
+          "retained results exceed the memory budget of " + budget.memoryBytes + " bytes");
     }
-    long budgetBytes = memoryBudgetBytes / VIEW_BUDGET_DIVISOR;
-    if (view.estimateByteCount() > SMALL_VIEW_BYTES && getViewBytes() > budgetBytes) {
-      throw new BordermineException(
-          ErrorCode.OVERLOADED,
-          "the filters of retained results exceed %d bytes; use shorter lists"
-              .formatted(budgetBytes));
+    budget.checkRows(() -> sumClientBytes(clientId, this::getChargedBytes));
+    if (view.estimateByteCount() > SMALL_VIEW_BYTES) {
+      budget.checkViews(
+          () -> sumClientBytes(clientId, entry -> entry.result.view().estimateByteCount()));
     }
+  }
+
+  private synchronized long sumClientBytes(String clientId, ToLongFunction<Entry> getBytes) {
+    return entriesByClient.getOrDefault(clientId, Set.of()).stream().mapToLong(getBytes).sum();
+  }
+
+  /** Shared rows are divided among the results that refer to them. */
+  private synchronized long getChargedBytes(Entry entry) {
+    return entry.getOverheadBytes()
+        + entry.storages.stream()
+            .mapToLong(
+                storage -> storage.getStoredBytes() / requireNonNull(referenceCounts.get(storage)))
+            .sum();
   }
 
   /** Deletes expired results, and spills ahead of demand so that requests rarely wait for it. */
   public void reclaimMemory() {
     removeExpiredResults().forEach(BlockStorage::deleteBlocks);
-    spillRows(memoryBudgetBytes / 4 * 3);
+    spillRows(budget.memoryBytes / 4 * 3);
   }
 
   public long getResidentBytes() {
-    return residentBytes.get();
+    return budget.residentBytes.get();
   }
 
   @Override
   public void close() {
     listStorages().forEach(BlockStorage::deleteBlocks);
-  }
-
-  private synchronized long getViewBytes() {
-    return viewBytes;
   }
 
   private synchronized List<BlockStorage> listStorages() {
@@ -293,8 +310,7 @@ public final class ResultStore implements AutoCloseable {
 
   /** The caller holds the first reference. */
   private synchronized BlockStorage createStorage() {
-    var storage =
-        new BlockStorage(spillDirectory.resolve(storageCount++ + ".result"), residentBytes);
+    var storage = new BlockStorage(spillDirectory.resolve(storageCount++ + ".result"), budget);
     referenceCounts.put(storage, 1);
     return storage;
   }
@@ -324,8 +340,8 @@ public final class ResultStore implements AutoCloseable {
           sorted.getPacked() != null
               ? null
               : new PackingBudget(
-                      memoryBudgetBytes / PACKING_BUDGET_DIVISOR,
-                      getResidentBytes() > memoryBudgetBytes / 4)
+                      budget.memoryBytes / PACKING_BUDGET_DIVISOR,
+                      getResidentBytes() > budget.memoryBytes / 4)
                   .findBase(
                       snapshot,
                       rowCount,
@@ -372,10 +388,16 @@ public final class ResultStore implements AutoCloseable {
     if (existing != null) {
       return new Lease(existing);
     }
-    addReferences(entry.storages, 1);
-    residentBytes.addAndGet(RESULT_OVERHEAD_BYTES + entry.description.length());
-    viewBytes += entry.result.view().estimateByteCount();
+    entriesByClient.computeIfAbsent(entry.clientId, _ -> new HashSet<>()).add(entry);
+    chargeEntry(entry, 1);
     return new Lease(entry);
+  }
+
+  /** {@code sign} is -1 for an entry that has expired. */
+  private void chargeEntry(Entry entry, int sign) {
+    addReferences(entry.storages, sign);
+    budget.residentBytes.addAndGet(sign * entry.getOverheadBytes());
+    budget.viewBytes.addAndGet(sign * entry.result.view().estimateByteCount());
   }
 
   /** Returns the storages that no result refers to any more. */
@@ -385,11 +407,11 @@ public final class ResultStore implements AutoCloseable {
       Entry entry = entries.next();
       if (entry.leaseCount == 0 && nowNanos - entry.lastUseNanos > entry.retention.toNanos()) {
         entries.remove();
-        addReferences(entry.storages, -1);
-        residentBytes.addAndGet(-RESULT_OVERHEAD_BYTES - entry.description.length());
-        viewBytes -= entry.result.view().estimateByteCount();
+        requireNonNull(entriesByClient.get(entry.clientId)).remove(entry);
+        chargeEntry(entry, -1);
       }
     }
+    entriesByClient.values().removeIf(Set::isEmpty);
     List<BlockStorage> unused =
         referenceCounts.entrySet().stream()
             .filter(count -> count.getValue() == 0)
@@ -410,8 +432,7 @@ public final class ResultStore implements AutoCloseable {
       for (BlockStorage storage : listStorages()) {
         long byteCount = storage.getResidentBytes();
         if (getResidentBytes() <= targetBytes
-            || (byteCount > 0
-                && spillDirectory.toFile().getUsableSpace() - byteCount < MIN_FREE_DISK_BYTES)) {
+            || (byteCount > 0 && byteCount > budget.getFreeDiskBytes())) {
           break;
         }
         storage.spillBlocks();

@@ -30,6 +30,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -52,6 +53,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -91,6 +93,8 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   /** Whether the coordinator has lost its leadership without knowing it. */
   volatile boolean deposed;
 
+  final AtomicLong attachmentReadBytes = new AtomicLong();
+
   final DocumentStore documents =
       new InMemoryDocumentStore() {
         @Override
@@ -99,6 +103,20 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
               ? CompletableFuture.failedFuture(
                   new BordermineException(ErrorCode.UNAVAILABLE, "deposed"))
               : super.confirmLeadership();
+        }
+
+        @Override
+        public synchronized CompletableFuture<InputStream> openAttachment(Document document) {
+          return super.openAttachment(document)
+              .thenApply(input ->
+                  new FilterInputStream(input) {
+                    @Override
+                    public int read(byte[] bytes, int offset, int length) throws IOException {
+                      int byteCount = super.read(bytes, offset, length);
+                      attachmentReadBytes.addAndGet(byteCount);
+                      return byteCount;
+                    }
+                  });
         }
       };
 

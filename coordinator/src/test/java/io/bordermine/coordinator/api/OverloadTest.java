@@ -95,6 +95,49 @@ class OverloadTest {
   }
 
   @Test
+  void clientWithTheMostRetainedRowsIsRefusedBeforeAnother() throws Exception {
+    try (ApiFixture api = startServerWithoutDisk()) {
+      for (int round = 0; api.sendQuery().statusCode() == 200; round++) {
+        assertTrue(round < 100);
+        api.onSubmit = listener -> listener.onAnswer(createAnswer(10_000, true));
+      }
+      assertOverloaded(api.sendQuery());
+
+      api.role = Token.Role.ANALYST;
+      assertEquals(200, api.sendQuery().statusCode());
+    }
+  }
+
+  @Test
+  void clientWithTheLongestRetainedFiltersIsRefusedBeforeAnother() throws Exception {
+    try (ApiFixture api = startServerWithoutDisk()) {
+      String query =
+          "{'minCount': 1, 'exclude': %s}"
+              .formatted(IntStream.range(0, 100).mapToObj("'x%d'"::formatted).toList());
+      for (int round = 0;
+          api.sendRequest("POST", "/v1/queries", query).statusCode() == 200;
+          round++) {
+        assertTrue(round < 100);
+      }
+      assertOverloaded(api.sendRequest("POST", "/v1/queries", query));
+
+      api.role = Token.Role.ANALYST;
+      assertEquals(200, api.sendRequest("POST", "/v1/queries", query).statusCode());
+    }
+  }
+
+  /** Each of its two tokens is a client. */
+  private ApiFixture startServerWithoutDisk() throws Exception {
+    var api =
+        ApiFixture.startSecured(
+            directory, new QueryApi.Limits(8, 1 << 20, 64 << 20, Duration.ofMinutes(5), 1));
+    Files.delete(directory.resolve("results"));
+    api.role = Token.Role.ADMINISTRATOR;
+    api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));
+    return api;
+  }
+
+  @Test
   void expiredResultsFreeTheirMemoryAndFiles() throws Exception {
     try (ApiFixture api = startServer(8, Duration.ofSeconds(1))) {
       String result = api.createResult(createAnswer(60_000, true));

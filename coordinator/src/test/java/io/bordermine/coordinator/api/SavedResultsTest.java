@@ -4,20 +4,45 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.runtime.security.Token;
+import java.io.ByteArrayInputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
 final class SavedResultsTest {
   private static final String PATH = "/v1/saved-results/week";
+
+  /** The archive of {@link #createResult} in format 1. */
+  private static final String FIRST_FORMAT_ROWS =
+      """
+      AAACBXsidmVyc2lvbiI6MSwiYmFza2V0Q291bnQiOjEwMDAwMDAsIm1pbkJhc2tldENvdW50IjoxMDAwMDAwLCJt
+      YXhCYXNrZXRDb3VudCI6MTAwMDAwMCwibWluQ291bnQiOjEsInVubGlzdGVkVXBwZXJCb3VuZCI6MCwic2VhcmNo
+      ZWRMZW5ndGgiOjIxNDc0ODM2NDcsImV4YWN0Ijp0cnVlLCJmaWx0ZXIiOnsia2luZCI6IkFMTCIsIm1pbkxlbmd0
+      aCI6MSwibWF4TGVuZ3RoIjoyMTQ3NDgzNjQ3LCJpbmNsdWRlIjpbXSwiZXhjbHVkZSI6W10sImluY2x1ZGVDYXRl
+      Z29yaWVzIjpbXSwiZXhjbHVkZUNhdGVnb3JpZXMiOltdLCJzZWFyY2giOiIiLCJub3JtYWxpemVzU2VhcmNoIjpu
+      dWxsfSwiY2F0YWxvZyI6W10sIm1hcHBlZCI6ZmFsc2UsInRvcEsiOjAsIml0ZW1OYW1lcyI6WyJpMDAwMDAwIiwi
+      aTAwMDAwMSIsImkwMDAwMDIiLCJpMDAwMDAzIiwiaTAwMDAwNCIsImkwMDAwMDUiLCJpMDAwMDA2IiwiaTAwMDAw
+      NyIsImkwMDAwMDgiLCJpMDAwMDA5Il0sImhhc1N1YnNldHMiOmZhbHNlLCJoYXNCYXNlIjpmYWxzZX0AAAAsAQoK
+      AQEBAQEBAQEBAQEBAAECAwQFBgcICQEAAQEBAQEBAQEBAAAAAAAAAAAAAAAAAAAAAA==
+      """;
 
   @AutoClose private final ApiFixture api;
   private final String resultId;
@@ -109,6 +134,66 @@ final class SavedResultsTest {
             .map(DocumentStore.Document::attachmentKey)
             .distinct()
             .count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'minCount': 1",
+        "'minCount': 1, 'exclude': 'i000003'",
+        "'topK': 100000",
+        "'minCount': 1, 'minLength': 3"
+      })
+  void firstPageReadsOnlyItsBlocks(String selection) throws Exception {
+    Answer answer = createAnswerOfAllPairs(600);
+    api.onSubmit = listener -> listener.onAnswer(answer);
+    String sourceId =
+        parseReply(api.sendRequest("POST", "/v1/queries", "{%s}".formatted(selection)))
+            .path("resultId")
+            .asString();
+    String savedId = parseReply(sendPut(sourceId, "")).path("resultId").asString();
+
+    for (String page : List.of("?limit=10&offset=90000", "?limit=10", "?limit=10&offset=9000000")) {
+      api.attachmentReadBytes.set(0);
+      HttpResponse<String> expected = api.sendGet("/v1/results/" + sourceId + page);
+      HttpResponse<String> actual = api.sendGet("/v1/results/" + savedId + page);
+      assertEquals(expected.body(), actual.body());
+      assertEquals(
+          expected.headers().firstValue("X-Total-Count"),
+          actual.headers().firstValue("X-Total-Count"));
+      assertTrue(api.attachmentReadBytes.get() < 100_000, api.attachmentReadBytes.toString());
+    }
+    for (String path : List.of("", "?sort=length&limit=5", "/rules?limit=5")) {
+      HttpResponse<String> actual = api.sendGet("/v1/results/" + savedId + path);
+      assertEquals(200, actual.statusCode(), actual.body());
+      assertEquals(api.sendGet("/v1/results/" + sourceId + path).body(), actual.body());
+    }
+  }
+
+  private static Answer createAnswerOfAllPairs(int itemCount) {
+    long[] keys =
+        IntStream.range(0, itemCount)
+            .boxed()
+            .flatMapToLong(item ->
+                IntStream.range(0, item).mapToLong(other -> Plan.createKey(item + 1, other)))
+            .toArray();
+    Plan plan =
+        ApiFixture.createPlan(itemCount).extend(new PlanDelta(0, List.of(), keys, new int[0]));
+    long[] counts = LongStream.range(0, plan.size()).map(index -> plan.size() - index).toArray();
+    return ApiFixture.createAnswer(
+        ItemsetListing.ofExact(new CountSnapshot(plan, counts), 1), plan.size(), false);
+  }
+
+  @Test
+  void rowsOfTheFirstFormatAreRead() throws Exception {
+    parseReply(sendPut(resultId, ""));
+    DocumentStore.Document document = api.documents.listDocuments("").getFirst();
+    var rows = new ByteArrayInputStream(Base64.getMimeDecoder().decode(FIRST_FORMAT_ROWS));
+    document =
+        api.documents.saveDocument(document.name(), document.content().toByteArray(), rows).join();
+    assertEquals(
+        api.sendGet("/v1/results/" + resultId).body(),
+        api.sendGet("/v1/results/" + SavedResults.getResultId(document)).body());
   }
 
   @Test

@@ -163,7 +163,12 @@ class ResultStoreTest {
             false,
             QueryEngine.Restriction.NONE);
     return store.addAnswer(
-        "r" + cut, "{}", answer, QueryEngine.Scope.ALL, ResultView.ALL, Runnable::run);
+        "r" + cut,
+        "{}",
+        answer,
+        QueryEngine.Scope.ALL,
+        ResultView.ALL,
+        new ResultStore.Owner("client", Runnable::run));
   }
 
   private static int computeHash(ItemsetTable table) {

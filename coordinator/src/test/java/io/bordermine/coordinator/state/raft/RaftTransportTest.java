@@ -37,7 +37,8 @@ class RaftTransportTest {
   private static final AppendEntriesRequestProto REQUEST =
       AppendEntriesRequestProto.newBuilder()
           .setServerRequest(
-              RaftTransport.createRequestHeader("a").setReplyId(RaftPeerId.valueOf("b").toByteString()))
+              RaftTransport.createRequestHeader("a")
+                  .setReplyId(RaftPeerId.valueOf("b").toByteString()))
           .build();
 
   @AutoClose private final TcpNetwork network = new TcpNetwork("test", null, 1);
@@ -48,7 +49,10 @@ class RaftTransportTest {
   RaftTransportTest(@TempDir Path directory) throws IOException {
     runtime = executors.createRuntime(network, new FileDisk(directory));
     var follower =
-        NodeEndpoint.newBuilder().setId("b").setHost("127.0.0.1").setNodePort(network.bind("127.0.0.1", 0));
+        NodeEndpoint.newBuilder()
+            .setId("b")
+            .setHost("127.0.0.1")
+            .setNodePort(network.bind("127.0.0.1", 0));
     var gate = new RecoveryGate("a", List.of("b"), new Random(1));
     var position = LogPositions.createPosition(1, 1, 1);
     gate.recordStatus("b", PeerStatus.newBuilder().setPosition(position).build(), position);
@@ -57,7 +61,10 @@ class RaftTransportTest {
 
   private void serveRejections(Executor executor) {
     byte[] rejection =
-        AppendEntriesReplyProto.newBuilder().setResult(AppendResult.NOT_LEADER).build().toByteArray();
+        AppendEntriesReplyProto.newBuilder()
+            .setResult(AppendResult.NOT_LEADER)
+            .build()
+            .toByteArray();
     var _ =
         PeerChannel.serveRequests(
             runtime,

@@ -1,0 +1,77 @@
+package io.bordermine.coordinator.results;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/** The memory and the disk space of retained results, and the share of one client. Thread-safe. */
+final class RetentionBudget {
+  /** Spilling leaves this much free for the coordinator's durable state. */
+  private static final long MIN_FREE_DISK_BYTES = 256L << 20;
+
+  private static final int DISK_DIVISOR = 4;
+
+  /** The last quarter of a budget is for clients that hold at most the budget divided by this. */
+  private static final int SHARE_DIVISOR = 16;
+
+  /** Filters stay on the heap, within the memory budget divided by this. */
+  private static final int VIEW_BUDGET_DIVISOR = 16;
+
+  final long memoryBytes;
+  final AtomicLong residentBytes = new AtomicLong();
+  final AtomicLong spilledBytes = new AtomicLong();
+  final AtomicLong viewBytes = new AtomicLong();
+  private final File spillDirectory;
+
+  RetentionBudget(long memoryBytes, Path spillDirectory) {
+    this.memoryBytes = memoryBytes;
+    this.spillDirectory = spillDirectory.toFile();
+  }
+
+  /** Returns how many more bytes may be spilled. */
+  long getFreeDiskBytes() {
+    return Math.max(
+        0,
+        Math.min(
+            spillDirectory.getUsableSpace() - MIN_FREE_DISK_BYTES,
+            spillDirectory.getTotalSpace() / DISK_DIVISOR - spilledBytes.get()));
+  }
+
+  /** Fails with {@code OVERLOADED} if a client with {@code clientBytes} may retain no more rows. */
+  void checkRows(LongSupplier clientBytes) {
+    long spilled = spilledBytes.get();
+    long usedBytes = residentBytes.get() + spilled;
+    if (isNearlyFull(usedBytes, memoryBytes)) {
+      checkShare(
+          "retained results", usedBytes, memoryBytes + spilled + getFreeDiskBytes(), clientBytes);
+    }
+  }
+
+  void checkViews(LongSupplier clientBytes) {
+    checkShare(
+        "the filters of retained results",
+        viewBytes.get(),
+        memoryBytes / VIEW_BUDGET_DIVISOR,
+        clientBytes);
+  }
+
+  private static boolean isNearlyFull(long usedBytes, long capacityBytes) {
+    return usedBytes > capacityBytes / 4 * 3;
+  }
+
+  private static void checkShare(
+      String description, long usedBytes, long capacityBytes, LongSupplier clientBytes) {
+    if (isNearlyFull(usedBytes, capacityBytes)) {
+      long shareBytes = clientBytes.getAsLong();
+      if (usedBytes > capacityBytes || shareBytes > capacityBytes / SHARE_DIVISOR) {
+        throw new BordermineException(
+            ErrorCode.OVERLOADED,
+            "%s take %d of %d bytes, and this client's take %d; repeat the request after they expire"
+                .formatted(description, usedBytes, capacityBytes, shareBytes));
+      }
+    }
+  }
+}
