@@ -79,7 +79,7 @@ public final class ResultStore implements AutoCloseable {
     }
 
     long getOverheadBytes() {
-      return RESULT_OVERHEAD_BYTES + description.length();
+      return (long) RESULT_OVERHEAD_BYTES + description.length();
     }
   }
 
