@@ -2,6 +2,7 @@ package io.bordermine.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -77,7 +78,9 @@ class ScopeResolutionTest extends SimulatedClusterTest {
         assertThrows(
             CompletionException.class,
             () -> cluster.simulation.waitFor(counts, SimulatedCluster.TIMEOUT));
-    assertEquals(ErrorCode.RESULT_EXPIRED, ((BordermineException) failure.getCause()).getCode());
+    assertEquals(
+        ErrorCode.RESULT_EXPIRED,
+        assertInstanceOf(BordermineException.class, failure.getCause()).getCode());
   }
 
   @Test

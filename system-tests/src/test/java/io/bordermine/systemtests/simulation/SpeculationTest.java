@@ -33,11 +33,7 @@ class SpeculationTest extends SimulatedClusterTest {
 
   @Test
   void answersAfterThePredictedStepDoNotReturnToTheShallowerTier() {
-    startCluster(2);
-    client.insertBatch(0, "700x rye / 300x a b c d e f");
-    // This site is not sampled, so its itemsets need further steps.
-    client.insertBatch(1, "200x t u v w x y z");
-    client.queryCounts("0.5");
+    startWithShallowTier();
     cluster.simulation.getNetwork().setDelay(Duration.ofMillis(100), Duration.ofMillis(120));
     List<Integer> rowCounts =
         client.runQuery("0.1", AllowLag.NONE).answers.stream()
@@ -118,5 +114,45 @@ class SpeculationTest extends SimulatedClusterTest {
     assertEquals(16, client.queryCounts("0.1").size());
     // The sample of the first site. So few sites need no sketches.
     assertEquals(1, cluster.sumCounter("bordermine.cross.site.replies", "task", "sample"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100, 300, 700})
+  void answersUnderWritesNeverListFewerItemsets(int delayMillis) {
+    startWithShallowTier();
+    cluster
+        .simulation
+        .getNetwork()
+        .setDelay(Duration.ofMillis(delayMillis), Duration.ofMillis(delayMillis + 20));
+    var site = cluster.sites.getFirst();
+    var stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            Threshold.parseSupport("0.1"),
+            AllowLag.NONE,
+            SimulatedCluster.TIMEOUT);
+    while (!stream.hasEnded()) {
+      var _ = client.sendWrite(site, client.createBatch(site, List.of(List.of("rye"))), true);
+      // Another analyst keeps the shallower tier at the newest cut.
+      var _ =
+          client.sendQuery(
+              cluster.getLeader().getEngine(),
+              Threshold.parseSupport("0.5"),
+              AllowLag.NONE,
+              SimulatedCluster.TIMEOUT);
+      cluster.simulation.runFor(Duration.ofMillis(50));
+    }
+    List<Integer> rowCounts =
+        stream.answers.stream().map(answer -> answer.itemsets().getRowCount()).toList();
+    assertEquals(191, rowCounts.getLast());
+    assertEquals(rowCounts.stream().sorted().toList(), rowCounts);
+  }
+
+  private void startWithShallowTier() {
+    startCluster(2);
+    client.insertBatch(0, "700x rye / 300x a b c d e f");
+    // This site is not sampled, so its itemsets need further steps.
+    client.insertBatch(1, "200x t u v w x y z");
+    client.queryCounts("0.5");
   }
 }
