@@ -1,5 +1,10 @@
 package io.bordermine.systemtests.simulation;
 
+import java.util.Random;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -71,6 +76,29 @@ class BulkGrowthTest extends SimulatedClusterTest {
     client.insertBatch(1, "4600x jam");
     assertEquals(Map.of("rye", 40_000L, "tea", 21_000L), client.queryCounts("0.2"));
     assertEquals(pollCount + 1, cluster.sumCounter(POLLS));
+  }
+
+  /** A tier takes one step at a time, so a query that needs a step waits for the current one. */
+  @Test
+  void backgroundGrowthPollsAWideMarginInShortSteps() {
+    var random = new Random(1);
+    String baskets =
+        Stream.generate(() ->
+                IntStream.range(0, 200)
+                    .filter(_ -> random.nextDouble() < 0.62)
+                    .mapToObj(item -> "item-" + item)
+                    .collect(Collectors.joining(" ", "9x ", "")))
+            .limit(2000)
+            .collect(Collectors.joining(" / "));
+    insertAtEverySite(baskets);
+    long largestStep = 0;
+    for (int tick = 0; tick < 20_000; tick++) {
+      long pollCount = cluster.sumCounter(POLLS);
+      cluster.simulation.runFor(Duration.ofMillis(1));
+      largestStep = Math.max(largestStep, cluster.sumCounter(POLLS) - pollCount);
+    }
+    // A step has at most 8,000 polls for the margin, and 20,000 predicted supersets.
+assertTrue(largestStep >= 1000 && largestStep <= 28_000, largestStep + " itemsets in one step");
   }
 
   private AnswerStream insertNewItemAndQuery() {

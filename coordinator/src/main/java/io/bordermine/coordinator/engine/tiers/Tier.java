@@ -53,6 +53,9 @@ public final class Tier {
    */
   private static final int FIRST_MARGIN_POLLS = 1000;
 
+  /** A site counts this many in about a second, for which a query's own step may have to wait. */
+  private static final int MAX_MARGIN_POLLS = 8000;
+
   /** A tier with this multiple of the large plan size is refreshed after the others. */
   private static final int DEEP_SIZE_RATIO = 20;
 
@@ -417,7 +420,7 @@ public final class Tier {
         case StepPlanner.Step step -> {
           if (requireNonNull(lastAttempt).purpose() != Purpose.NEW_ITEMS) {
             growthStartNanos = OptionalLong.of(growthStartNanos.orElse(context.nanoTime()));
-            maxMarginPolls = Math.clamp(2L * maxMarginPolls, 0, Integer.MAX_VALUE);
+            maxMarginPolls = Math.min(2 * maxMarginPolls, MAX_MARGIN_POLLS);
           }
           if (step.level() > 0) {
             repeatedLevelCount += step.level() <= lastLevel ? 1 : 0;
@@ -455,7 +458,9 @@ public final class Tier {
     if (freshSizeRatio == 0
         || lowered
         || (marginPending && lastAttempt.purpose() == Purpose.MARGIN)) {
-      marginPending = !isServing() || lowered;
+      // A build whose prediction covered the margin must not leave an unlimited step for later.
+      marginPending =
+          (!isServing() || lowered) && current.pollableSupport() >= BACKGROUND_TRIGGER * support;
 
       freshSizeRatio = current.computeSizeRatio(support);
     }
