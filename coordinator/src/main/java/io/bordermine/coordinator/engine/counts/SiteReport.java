@@ -20,7 +20,8 @@ public final class SiteReport {
   final long quota;
   final long basketCount;
   final int[] counts;
-  final SparseVector excesses;
+  /** The replies do not retract the excesses of polled candidates, so these include some. */
+  private final SparseVector excesses;
   final Map<String, Long> itemExcesses;
   private final Map<String, Integer> itemIds;
 
@@ -39,23 +40,16 @@ public final class SiteReport {
       counts[(int) tracked.keys()[offset]] = Math.toIntExact(tracked.values()[offset]);
     }
     itemIds = PlanMapping.indexItems(tree);
-    // The replies do not retract the excesses of polled candidates.
-    excesses =
-        replies
-            .excesses()
-            .mapValues((key, excess) ->
-                findChild(Plan.getKeyParent(key), Plan.getKeyItem(key)) == Plan.ABSENT
-                    ? excess
-                    : 0);
-    itemExcesses = new HashMap<>(replies.itemExcesses());
+    excesses = replies.excesses();
+
+itemExcesses = new HashMap<>(replies.itemExcesses());
     itemExcesses.keySet().removeIf(name -> findItem(name) != Plan.ABSENT);
   }
 
   /** Returns the site's share of a tier's sums. */
   public CountChanges toChanges() {
     return new CountChanges(
-        SparseVector.fromDense(Arrays.stream(counts).asLongStream().toArray(), 0),
-        excesses,
+        SparseVector.fromDense(Arrays.stream(counts).asLongStream().toArray(), 0), excesses.mapValues((key, excess) -> isTracked(key) ? 0 : excess),
         itemExcesses);
   }
 
@@ -68,6 +62,10 @@ public final class SiteReport {
   int findChild(int parent, int item) {
     int index = parent == Plan.ABSENT ? Plan.ABSENT : tree.findChild(parent, item);
     return index < version.size() ? index : Plan.ABSENT;
+  }
+
+  private boolean isTracked(long key) {
+    return findChild(Plan.getKeyParent(key), Plan.getKeyItem(key)) != Plan.ABSENT;
   }
 
   /** Visits the tracked children and the candidates of {@code parent} that exceed the quota. */
@@ -83,7 +81,8 @@ public final class SiteReport {
     for (int offset = found < 0 ? ~found : found;
         offset < keys.length && Plan.getKeyParent(keys[offset]) == parent;
         offset++) {
-      visitor.accept(Plan.getKeyItem(keys[offset]), excesses.values()[offset]);
+      if (!isTracked(keys[offset])) {
+visitor.accept(Plan.getKeyItem(keys[offset]), excesses.values()[offset]); }
     }
   }
 
@@ -104,7 +103,8 @@ public final class SiteReport {
     return boundExcess(itemExcesses.getOrDefault(name, 0L));
   }
 
-  Interval boundCandidate(int parent, int item) {
+  /** The site must not track the candidate. */
+ Interval boundCandidate(int parent, int item) {
     int offset = Arrays.binarySearch(excesses.keys(), Plan.createKey(parent, item));
     return boundExcess(offset < 0 ? 0 : excesses.values()[offset]);
   }
