@@ -1,13 +1,9 @@
 package io.bordermine.systemtests.simulation;
 
-import java.util.Random;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.Threshold;
@@ -17,7 +13,11 @@ import io.bordermine.protocol.wire.Request;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,7 +98,7 @@ class BulkGrowthTest extends SimulatedClusterTest {
       largestStep = Math.max(largestStep, cluster.sumCounter(POLLS) - pollCount);
     }
     // A step has at most 8,000 polls for the margin, and 20,000 predicted supersets.
-assertTrue(largestStep >= 1000 && largestStep <= 28_000, largestStep + " itemsets in one step");
+    assertTrue(largestStep >= 1000 && largestStep <= 28_000, largestStep + " itemsets in one step");
   }
 
   private AnswerStream insertNewItemAndQuery() {

@@ -30,6 +30,9 @@ public final class AbsentBounds {
    */
   private final Int2LongOpenHashMap joinSurpluses = new Int2LongOpenHashMap();
 
+  /** By plan index: the highest of its children's surpluses. */
+  private final Int2LongOpenHashMap highestChildSurpluses = new Int2LongOpenHashMap();
+
   /** The sum over the sites of each one's highest surplus. */
   private long surplusSum;
 
@@ -90,7 +93,8 @@ public final class AbsentBounds {
       int index = site.surplusIndexes.getInt(offset);
       if (settled.isExpanded(index)) {
         long surplus = site.getUpperBound(index) - site.report.quota;
-        joinSurpluses.addTo(index, surplus);
+        long sum = joinSurpluses.addTo(index, surplus) + surplus;
+        highestChildSurpluses.mergeLong(tree.getParent(index), sum, Math::max);
         highestSurplus = Math.max(highestSurplus, surplus);
       }
     }
@@ -147,6 +151,12 @@ public final class AbsentBounds {
       maxSurplus = Math.min(surplusSum, highest + second);
     }
     return maxSurplus;
+  }
+
+  /** Returns the same for all joins of the itemset at the plan index {@code parent}. */
+  long getRowSurplus(int parent) {
+    long siblingSurplus = highestChildSurpluses.get(tree.getParent(parent));
+    return siblingSurplus == 0 ? 0 : siblingSurplus + joinSurpluses.get(parent);
   }
 
   /** Returns the same for the join of the itemsets at two plan indexes. */

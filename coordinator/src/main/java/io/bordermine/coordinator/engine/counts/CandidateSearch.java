@@ -153,12 +153,14 @@ final class CandidateSearch {
   }
 
   private void visitRow(int parent, JoinVisitor visitor) {
-    if (quotaSum + maxSurplus + sums.excesses.getRowBound(parent) > cutoff
+    long surplus =
+        maxSurplus == 0 ? 0 : Math.min(maxSurplus, layout.absent().getRowSurplus(parent));
+    if (quotaSum + surplus + sums.excesses.getRowBound(parent) > cutoff
         && counts.applyAsLong(parent) > cutoff
         && settled.isExpanded(parent)) {
       sums.excesses.visitRow(
           parent,
-          Math.max(1, cutoff + 1 - quotaSum - maxSurplus),
+          Math.max(1, cutoff + 1 - quotaSum - surplus),
           (item, sum) -> visitJoin(parent, item, sum, visitor));
     }
   }

@@ -23,6 +23,10 @@ public final class ExcessTable {
   private static final int KEY_BITS = ROW_BITS + ITEM_BITS;
   private static final int KEY_MASK = (1 << KEY_BITS) - 1;
   private static final int PREFETCH_COUNT = 256;
+
+  /** The parents of one lock. Taking a lock that another core has held costs a cache miss. */
+  private static final int STRIPE_BITS = 8;
+
   private static final long[] EMPTY_PAGE = new long[1];
 
   /** An entry holds its item id plus 1, so that 0 marks a free slot. */
@@ -79,15 +83,12 @@ public final class ExcessTable {
         prefetchedEnd = Math.min(keys.length, offset + PREFETCH_COUNT);
         prefetchSlots(keys, offset, prefetchedEnd);
       }
-      int page = Plan.getKeyParent(keys[offset]) >> ROW_BITS;
-      synchronized (locks[page % locks.length]) {
-        if (usedSlots[page] < 0) {
-          usedSlots[page] &= Integer.MAX_VALUE;
-          pages[page] = pages[page].clone();
-        }
+      int stripe = Plan.getKeyParent(keys[offset]) >> STRIPE_BITS;
+      synchronized (locks[stripe % locks.length]) {
         do {
-          addEntry(page, keys[offset], sign * added.values()[offset]);
-        } while (++offset < keys.length && Plan.getKeyParent(keys[offset]) >> ROW_BITS == page);
+          addEntry(keys[offset], sign * added.values()[offset]);
+        } while (++offset < prefetchedEnd
+            && Plan.getKeyParent(keys[offset]) >> STRIPE_BITS == stripe);
       }
     }
   }
@@ -105,8 +106,13 @@ public final class ExcessTable {
     prefetchChecksum = checksum;
   }
 
-  private void addEntry(int page, long candidateKey, long value) {
+  private void addEntry(long candidateKey, long value) {
     int parent = Plan.getKeyParent(candidateKey);
+    int page = parent >> ROW_BITS;
+    if (usedSlots[page] < 0) {
+      usedSlots[page] &= Integer.MAX_VALUE;
+      pages[page] = pages[page].clone();
+    }
     int key = createKey(parent, Plan.getKeyItem(candidateKey));
     int slot = findSlot(pages[page], key);
     if (pages[page][slot] == 0) {

@@ -20,8 +20,10 @@ public final class SiteReport {
   final long quota;
   final long basketCount;
   final int[] counts;
+
   /** The replies do not retract the excesses of polled candidates, so these include some. */
   private final SparseVector excesses;
+
   final Map<String, Long> itemExcesses;
   private final Map<String, Integer> itemIds;
 
@@ -42,14 +44,15 @@ public final class SiteReport {
     itemIds = PlanMapping.indexItems(tree);
     excesses = replies.excesses();
 
-itemExcesses = new HashMap<>(replies.itemExcesses());
+    itemExcesses = new HashMap<>(replies.itemExcesses());
     itemExcesses.keySet().removeIf(name -> findItem(name) != Plan.ABSENT);
   }
 
   /** Returns the site's share of a tier's sums. */
   public CountChanges toChanges() {
     return new CountChanges(
-        SparseVector.fromDense(Arrays.stream(counts).asLongStream().toArray(), 0), excesses.mapValues((key, excess) -> isTracked(key) ? 0 : excess),
+        SparseVector.fromDense(Arrays.stream(counts).asLongStream().toArray(), 0),
+        excesses.mapValues((key, excess) -> isTracked(key) ? 0 : excess),
         itemExcesses);
   }
 
@@ -82,7 +85,8 @@ itemExcesses = new HashMap<>(replies.itemExcesses());
         offset < keys.length && Plan.getKeyParent(keys[offset]) == parent;
         offset++) {
       if (!isTracked(keys[offset])) {
-visitor.accept(Plan.getKeyItem(keys[offset]), excesses.values()[offset]); }
+        visitor.accept(Plan.getKeyItem(keys[offset]), excesses.values()[offset]);
+      }
     }
   }
 
@@ -104,7 +108,7 @@ visitor.accept(Plan.getKeyItem(keys[offset]), excesses.values()[offset]); }
   }
 
   /** The site must not track the candidate. */
- Interval boundCandidate(int parent, int item) {
+  Interval boundCandidate(int parent, int item) {
     int offset = Arrays.binarySearch(excesses.keys(), Plan.createKey(parent, item));
     return boundExcess(offset < 0 ? 0 : excesses.values()[offset]);
   }

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of what a tier knows at its cut. It serves every threshold. */
@@ -124,9 +123,11 @@ public final class TierSnapshot {
    * Returns the number of itemsets, the empty one included, that certainly reach {@code minCount}.
    */
   long countProvenItemsets(long minCount) {
-    return IntStream.range(0, layout.settled().size())
-        .filter(index -> getLowerBound(index) >= minCount)
-        .count();
+    long count = 0;
+    for (int index = 0; index < layout.settled().size(); index++) {
+      count += (minCount - 1 - getLowerBound(index)) >>> 63;
+    }
+    return count;
   }
 
   public long getUpperBound(int index) {

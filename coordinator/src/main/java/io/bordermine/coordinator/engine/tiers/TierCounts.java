@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The plan of a tier, each site's contribution, and their sums. */
 public final class TierCounts {
-  /** Longer replies are decoded at a low priority, so that they delay no other tier's answers. */
-  private static final int MAX_FOREGROUND_REPLY_BYTES = 1 << 20;
+  /** Larger steps are added at a low priority, so that builds delay no other tier's answers. */
+  private static final int MAX_FOREGROUND_STEP_BYTES = 1 << 20;
 
   private static final Duration MAX_RECENT_SNAPSHOT_AGE = Duration.ofSeconds(3);
 
@@ -281,7 +281,7 @@ public final class TierCounts {
     }
     context.metrics().reportedCandidates().increment(VectorCodec.readSize(reply.getExcesses()));
     Executor workers =
-        reply.getSerializedSize() > MAX_FOREGROUND_REPLY_BYTES
+        base.isBefore(target.version()) && reply.getSerializedSize() > MAX_FOREGROUND_STEP_BYTES
             ? context.runtime().backgroundWorkers()
             : executor;
     return queue.submit(
@@ -334,7 +334,8 @@ public final class TierCounts {
   /** Returns a task that decodes the vector of {@code contribution}. Any thread may start it. */
   public Supplier<CompletableFuture<SiteReport>> createReportReader(Contribution contribution) {
     Plan tree = Objects.requireNonNullElse(contribution.otherChain(), plan).getPlan();
-    Executor workers = getExecutor();
+    // A deep vector takes a second to decode, so the tier's replies and snapshots go first.
+    Executor workers = task -> context.work().submitTask(planSize + 1, task);
     return () -> {
       context.metrics().decodedVectors().increment();
       return vectors
