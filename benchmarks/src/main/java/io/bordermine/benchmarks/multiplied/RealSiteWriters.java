@@ -3,7 +3,6 @@ package io.bordermine.benchmarks.multiplied;
 import io.bordermine.benchmarks.multiplied.Phase.Trait;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.workload.generator.BatchKey;
-import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.history.History;
 import io.bordermine.workload.replay.GeneratedBatches;
 import io.bordermine.workload.replay.Scenario;
@@ -20,6 +19,9 @@ final class RealSiteWriters {
   // Fractions of the phase `day`, as in a replay.
   private static final double FILE_LOAD_START = 0.12;
   private static final double LAUNCH_START = 0.5;
+
+  /** The further commit periods in which the site with the file inserts nothing else. */
+  private static final int FILE_LOAD_PERIODS = 3;
 
   private final List<SiteWriter> writers;
 
@@ -40,7 +42,7 @@ final class RealSiteWriters {
 
   /** Inserts the batches of one day at each site, and expires its oldest day. */
   void advanceByDay() {
-    runOnAllSites(RealSiteWriters::insertDay);
+    runOnAllSites(SiteWriter::insertNextDay);
     expireOldestDay();
   }
 
@@ -53,7 +55,12 @@ final class RealSiteWriters {
     runOnAllSites(writer -> {
       for (long offset = 0; Tasks.waitUntil(startNanos + offset, stop); offset += periodNanos) {
         if (day && offset == fileLoadOffset && writer.equals(writers.getFirst())) {
-          insertDay(writer);
+          // Each distinct range across the file makes the real site undo it and count it again, so
+          // all clones cross it between the same two positions.
+          Tasks.waitUntil(startNanos + offset + periodNanos, stop);
+          writer.insertNextDay();
+          offset += FILE_LOAD_PERIODS * periodNanos;
+          continue;
         }
         boolean launched =
             phase.hasTrait(Trait.LAUNCH)
@@ -61,12 +68,6 @@ final class RealSiteWriters {
         writer.insertNextBatch(launched ? BatchKey.Kind.RELEASE : BatchKey.Kind.REGULAR);
       }
     });
-  }
-
-  private static void insertDay(SiteWriter writer) {
-    for (int interval = 0; interval < Chain.DAY_INTERVALS; interval++) {
-      writer.insertNextBatch(BatchKey.Kind.REGULAR);
-    }
   }
 
   private void runOnAllSites(Consumer<SiteWriter> action) {

@@ -131,6 +131,11 @@ public final class SiteWriter {
     applyOperation(new BatchKey(kind, siteIndex, nextInterval, 1), true);
   }
 
+  /** Inserts the intervals of the next 24 hours as one batch. */
+  public void insertNextDay() {
+    applyOperation(BatchKey.createRegular(siteIndex, nextInterval, Chain.DAY_INTERVALS), true);
+  }
+
   /** Expires the oldest day now. Do not call it while {@link #streamBatches} runs. */
   public void expireOldestDay() {
     List<BatchKey> day = groupByDate(window).next();
