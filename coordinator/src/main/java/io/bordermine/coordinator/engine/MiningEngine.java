@@ -62,7 +62,7 @@ public final class MiningEngine implements QueryEngine {
     this.settings = settings;
     this.store = store;
     this.replicator = replicator;
-    this.standby = new StandbyTiers(runtime, replicator);
+    this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
     this.metrics = EngineMetrics.register(registry);
     this.children = new ChildRegistry(runtime, this::findAnnouncement);
     this.epochs = new EpochVerifier(runtime.random(), children::getCopies);

@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
+import io.bordermine.coordinator.QueryEngine;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -183,6 +184,22 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     assertEquals(replyCount, countAdvances());
     assertEquals(readBytes, cluster.sumCounter(READ_BYTES, "host", follower.machine.getHost()));
     assertFirstSiteCanBeSubtracted();
+  }
+
+  @Test
+  void electedFollowerDecodesNoVectorOfASiteThatHasMissedAStep() {
+    startWithSmallSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+    stopFirstSite();
+    client.insertBatch(1, "1000x launch");
+    Threshold threshold = Threshold.parseSupport("10%");
+    client.runUntilConverged(threshold, QueryEngine.Scope.ALL, Duration.ofSeconds(5));
+    runSeconds(10);
+    long decodedCount = cluster.sumCounter("bordermine.decoded.vectors");
+    assertTrue(decodedCount > 0);
+    electLeader(findFollower());
+    var query = client.runUntilConverged(threshold, QueryEngine.Scope.ALL, Duration.ofSeconds(5));
+    assertTrue(query.answers.getLast().converged());
+    assertEquals(decodedCount, cluster.sumCounter("bordermine.decoded.vectors"));
   }
 
   @ParameterizedTest

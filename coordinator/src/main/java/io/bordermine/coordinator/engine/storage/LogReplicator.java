@@ -363,16 +363,16 @@ public final class LogReplicator {
     long started = ++generation;
     CompletableFuture<Void> result = new CompletableFuture<>();
     var _ =
-        log.syncWrites()
+        log.awaitWrites()
             .thenComposeAsync(_ -> fetchFromBestPeer(started), loop)
             .handle((_, _) -> true)
-            .thenCompose(_ -> log.syncWrites())
+            .thenCompose(_ -> log.awaitWrites())
             .thenRunAsync(
                 () -> {
                   if (started == generation) {
                     log.startEpoch(term);
                     server.setLeading(true);
-                    caughtUp = true;
+                    var _ = log.syncWrites().thenRun(() -> caughtUp = true);
                     result.complete(null);
                   }
                 },

@@ -112,11 +112,7 @@ final class AbsentSites {
             .mapToInt(contribution -> contribution.getSummedState().version().size())
             .reduce(version.size(), Math::min);
     AbsentBounds bounds = new AbsentBounds(counts.getPlan().getPlan(), version, firstIndex);
-    long maxDecoderCount =
-        context.tuning().memoryBytes()
-            / MEMORY_DIVISOR
-            / DECODED_BYTES_PER_ITEMSET
-            / version.size();
+    long maxDecoderCount = computeMaxDecodedCount(context.tuning().memoryBytes(), version.size());
     List<Supplier<CompletableFuture<AbsentSite>>> sources = new ArrayList<>();
     absent.forEach((key, contribution) -> {
       Supplier<CompletableFuture<AbsentSite>> task = createTask(contribution);
@@ -135,6 +131,10 @@ final class AbsentSites {
     absent.values().forEach(contribution -> vectors.retainUntil(contribution.vector(), result));
     context.continueWith(result, _ -> {}, _ -> {});
     return result;
+  }
+
+  static long computeMaxDecodedCount(long memoryBytes, int planSize) {
+    return memoryBytes / MEMORY_DIVISOR / DECODED_BYTES_PER_ITEMSET / planSize;
   }
 
   private Supplier<CompletableFuture<AbsentSite>> createTask(Contribution contribution) {

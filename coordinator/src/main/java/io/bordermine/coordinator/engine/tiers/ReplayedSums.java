@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.Futures;
@@ -263,14 +264,20 @@ final class ReplayedSums {
   }
 
   private CompletableFuture<Void> addReport(LoggedContribution contribution, int sign) {
-    return log.readVector(contribution.vector(), workers)
-        .thenAcceptAsync(
-            replies ->
-                sums.add(
-                    new SiteReport(plan.getPlan(), decodeState(contribution.stored()), replies)
-                        .toChanges(),
-                    sign),
-            workers);
+    return createReportReader(contribution, workers)
+        .get()
+        .thenAcceptAsync(report -> sums.add(report.toChanges(), sign), workers);
+  }
+
+  /** Returns a task that decodes a vector. It may overlap with later operations. */
+  Supplier<CompletableFuture<SiteReport>> createReportReader(
+      LoggedContribution contribution, Executor executor) {
+    StoredContribution stored = contribution.stored();
+    SharedPlan chain = findOtherPlan(stored).orElse(plan);
+    return () ->
+        log.readVector(contribution.vector(), executor)
+            .thenApplyAsync(
+                replies -> new SiteReport(chain.getPlan(), decodeState(stored), replies), executor);
   }
 
   private CompletableFuture<Void> useReply(Chunk chunk, Consumer<Reply> action) {

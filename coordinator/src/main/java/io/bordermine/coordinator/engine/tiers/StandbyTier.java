@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import io.bordermine.coordinator.engine.counts.SiteReport;
 import io.bordermine.coordinator.engine.storage.LogEntry;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
 import io.bordermine.coordinator.engine.storage.SiteVector;
@@ -39,6 +40,7 @@ final class StandbyTier {
   private final NodeRuntime runtime;
   private final ReplyLog log;
   private final long id;
+  private final StandbyReports reports;
   private final Map<String, LoggedContribution> contributions = new LinkedHashMap<>();
   private final Map<String, LogEntry> forecasts = new LinkedHashMap<>();
   private final Map<String, String> nodesBySite = new HashMap<>();
@@ -73,7 +75,8 @@ final class StandbyTier {
   private boolean taken;
   private boolean closed;
 
-  StandbyTier(NodeRuntime runtime, ReplyLog log, long id) {
+  StandbyTier(NodeRuntime runtime, ReplyLog log, long id, long memoryBytes) {
+    reports = new StandbyReports(runtime, memoryBytes);
     this.runtime = runtime;
     this.log = log;
     this.id = id;
@@ -97,6 +100,10 @@ final class StandbyTier {
 
   Collection<LogEntry> getForecasts() {
     return forecasts.values();
+  }
+
+  Map<SiteVector, SiteReport> getAbsentReports() {
+    return reports.getReports(getContributions());
   }
 
   /** Returns, for each site, the copy that has replied last. */
@@ -256,6 +263,9 @@ final class StandbyTier {
   private void updateSums() {
     if (updating || closed || !hasManifest()) {
       return;
+    }
+    if (!taken && !planChanged && sums != null && sums.state() == Future.State.SUCCESS) {
+      reports.updateIfDue(sums.resultNow(), getContributions());
     }
     if (planFailure != null) {
       if (taken) {

@@ -19,10 +19,12 @@ public final class StandbyTiers implements LogReplicator.Listener {
 
   private final NodeRuntime runtime;
   private final LogReplicator replicator;
+  private final long memoryBytes;
   private Replay replay = new Replay();
   private boolean leading;
 
-  public StandbyTiers(NodeRuntime runtime, LogReplicator replicator) {
+  public StandbyTiers(NodeRuntime runtime, LogReplicator replicator, long memoryBytes) {
+    this.memoryBytes = memoryBytes;
     this.runtime = runtime;
     this.replicator = replicator;
   }
@@ -135,7 +137,7 @@ public final class StandbyTiers implements LogReplicator.Listener {
       } else if (header.getBodyCase() != LogRecord.BodyCase.BODY_NOT_SET) {
         StandbyTier tier =
             tiers.computeIfAbsent(
-                header.getTierId(), id -> new StandbyTier(runtime, replicator.getLog(), id));
+                header.getTierId(), id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes));
         if (header.getTier().hasManifest() && !tier.hasManifest()) {
           tiers.values().stream()
               .filter(other -> other.resembles(header.getTier().getManifest()))

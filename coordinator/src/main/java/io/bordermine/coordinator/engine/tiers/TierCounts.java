@@ -45,6 +45,8 @@ public final class TierCounts {
 
   private static final Duration MAX_RECENT_SNAPSHOT_AGE = Duration.ofSeconds(3);
 
+  private static final Duration ADOPTED_REPORT_LIFETIME = Duration.ofMinutes(1);
+
   private final EngineContext context;
   private final VectorStore vectors;
   private final SearchSpace space;
@@ -52,6 +54,7 @@ public final class TierCounts {
   private final AbsentSites absentSites;
   private final Map<Site, Contribution> contributions = new LinkedHashMap<>();
   private final Executor executor;
+  private Map<SiteVector, SiteReport> decodedReports = Map.of();
   private SharedPlan plan;
   private volatile int planSize;
   private PlanVersion settled;
@@ -331,8 +334,18 @@ public final class TierCounts {
     recordChange();
   }
 
+  /** Serves the first reads of a term from the {@code reports} that a follower has decoded. */
+  void adoptReports(Map<SiteVector, SiteReport> reports) {
+    decodedReports = reports;
+    context.loop().schedule(ADOPTED_REPORT_LIFETIME, () -> decodedReports = Map.of());
+  }
+
   /** Returns a task that decodes the vector of {@code contribution}. Any thread may start it. */
   public Supplier<CompletableFuture<SiteReport>> createReportReader(Contribution contribution) {
+    SiteReport decoded = decodedReports.get(contribution.vector());
+    if (decoded != null) {
+      return () -> CompletableFuture.supplyAsync(() -> decoded, executor);
+    }
     Plan tree = Objects.requireNonNullElse(contribution.otherChain(), plan).getPlan();
     // A deep vector takes a second to decode, so the tier's replies and snapshots go first.
     Executor workers = task -> context.work().submitTask(planSize + 1, task);

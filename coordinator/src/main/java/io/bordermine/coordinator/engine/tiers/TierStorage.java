@@ -108,6 +108,7 @@ final class TierStorage {
             plan,
             settled,
             CompletableFuture.completedFuture(replayed.getSums()));
+    counts.adoptReports(tier.getAbsentReports());
     for (LoggedContribution logged : tier.getContributions()) {
       if (replayed.includes(logged.stored())) {
         restoreContribution(counts, replayed, logged);
