@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import java.util.Collections;
 import static io.bordermine.coordinator.engine.storage.LogParts.GROUP_COUNT;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -47,6 +48,7 @@ final class LogCleaner {
   private final Set<Group> changedGroups = new LinkedHashSet<>();
 
   private int nextGroupIndex;
+  private boolean hasCleaned;
 
   /** The groups cleaned in a log that is too large, since the refreshes had these bytes. */
   private int forcedGroupCount;
@@ -72,6 +74,11 @@ final class LogCleaner {
 
     Group(int index) {
       this.index = index;
+    }
+
+    double computeGarbageRatio() {
+      return inspection.used().stream().mapToLong(SiteVector::countBytes).sum()
+          / (inspection.liveBytes() + 1.0);
     }
   }
 
@@ -157,6 +164,12 @@ final class LogCleaner {
       forcedGroupCount = 0;
       nextRewriteNanos = context.nanoTime() + BACKOFF.toNanos();
       return;
+    }
+    if (!hasCleaned) {
+      // An earlier leader was about to reach the group with the longest vectors.
+      hasCleaned = true;
+      nextGroupIndex =
+          Collections.max(groups, Comparator.comparingDouble(Group::computeGarbageRatio)).index;
     }
     long byteCount = 0;
     while (2 * byteCount < pace.computeRoundBytes()
