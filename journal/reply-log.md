@@ -110,9 +110,99 @@ whatever is configured, and the log levels near 2 L. The target of 12 GB is miss
 With the tiers ready, the p99 around a frozen leader is still 5.2 to 5.7 s: the client's 1.5 s timeout, and then up to 2.1 s of answering and
 1.5 s of refreshing at the successor. Cold code there is a guess.
 
+## The real day, and parts by site group
+
+With 600 real sites the log grew from 7.5 to 25 GB in ten minutes, with one small drop. There were four causes.
+
+| Cause | Evidence |
+|---|---|
+| Every segment had replies of all sites, so none could go before all 600 had been merged | The first drop came after 8 minutes |
+| A cycle was slow: one merge at a time on each follower until 2 L, at about 1 s for a deep vector | The followers' background threads took 0.3 to 0.9 cores for four minutes, and then 1.4 |
+| Nothing after a tier's last checkpoint could be deleted | The deep checkpoint takes 8 core-seconds, and the next waits 50 times its duration |
+| A new leader began the cycle again | By reading |
+
+The leader's 11% in `ReplySum` was attributed to the cleaner, wrongly. The stacks are on the workers and come from decoding absent sites' vectors. The
+cleaner uses the background threads, and those of the followers.
+
+### The limit
+
+Refreshes bring r = 21 MB/s. The vectors are V = 6.6 GB once a fork no longer shares its parent's records, and forecasts and checkpoints 1.5 GB. Partly filled
+files and the group in progress take about 0.5 GB, which leaves G = 3.3 GB of 12 for unmerged replies. A pair of coordinators carries 60 MB/s.
+
+| Design | Period of a vector | Rewritten | Link | Verdict |
+|---|---|---|---|---|
+| Delete in log order: G = rT | 157 s | 42 MB/s, 3.8 deep merges a second | 63 MB/s | The old design. It cannot reach 12 GB on this network. |
+| Delete each reply when it is merged: G = rT/2 | 314 s | 21 MB/s, 1.9 deep merges a second | 42 MB/s | The limit for whole vectors |
+| The same with a period for each tier, proportional to the root of size over rate | | 6% less | | Not worth a second schedule |
+| Merge only the differences every 72 s, and the base once a day | 72 s | 32 MB/s, 8 merges a second | 53 MB/s | Worse on every count |
+
+All four were computed, not built. Merging only the differences was the favourite, and fails on entropy. A deep count changes by a Poisson variable with a mean of about 0.012 a
+refresh, so 16 refreshes of 92 KB merge to about 0.8 MB and a day's to 2.4 MB, a third of the base. Such a sum also has a number for most itemsets, so it costs nearly as much CPU as the base.
+
+There were three ways to delete a reply when it is merged.
+
+| Way | Verdict |
+|---|---|
+| Punch holes into the segments | The least code, but it needs a system call that not every file system has, and file sizes would no longer show the usage |
+| Compact sealed segments locally, as Kafka does | At a threshold of one half it gains a factor of 1.5 instead of 2, and doubles the disk writes |
+| One payload file for each group of sites and segment | Chosen. Offsets, epochs and the order of headers stay as they were. It costs about 700 files, and 33 syncs a second instead of 12. |
+
+Forecasts have parts of their own, or each cycle would copy 1.4 GB of them. A small log keeps its payloads in the main files.
+
+### Decisions
+
+**Payloads before headers.** A follower fetches a segment's parts first, so every header that it has is backed by its payload, and a copy is still described by a list of sizes.
+
+**Checkpoints no longer protect replies for long.** They do for four groups after a merge. In real time that is half an hour, and a restart uses the checkpoint. At 150 commits a second
+replaying the 200 s since a checkpoint costs about as much as adding up the vectors.
+
+**Followers delete after their sums.** Deletion used to trail the end of the log by minutes. Now it trails by seconds, and a follower that was still adding up vectors would have lost sites.
+
+**Refilling is no rewind.** Followers delete at different moments, so after a failover one may fetch a part that it had already deleted. That used to restart its sums, and a new leader would have waited
+for 200 MB of obsolete replies.
+
+**A round visits one group.** The cleaner remembers each group's records and the end of the log at that time. A site's later vector refers only to those and to newer ones.
+
+### Measurements
+
+`ReplyLogSizeTest` has 200 distinct sites. Its merges take no time and its network has no limit, so the old cleaner levels there too. Both wrote 11.1 MB in 20 rounds of commits.
+
+| Stored bytes over those after the build | Old | New |
+|---|---|---|
+| The leader's peak in the first cycle, sampled every 4 s | 2.19 | 1.46 |
+| The peak of any coordinator at the second expiry | 1.95 | 1.97 |
+| The highest after that | 1.61 | 1.51 |
+
+Headers are a third of that test's replies, against 0.3% at full scale, and they still go in log order. The followers' peak comes from merges that outrun their sums.
+
+The test near a full disk failed three times, each time with refused writes and lost vectors. The thresholds ignored the disk's reserve. A backoff meant for a log that cannot shrink also ended the pause
+under steady load. And open long polls deliver one more refresh each, for which segments of 8 KB left no room; at full scale they are 83 MB of a margin of 1 GB.
+
+## The failover in the real day
+
+The p99 was 22 s in that minute, against 10 s in the phases before it. The successor's profile, by second:
+
+| From the power loss | What happened | Change |
+|---|---|---|
+| 0 to 1.3 s | The election | |
+| To 2.1 s | Idle workers, until the tiers were restored. The path had two syncs of the reply log and a call to the peer. | No syncs |
+| To 12 s | The workers got 2.1 cores, and spent 8.5 of these 20 core-seconds on the vectors of absent sites. No result was written in the first 7 s. | Followers decode them in advance |
+| At 4 s | The cleaner's first sweep took 120 ms of the loop | One group at a time |
+| At 6 s | Copies that lacked a plan asked for it, which took 0.3 s of the loop. The new leader did not know which copy had been answering. | The log names it |
+| 8 to 30 s | A checkpoint of the deep sums took 0.2 to 0.6 cores | None in the first minute |
+| To 30 s | The Java threads got 3.6 cores, against 4.5 at the first leader. Compilation of the leader's code is the guess for the rest. | |
+
+## Forecasts after a restart
+
+A forecast is in the memory of the copy that computed it. A heartbeat now says when a copy lost its state, and the forecast's record names its holders. Listing the held forecasts in the heartbeat
+was the alternative. It races with the reply, and clones of one real site would have evicted each other's.
+
+`newLeaderAppliesTheForecastsOfItsPredecessor` failed in 3 of 150 seeds. A site had declined because its window was shorter than 20 times its oldest day, and only a new leader asked again.
+A new store would thus have had no forecast for its first expiry. A decline now names the size at which to ask again.
+
 ## Not done
 
-- A merge allocates about 500 MB for the deep tier, because the codec decodes to two `long` arrays. A streaming codec would avoid that.
-- A merged vector crosses the network three times. Merging only the deltas, or letting each follower compute the record itself, would cut that.
-- A restarted site has forgotten its forecast, but the stored one is kept until the next expiry, which then runs without it.
+- A merged vector crosses the network three times. The follower that computed it need not fetch it, which would save a quarter of each link.
+- New forecasts are fetched right after an expiry, when the log is largest. Spreading them over a cycle would lower that peak by 1.4 GB.
 - Checkpoints of sums are encoded by the leader, at 2% of a core at most. A follower could do that too.
+- Followers do not run the code that answers queries, so a new leader compiles it under load.

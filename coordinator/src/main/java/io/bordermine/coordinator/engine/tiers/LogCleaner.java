@@ -92,12 +92,12 @@ final class LogCleaner {
   LogCleaner(
       EngineContext context,
       VectorStore vectors,
-      VectorRepair repair,
+      LiveValues values,
       Collection<CheckpointWriter> writers) {
     this.context = context;
     this.vectors = vectors;
     this.writers = writers;
-    values = new LiveValues(context, vectors, repair, writers);
+    this.values = values;
     pace = new CleaningPace(context, vectors);
     nextLossCheckNanos = context.nanoTime();
     nextRewriteNanos = context.nanoTime();

@@ -54,7 +54,8 @@ final class TierStorage {
     this.directory = directory;
     this.vectors = vectors;
     repair = new VectorRepair(context, dispatcher, vectors);
-    cleaner = new LogCleaner(context, vectors, repair, writers.values());
+    LiveValues values = new LiveValues(context, vectors, repair, writers.values());
+    cleaner = new LogCleaner(context, vectors, values, writers.values());
     knownFailureCount = vectors.getWriteFailureCount();
     lastRecoveryNanos = context.nanoTime();
   }
