@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import java.util.Collections;
 import static io.bordermine.coordinator.engine.storage.LogParts.GROUP_COUNT;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -14,6 +13,7 @@ import io.bordermine.coordinator.engine.tiers.LiveValues.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;

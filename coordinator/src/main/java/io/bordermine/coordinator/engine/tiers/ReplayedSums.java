@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.tiers;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.Futures;
@@ -31,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A tier's plan and sums, computed from the reply log on the workers, which outrank merges.

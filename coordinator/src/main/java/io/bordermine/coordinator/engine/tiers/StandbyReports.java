@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /**
- * A follower's decoded vectors of the sites that have missed a step of one tier. Its first answer as
- * the leader needs their bounds. Confined to the event loop.
+ * A follower's decoded vectors of the sites that have missed a step of one tier. Its first answer
+ * as the leader needs their bounds. Confined to the event loop.
  */
 final class StandbyReports {
   /** A site that is in the same state at two checks is not merely late. */
@@ -55,7 +55,8 @@ final class StandbyReports {
     }
     reports.keySet().retainAll(absent.keySet());
     reports.values().removeIf(CompletableFuture::isCompletedExceptionally);
-    long maxCount = AbsentSites.computeMaxDecodedCount(memoryBytes, sums.getPlan().getPlan().size());
+    long maxCount =
+        AbsentSites.computeMaxDecodedCount(memoryBytes, sums.getPlan().getPlan().size());
     // In a step, most sites lack the newest version.
     if (2 * absent.size() <= contributions.size()) {
       absent.forEach((state, contribution) -> {

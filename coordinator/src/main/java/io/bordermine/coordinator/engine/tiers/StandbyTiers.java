@@ -137,7 +137,8 @@ public final class StandbyTiers implements LogReplicator.Listener {
       } else if (header.getBodyCase() != LogRecord.BodyCase.BODY_NOT_SET) {
         StandbyTier tier =
             tiers.computeIfAbsent(
-                header.getTierId(), id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes));
+                header.getTierId(),
+                id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes));
         if (header.getTier().hasManifest() && !tier.hasManifest()) {
           tiers.values().stream()
               .filter(other -> other.resembles(header.getTier().getManifest()))
