@@ -86,12 +86,37 @@ had 4.9 of 8 cores in use. Four of these cores are a calibration against one rea
 | Distinct excesses are needed | The stage appears without them. |
 | A clone can safely add excesses, because a higher cap is sound | Each clone repeated a tenth of a step's excesses for other candidates. But an excess is also a *lower* bound, for a site that lacks the version which polls it. A lower bound exceeded its upper one, and the leader discarded the deep tier. Snapshots took 3% of the workers even so, against 14% in the real day. Removed. |
 
+**The file load was an artifact at first,** in the runs above too. It arrived as 144 commits, so the 75 clones of that site asked for dozens of ranges across it, and the real
+site moved its counts back and forth for each. Steps then took up to 69 s, and deep queries timed out in `counting`. I first blamed steps in general. The counters named the
+site: it had updated 8.6M baskets, where one of twice its size had 1.9M. Now the file is one commit with a pause around it. With a fifth of the baskets and one tier, the site's updates in a
+`day` fell from 242,000 to 54,000 baskets, and the p99 of the real sites' refreshes from 1.76 to 0.37 s (one run each).
+
 What still differs:
 
-- **`counting` is too long when the deep tier grows,** which the first `day` after count-ahead does. Clones get a step at several positions, so the 8 real sites computed
-  783 advances for 29 steps, and their refreshes waited up to 19 s. Later runs repeat a launch that is tracked already, and show the warm path.
+- Clones get a step at several positions, so the real sites compute about twice the advances that they would alone.
+- The first `day` after count-ahead grows the deep tier. Later runs repeat a launch that is tracked already.
 - A snapshot's bound on unlisted itemsets is cheaper than with 600 different sites.
 - There is no expiry within `day`, no flash sale, no added site and no follower.
+
+## Further targets
+
+At a12d7798, before the new vector codec, with 600 multiplied sites and one coordinator on 4 cores; one run each ([reports](data/multiplied-a12d7798-targets.txt)).
+
+| Measure | Queries | Median; p99, s | Leader's cores | Outcome |
+|---|---|---|---|---|
+| R9, 400 analysts | 2,584 | 0.58; 1.84 | 3.8 | Missed (1.5 s), without a refusal. The leader is saturated at 83 queries a second, with a third of its CPU on results. |
+| R9, connections not kept | 2,603 | 0.60; 1.89 | 3.8 | Missed. The HTTP threads grow from 0.44 to 0.61 cores. |
+| R14 at 600 sites: 1% off, no count-ahead | 356 | 0.18; 0.71 | 1.6 | The base for more sites |
+| The same with an expiry | 356 | 0.19; 1.31 | 2.2 | |
+| Automatic expiry, with the deep tier | 322 | 0.28; 9.0 | 3.2 | The sites expire at midnight and the recount agrees. The host was contended, so the wait is no figure for R3. |
+
+Failures:
+
+- **6,000 sites never connected** when all their copies started at once, on four cores shared with the multiplier. The coordinator had 0.75 cores for 12,000 TLS handshakes, and connections kept
+  timing out and starting again for five minutes. The multiplier now connects 250 sites a second. The coordinator does not limit its pending handshakes, so a restart
+  at that scale may meet the same; that is not tested with its own cores.
+- The set-up for 2,000 and 6,000 sites was killed, presumably for memory: the script also gave each node's pre-touched heap to the process of `cluster start`.
+- A run of `600-commits` and `backlog` ended at its timeout without output, while its virtual cores waited 2,869 s for the host in 275 s.
 
 ## The leader that `replay` did not stop
 
