@@ -47,7 +47,6 @@ of an analyst waits one more round trip. Sites outside the scope are asked only 
 - Differences between cuts: before and after a small batch, before and after the nightly expiry of a small day, or a converged
   answer and the exact one after a site's return. Periods also move when days arrive and expire. Within a period of `k`
   baskets, equal counts show what all of them have.
-- Rules of a restricted approximate result count their subsets later, at the result's cut, without a new check.
 - A tier polls a little below its threshold, so `k - 1` equal large baskets can slow a query down. The sizes of tiers are in
   the status and the metrics.
 - Results that an administrator saves are checked for their threshold only.
@@ -66,4 +65,7 @@ answer. The first version had assumed that a site without dates also has no coun
 | Replicate the dates with the vectors | Still needs a rule for a vector that is newer than the dates, and a new record in the log |
 | Refuse only if the answer has counts from beyond the known dates (chosen) | An answer carries the cut at which its sites were counted. It also refuses if a write arrived between the check and the site's last count. |
 
-The same test found that a partial line in the audit log, as after a full disk, made the next request's line unreadable.
+Rules of a restricted result count their subsets later, when the absent site may be back. For an approximate result with dates, that
+repeats the check. Comparisons and substitutes mask their further counts in the same way as `/v1/counts`.
+
+The failover test also found that a partial line in the audit log, as after a full disk, made the next request's line unreadable.

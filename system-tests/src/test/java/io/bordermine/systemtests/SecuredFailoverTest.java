@@ -1,6 +1,7 @@
 package io.bordermine.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -56,6 +58,10 @@ final class SecuredFailoverTest {
     cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
     administrator = SecurityTest.createAdministratorClient(directory);
     analyst = SecurityTest.createClient(directory, "analyst");
+    Map<String, Path> oldDisks = new HashMap<>();
+    for (String coordinator : COORDINATORS) {
+      oldDisks.put(coordinator, cluster.snapshotRunningDisk(coordinator));
+    }
     for (int offset = -1; offset <= 1; offset++) {
       DisclosureTest.insertBaskets(administrator, "large", offset, 20);
       DisclosureTest.insertBaskets(administrator, "small", offset, offset == 0 ? 1 : 20);
@@ -68,6 +74,11 @@ final class SecuredFailoverTest {
     List<String> expected = readDocuments();
 
     checkDisclosureAfterFailover();
+    for (String coordinator : COORDINATORS) {
+      cluster.killProcess(coordinator);
+      cluster.restoreDisk(coordinator, requireNonNull(oldDisks.get(coordinator)));
+      cluster.startProcesses();
+    }
     Path backup = backUpAtAPausedLeader();
     restoreAfterLossOfAllDisks(backup);
 

@@ -1,10 +1,15 @@
 package io.bordermine.coordinator.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.analysis.CountSource;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The state and the steps that the executions of each {@link AnalysisRequest} share. */
 abstract class AnalysisExecution<R extends AnalysisRequest> {
@@ -17,6 +22,7 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
   private final long startNanos = System.nanoTime();
   private final ApiServices apiServices;
   private final Context context;
+  private final Map<QueryEngine.Scope, DisclosurePolicy.Permit> permitsByScope = new HashMap<>();
 
   AnalysisExecution(ApiServices services, String coordinatorId, Context context, R request) {
     apiServices = services;
@@ -29,17 +35,20 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
   }
 
   DisclosurePolicy.Permit checkRequest(ResolvedScope scope) {
-    return apiServices
-        .disclosure()
-        .checkRequest(
-            context,
-            request.threshold(),
-            scope.engineScope(),
-            request.timeout(),
-            stream::keepAlive);
+    DisclosurePolicy.Permit permit =
+        apiServices
+            .disclosure()
+            .checkRequest(
+                context,
+                request.threshold(),
+                scope.engineScope(),
+                request.timeout(),
+                stream::keepAlive);
+    permitsByScope.put(scope.engineScope(), permit);
+    return permit;
   }
 
-  /** Returns a counter at the cut of {@code answer}. */
+  /** Returns a counter at the cut of {@code answer}, for a {@code scope} that has been checked. */
   CountSource createCounter(Answer answer, ResolvedScope scope) {
     var counter =
         new CutCounter(
@@ -48,7 +57,8 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
             stream::keepAlive,
             stages,
             request.allowLag(),
-            this::getRemainingTime);
+            this::getRemainingTime,
+            requireNonNull(permitsByScope.get(scope.engineScope()))::hideUncheckedSites);
     return itemsets -> counter.countItemsets(itemsets, scope.engineScope(), answer.toAnsweredCut());
   }
 

@@ -9,7 +9,6 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +41,8 @@ record CountEndpoint(ApiServices services) {
     var countRequest =
         new QueryEngine.CountRequest(itemsets, allowLag, timeout, scope.engineScope(), null);
     QueryEngine.ItemsetCounts counts =
-        hideUncheckedSites(
-            connection.awaitResult(services.engine().countItemsets(countRequest)), permit);
+        permit.hideUncheckedSites(
+            connection.awaitResult(services.engine().countItemsets(countRequest)));
 
     Map<String, Long> siteBasketCounts = new TreeMap<>();
     counts
@@ -78,27 +77,6 @@ record CountEndpoint(ApiServices services) {
                     mask.maskCounts(getSiteCounts(counts, sites, index))))
             .toList());
     context.json(reply);
-  }
-
-  /** Gives such a site the bounds that it has without a stored vector. */
-  private static QueryEngine.ItemsetCounts hideUncheckedSites(
-      QueryEngine.ItemsetCounts counts, DisclosurePolicy.Permit permit) {
-    Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>(counts.countsBySite());
-    for (String site : permit.listUncheckedSites(counts.cut(), counts.unreachableSites())) {
-      countsBySite.computeIfPresent(
-          site,
-          (_, hidden) -> {
-            long[] upper = new long[hidden.upper().length];
-            Arrays.fill(upper, counts.cut().getPosition(site).getBasketCount());
-            return new QueryEngine.SiteCounts(new long[upper.length], upper, 0);
-          });
-    }
-    return new QueryEngine.ItemsetCounts(
-        counts.cut(),
-        counts.membership(),
-        countsBySite,
-        counts.laggingSites(),
-        counts.unreachableSites());
   }
 
   private static List<List<String>> readItemsets(List<JsonNode> arrays) {

@@ -5,11 +5,13 @@ import io.bordermine.core.ItemsetTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Counts any number of itemsets at the cut of an earlier answer.
  *
  * @param onIdle runs while the sites count, and may throw to cancel
+ * @param mask removes the counts of sites that the client may not see
  */
 record CutCounter(
     QueryEngine engine,
@@ -17,7 +19,8 @@ record CutCounter(
     Runnable onIdle,
     StageTimer stages,
     QueryEngine.AllowLag allowLag,
-    Supplier<Duration> timeout) {
+    Supplier<Duration> timeout,
+    UnaryOperator<QueryEngine.ItemsetCounts> mask) {
   /** The engine returns a count for each site and itemset, which makes 24 MB. */
   private static final int COUNTS_PER_REQUEST = 3_000_000;
 
@@ -36,8 +39,9 @@ record CutCounter(
           itemsets.subList(start, Math.min(itemsets.size(), start + chunkSize));
       var request = new QueryEngine.CountRequest(chunk, allowLag, timeout.get(), scope, cut);
       for (QueryEngine.SiteCounts site :
-          connection
-              .awaitEngine(engine.countItemsets(request, stages::recordProgress), onIdle)
+          mask.apply(
+                  connection.awaitEngine(
+                      engine.countItemsets(request, stages::recordProgress), onIdle))
               .countsBySite()
               .values()) {
         for (int index = 0; index < chunk.size(); index++) {

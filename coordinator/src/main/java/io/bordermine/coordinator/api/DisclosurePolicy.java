@@ -4,6 +4,7 @@ import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.coordinator.results.Result;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
@@ -12,9 +13,12 @@ import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Restricts analyst tokens to counts and scopes of at least {@code minDisclosedCount} baskets. */
@@ -56,6 +60,20 @@ final class DisclosurePolicy {
     Permit permit = new Permit(context, threshold, scope, timeout, onIdle);
     permit.renew();
     return permit;
+  }
+
+  /**
+   * Returns the mask for further counts at the cut of {@code result}. The check of an approximate
+   * result may have lacked the dates of an absent site, so it is repeated.
+   */
+  UnaryOperator<QueryEngine.ItemsetCounts> checkSubsets(
+      Context context, Result result, QueryEngine.Scope scope) {
+    if (result.rows().exact() || !scope.baskets().limitsDates()) {
+      return UnaryOperator.identity();
+    }
+    Runnable onIdle = ClientConnection.of(context)::checkConnected;
+    return checkRequest(context, null, scope, QueryParameters.DEFAULT_TIMEOUT, onIdle)
+        ::hideUncheckedSites;
   }
 
   /** The outcome of the check of one request. */
@@ -101,7 +119,7 @@ final class DisclosurePolicy {
      * Returns the absent sites whose counts at {@code counted} must not be shown, because the check
      * lacked their dates. It first repeats the check if a site has returned.
      */
-    List<String> listUncheckedSites(Cut counted, List<String> unreachableSites) {
+    private List<String> listUncheckedSites(Cut counted, List<String> unreachableSites) {
       if (!Set.copyOf(unreachableSites).containsAll(outdatedSites)) {
         renew();
       }
@@ -122,6 +140,26 @@ final class DisclosurePolicy {
                 .formatted(sites.getFirst()),
             sites);
       }
+    }
+
+    /** Gives each unchecked site the bounds that it has without a stored vector. */
+    QueryEngine.ItemsetCounts hideUncheckedSites(QueryEngine.ItemsetCounts counts) {
+      Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>(counts.countsBySite());
+      for (String site : listUncheckedSites(counts.cut(), counts.unreachableSites())) {
+        countsBySite.computeIfPresent(
+            site,
+            (_, hidden) -> {
+              long[] upper = new long[hidden.upper().length];
+              Arrays.fill(upper, counts.cut().getPosition(site).getBasketCount());
+              return new QueryEngine.SiteCounts(new long[upper.length], upper, 0);
+            });
+      }
+      return new QueryEngine.ItemsetCounts(
+          counts.cut(),
+          counts.membership(),
+          countsBySite,
+          counts.laggingSites(),
+          counts.unreachableSites());
     }
 
     /** Repeats the check at the current basket counts. */

@@ -107,8 +107,7 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       Validation.checkArgument(
           !download.isComparison(), "a comparison has no rules; query one of its scopes");
       String metadata = download.findMetadata();
-      var counter =
-          new SubsetCounter(services.engine(), ClientConnection.of(context), download.disclosure);
+      var counter = new SubsetCounter(services, context, download.disclosure);
       ResultColumns columns =
           ResultColumns.ofRules(
               download.session.generateRules(download.getResult(), request, query, counter),

@@ -283,7 +283,7 @@ final class ResultWorkspace {
           ? selected
           : selected.countSubsets(subsets -> {
             ruleBytes.resize(estimateBytes(subsets.size(), result.rows().exact(), BYTES_PER_RULE));
-            return counter.countItemsets(subsets, source, result.basketCount());
+            return counter.countItemsets(subsets, source, result);
           });
     }
 

@@ -165,7 +165,7 @@ final class SavedResultEndpoints {
       if (source.isPresent()) {
         return store.copyDocument(source.get(), documentName, content).get();
       }
-      var counter = new SubsetCounter(services.engine(), connection, Disclosure.UNRESTRICTED);
+      var counter = new SubsetCounter(services, context, Disclosure.UNRESTRICTED);
       ItemsetTable subsets =
           result.subsetSource() == null
               ? null

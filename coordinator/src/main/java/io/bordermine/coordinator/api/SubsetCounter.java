@@ -5,28 +5,31 @@ import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
+import io.javalin.http.Context;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Counts the subsets that the rules of a restricted result need, at that result's cut. */
-record SubsetCounter(QueryEngine engine, ClientConnection connection, Disclosure disclosure) {
+record SubsetCounter(ApiServices services, Context context, Disclosure disclosure) {
   ItemsetTable.Bounds countItemsets(
-      List<List<String>> itemsets, Result.SubsetSource source, long basketCount) {
+      List<List<String>> itemsets, Result.SubsetSource source, Result result) {
+    ClientConnection connection = ClientConnection.of(context);
     ItemsetTable.Bounds counts =
         switch (source) {
           case Result.SiteSubsets sites ->
               new CutCounter(
-                      engine,
+                      services.engine(),
                       connection,
                       connection::checkConnected,
                       new StageTimer(),
                       QueryEngine.AllowLag.UNREACHABLE,
-                      () -> QueryParameters.DEFAULT_TIMEOUT)
+                      () -> QueryParameters.DEFAULT_TIMEOUT,
+                      services.disclosure().checkSubsets(context, result, sites.scope()))
                   .countItemsets(itemsets, sites.scope(), sites.getCut());
           case Result.StoredSubsets stored ->
-              findCounts(itemsets, stored.rows().readTable(), basketCount);
+              findCounts(itemsets, stored.rows().readTable(), result.basketCount());
         };
     return new ItemsetTable.Bounds(
         Arrays.stream(counts.lower()).map(disclosure::maskLowerBound).toArray(),

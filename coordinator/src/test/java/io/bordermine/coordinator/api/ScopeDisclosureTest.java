@@ -5,6 +5,7 @@ import static io.bordermine.coordinator.api.ApiFixture.parseLines;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
@@ -125,6 +126,45 @@ class ScopeDisclosureTest {
         parseLines(sendRequest("/v1/counts", "{'fromDate': '1970-01-02'}"))
             .getFirst()
             .at("/itemsets/0"));
+  }
+
+  @Test
+  void subsetsOfAnApproximateResultAreNotCountedInAScopeThatProvesForbidden() throws Exception {
+    var knownLater = api.countsByDay;
+    api.countsByDay = Map.of("a", Map.of(0, 50L, 3, 50L));
+    var snapshot = new CountSnapshot(ApiFixture.createPlan(1), new long[] {50, 20});
+    var answer =
+        new Answer(
+            Cut.EMPTY,
+            0,
+            Membership.createInitial(List.of()),
+            5,
+            4,
+            List.of("b"),
+            List.of("b"),
+            new ItemsetListing(snapshot, 5, new int[0], false),
+            50,
+            true,
+            new QueryEngine.Restriction(List.of("x"), Integer.MAX_VALUE));
+    api.onSubmit = listener -> listener.onAnswer(answer);
+    api.onCount =
+        _ ->
+            new QueryEngine.ItemsetCounts(
+                Cut.EMPTY, answer.membership(), Map.of(), List.of(), List.of());
+    String query =
+        "{'minCount': 5, 'include': 'x', 'stopWhenConverged': true, 'scope': {'fromDate': '1970-01-03'}}";
+    String resultId =
+        parseLines(api.sendRequest("POST", "/v1/queries", query))
+            .getLast()
+            .path("resultId")
+            .asString();
+    String rulesPath = "/v1/results/" + resultId + "/rules";
+    assertEquals(200, api.sendGet(rulesPath).statusCode());
+
+    api.countsByDay = knownLater;
+    assertEquals(403, api.sendGet(rulesPath).statusCode());
+    String body = "{'resultId': '%s'}".formatted(resultId);
+    assertEquals(403, api.sendRequest("PUT", "/v1/saved-results/week", body).statusCode());
   }
 
   @Test
