@@ -60,3 +60,30 @@ CPU seconds of `mine --min-support 2% --threads 2`, medians of 5 alternating run
 | groceries 100 times | 3.73 | 3.80 | |
 | The same, with every cell quoted | 4.05 | 4.28 | Each cell is scanned for characters to normalize; 10% slower before the scan moved to the buffer |
 | complete_journey | 11.69 | 11.56 | Parsing the quantity costs what checking the unused column did |
+
+## The last four misreads
+
+| Kind | Rule | What it also refuses |
+|---|---|---|
+| `tea=2`, `2x tea` | No item has an attached factor, and integers do not mix with names. Names that recur with another small number are quantities, however they are joined | `age=30`, `x1`, a numeric code among names |
+| A title in the middle | A line outside the largest component of the co-occurrence graph, if chance is unlikely to have put it there | See the table |
+| `Units`, constant in each receipt | Any unused column of small integers with zeros | A weekday or an hour from 0, which nothing tells from it |
+
+The test has 22 spellings of a quantity, in FIMI text and CSV, with and without a written 1. The percentage refused of 300 random slices
+with 10, 50 and 400 lines, and of 50 slices with 5,000:
+
+| Input | Before | First rule | Now |
+|---|---|---|---|
+| groceries, clean | 12 / 4 / 0 / 0 | 13 / 26 / 0.3 / 0 | 12 / 6.7 / 0 / 0 |
+| kosarak with named items, clean | 0 / 2 / 1.7 / 0 | 0 / 67 / 96 / 100 | 0 / 2 / 1.7 / 0 |
+| groceries with `Second till` in the middle | 10 / 3 / 0 / 0 | 70 / 100 / 100 / 100 | 11 / 56 / 100 / 100 |
+| The same as FIMI text | 0.3 / 1.3 / 0 / 0 | 86 / 100 / 100 / 100 | 32 / 99 / 100 / 100 |
+| FIMI text with `second till` | 0 / 1.3 / 0 / 0 | 2 / 89 / 100 / 100 | 0.3 / 4 / 29 / 100 |
+| CSV with `second till` | 10 / 3 / 0 / 0 | 12 / 23 / 0.3 / 0 | 10 / 6 / 0 / 0 |
+
+The first rule estimated the chance of a new item from the isolated lines alone, and refused most clean files with a long tail. The share of
+items that occur once is the right estimate. The last row cannot be decided: `second till` is written like `whole milk`, and a rare product
+may be bought alone.
+
+One rule now covers a first or last column, in place of four, which took `ShapeCheck` from 315 lines to 257 with its new rule. The check of every
+line added more than that saved.

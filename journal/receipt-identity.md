@@ -114,3 +114,18 @@ inserts) to 0.081 s (0.080 s beside inserts); one run each on a busy machine. It
 
 A check with a real 0.1.0 cluster found that an undated file without ids, renamed and edited at its start, middle and end, loses all three
 sampled runs and counts again. Refusing every undated file beside batches of 0.1.0 would stop nightly jobs for 90 days, so that remains.
+
+## No samples
+
+That last double count showed that samples cannot work: for any sample there is an edit that avoids it.
+
+| Option (only the last was built) | Outcome |
+|---|---|
+| More runs, or a sketch of the baskets in the batch id | A threshold on similarity. Padded codes change every basket, and two days of one store share their small baskets |
+| The site intersects the baskets | The same threshold, and it reads a whole window for an undated file |
+| Always require `--source` | The first load needs an option that protects nothing yet |
+| **Refuse unmatched input beside other baskets of its site and date** | No threshold. `--additional`, `--source` or one command for all files states that they differ |
+
+A dated nightly file has its date to itself, so it needs no option. An undated one meets every date. The other baskets may be any client's,
+with or without ids. Java, Python and HTTP always name their input by its batch id, as `--source` does, so they did not change. The exact
+hashes stay: they resume, skip and extend without a question. 144 lines of sampling and the hashes in new batch ids are gone.

@@ -2,6 +2,8 @@ package io.bordermine.runtime;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -39,6 +41,14 @@ public interface Disk {
   /** Returns the size of the whole file system. */
   default long getCapacityBytes() {
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns zeroed memory of {@code arena} that the kernel can evict to this disk, or ordinary
+   * memory if the disk has no space for it. Nothing of it outlives the process.
+   */
+  default MemorySegment allocatePageable(long byteCount, Arena arena) {
+    return arena.allocate(byteCount, Long.BYTES);
   }
 
   /** An open file. Reads may run concurrently with one writer. */

@@ -1,6 +1,7 @@
 package io.bordermine.runtime.system;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -8,12 +9,15 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.bordermine.runtime.Disk;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.UUID;
 
 /** A directory of the local file system. */
 public final class FileDisk implements Disk {
@@ -82,6 +86,31 @@ public final class FileDisk implements Disk {
   @Override
   public long getCapacityBytes() {
     return directory.toFile().getTotalSpace();
+  }
+
+  @Override
+  public MemorySegment allocatePageable(long byteCount, Arena arena) {
+    try {
+      if (!isAlmostFull() && byteCount < getFreeBytes() / 2) {
+        return mapTemporaryFile(byteCount, arena);
+      }
+    } catch (IOException e) {
+      // The disk has filled meanwhile, or is read-only.
+    }
+    return Disk.super.allocatePageable(byteCount, arena);
+  }
+
+  private MemorySegment mapTemporaryFile(long byteCount, Arena arena) throws IOException {
+    // Unix unlinks the file as it is opened.
+    Path file = directory.resolve(UUID.randomUUID() + ".tmp");
+    try (var channel = FileChannel.open(file, CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
+      // A store into a hole would fault once the disk is full.
+      var zeros = ByteBuffer.allocate(MAX_TRANSFER_BYTES / 16);
+      while (channel.position() < byteCount) {
+        channel.write(zeros.clear());
+      }
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena);
+    }
   }
 
   /** Durably creates the absolute {@code path} and its missing ancestors. */

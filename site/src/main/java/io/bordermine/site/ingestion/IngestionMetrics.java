@@ -31,7 +31,7 @@ final class IngestionMetrics {
     LogIndex index = log.getIndex();
     addGauge("log.sequence", "Last sequence on this disk", () -> index.getTail().sequence());
     addGauge("log.baskets", "Baskets in the window", () -> index.getTail().getBasketCount());
-    addGauge("log.disk.bytes", "Size of all segment files", log::getDiskBytes);
+    addGauge("log.disk.bytes", "Size of all segment files and mapped indexes", log::getDiskBytes);
     addGauge("log.index.bytes", "Off-heap size of the log's indexes", log::getIndexBytes);
     addGauge("log.live.bytes", "Stored size of the unexpired batches", index::getLiveBytes);
     addGauge(

@@ -39,12 +39,15 @@ final class LogListing {
 
   void writeOperations(long firstSequence, Predicate<RecordHeader> filter) throws IOException {
     JsonGenerator json = startReply();
-    for (long sequence = Math.max(firstSequence, index.getBase().getSequence() + 1);
+    long baseSequence = index.getBase().getSequence();
+    for (long sequence = Math.max(firstSequence, baseSequence + 1);
         sequence <= committedSequence;
         sequence++) {
       RecordHeader header = index.getHeader(sequence);
-      if (filter.test(header)) {
-        startLine(json, header, header.summary().getChangedCount());
+      // A relocation stands for its batch's insert once that has been dropped.
+      boolean repeatsInsert = header.isInsert() && header.getEndedSequence() > baseSequence;
+      if (!repeatsInsert && filter.test(header)) {
+        startLine(json, sequence, header, header.summary().getChangedCount());
         ReceiptSummary receipts = header.summary().receipts();
         if (!receipts.revisions().isEmpty()) {
           json.writeNumberProperty("replacedCount", receipts.getReplacedCount())
@@ -69,8 +72,8 @@ final class LogListing {
   void writeLiveBatches(Filter filter) throws IOException {
     JsonGenerator json = startReply();
     for (long sequence : index.findLiveInserts(filter.firstDay, filter.lastDay)) {
-      RecordHeader insert = sequence <= committedSequence ? index.getHeader(sequence) : null;
-      if (insert != null && filter.matchesBatch(insert)) {
+      RecordHeader insert = index.getHeader(sequence);
+      if (insert.getFirstSequence() <= committedSequence && filter.matchesBatch(insert)) {
         writeLiveBatch(json, insert);
       }
     }
@@ -80,22 +83,24 @@ final class LogListing {
   /** Writes the last operation of one batch. */
   void writeBatch(String batchId) throws IOException {
     RecordHeader insert = index.findInsert(batchId);
-    if (insert == null || insert.getSequence() > committedSequence) {
+    if (insert == null || insert.getFirstSequence() > committedSequence) {
       throw new BordermineException(ErrorCode.NOT_FOUND, "the site has no batch " + batchId);
     }
     JsonGenerator json = startReply();
     RecordHeader expiry = index.findExpiry(insert.getSequence());
-    if (expiry == null || expiry.getSequence() > committedSequence) {
+    if (expiry == null || expiry.isInsert() || expiry.getSequence() > committedSequence) {
       writeLiveBatch(json, insert);
     } else {
-      startLine(json, expiry, expiry.summary().basketCount()).writeEndObject().writeRaw('\n');
+      startLine(json, expiry.getSequence(), expiry, expiry.summary().basketCount())
+          .writeEndObject()
+          .writeRaw('\n');
     }
     json.close();
   }
 
   private void writeLiveBatch(JsonGenerator json, RecordHeader insert) {
     BatchSummary summary = insert.summary();
-    startLine(json, insert, index.countRemainingBaskets(insert))
+    startLine(json, insert.getFirstSequence(), insert, index.countRemainingBaskets(insert))
         .writeNumberProperty("requestCount", summary.getRequestCount())
         .writeStringProperty("contentHash", HexFormat.of().toHexDigits(summary.contentHash()));
     if (index.awaitsActivation(insert)) {
@@ -113,9 +118,10 @@ final class LogListing {
         ObjectWriteContext.empty(), Requests.openDownload(context, "application/x-ndjson"));
   }
 
-  private static JsonGenerator startLine(JsonGenerator json, RecordHeader header, int basketCount) {
+  private static JsonGenerator startLine(
+      JsonGenerator json, long sequence, RecordHeader header, int basketCount) {
     return json.writeStartObject()
-        .writeNumberProperty("sequence", header.getSequence())
+        .writeNumberProperty("sequence", sequence)
         .writeStringProperty("type", header.isInsert() ? "insert" : "expire")
         .writeStringProperty("batchId", header.batchId())
         .writeNumberProperty("basketCount", basketCount)

@@ -18,6 +18,12 @@ public record BatchSummary(
     return basketCount + receipts.countBaskets(Revision.Kind.ACTIVATE);
   }
 
+  /** Returns the {@link #getChangedCount} of the batch's first insert. */
+  public int getFirstChangedCount() {
+    Relocation relocation = receipts.relocation();
+    return relocation == null ? getChangedCount() : relocation.basketCount();
+  }
+
   /** Returns the number of baskets in an insert's payload. */
   public int getStoredCount() {
     return receipts.isStaged() ? receipts.corrections().stagedCount() : basketCount;

@@ -2,10 +2,14 @@ package io.bordermine.site.log;
 
 import io.bordermine.core.Digests;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.zip.CRC32C;
 
 /** The checksum and the hash of the stored formats. */
 final class Checksums {
+  private static final ThreadLocal<MessageDigest> DIGESTS =
+      ThreadLocal.withInitial(Digests::createSha256);
+
   private Checksums() {}
 
   static int computeCrc(byte[] bytes, int offset, int length) {
@@ -16,6 +20,12 @@ final class Checksums {
 
   /** Returns the first 64 bits of SHA-256. */
   static long computeHash(byte[] bytes) {
-    return ByteBuffer.wrap(Digests.createSha256().digest(bytes)).getLong();
+    return computeHash(bytes, 0, bytes.length);
+  }
+
+  static long computeHash(byte[] bytes, int offset, int length) {
+    MessageDigest digest = DIGESTS.get();
+    digest.update(bytes, offset, length);
+    return ByteBuffer.wrap(digest.digest()).getLong();
   }
 }

@@ -1,5 +1,7 @@
 package io.bordermine.site.log;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +17,14 @@ import org.jspecify.annotations.Nullable;
  * corruption.
  */
 final class Compactor {
+  /** What a record without a payload takes in its segment and in the index. */
+  private static final int RECORD_BYTES = 300;
+
   private final SegmentFiles files;
   private final LogIndex index;
   private final LogSettings settings;
   private long lastScrubbedSegment;
+  private LongList relocations = LongList.of();
 
   /** The log when it last needed no rewrite. */
   private @Nullable Extent compactExtent;
@@ -95,16 +102,57 @@ final class Compactor {
       return;
     }
     List<RecordHeader> recent = List.of(index.getHeader(limit), index.getHeader(committedSequence));
+    Predicate<RecordHeader> isOld =
+        record ->
+            record.getSequence() < limit
+                && recent.stream().noneMatch(header -> isWithinRetention(record, header));
     while (true) {
-      RecordHeader first = index.getHeader(index.getBase().getSequence() + 1);
-      RecordHeader expiry = first.isInsert() ? index.findExpiry(first.getSequence()) : first;
-      if (expiry == null
-          || expiry.getSequence() >= limit
-          || recent.stream().anyMatch(header -> isWithinRetention(expiry, header))) {
+      RecordHeader expiry = findExpiry(index.getHeader(index.getBase().getSequence() + 1));
+      if (expiry == null || !isOld.test(expiry)) {
+        relocations = findRelocations(isOld);
         return;
       }
       index.dropFirstRecord(expiry);
     }
+  }
+
+  private @Nullable RecordHeader findExpiry(RecordHeader record) {
+    return record.isInsert() ? index.findExpiry(record.getSequence()) : record;
+  }
+
+  /**
+   * Returns the first unexpired inserts, as far as they keep more bytes of old records in the log
+   * than their relocation copies.
+   */
+  private LongList findRelocations(Predicate<RecordHeader> isOld) {
+    LongList inserts = new LongArrayList();
+    int worthwhileCount = 0;
+    long droppedCount = 0;
+    long savedBytes = 0;
+    for (long sequence = index.getBase().getSequence() + 1; ; sequence++) {
+      RecordHeader record = index.getHeader(sequence);
+      RecordHeader expiry = findExpiry(record);
+      if (expiry == null
+          ? !isOld.test(record) || !index.isRelocatable(sequence)
+          : !isOld.test(expiry)) {
+        return inserts.subList(0, worthwhileCount);
+      }
+      if (expiry == null) {
+        inserts.add(sequence);
+        savedBytes -= RECORD_BYTES + record.summary().payloadSize();
+      } else {
+        savedBytes += RECORD_BYTES;
+        if (++droppedCount >= settings.minRetainedRecords() && savedBytes >= 0) {
+          worthwhileCount = inserts.size();
+        }
+      }
+    }
+  }
+
+  LongList takeRelocations() {
+    LongList taken = relocations;
+    relocations = LongList.of();
+    return taken;
   }
 
   /** In either direction, so that a record from a clock that was years ahead is dropped too. */

@@ -33,7 +33,7 @@ final class DateReceipts {
   private final LocalDate date;
 
   /** By id hash. Receipts of expired batches remain until they are half of the table. */
-  private final NativeHashTable receipts = new NativeHashTable(2);
+  private final NativeHashTable receipts = new NativeHashTable(2, null);
 
   /** The receipt hashes of the versions that an unexpired batch has replaced or removed. */
   private final LongSet outdatedReceipts = new LongOpenHashSet();

@@ -1,8 +1,12 @@
 package io.bordermine.site.log;
 
+import io.bordermine.runtime.Disk;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** An off-heap map from sequence to {@link IndexEntry} and expiry sequence. Not thread-safe. */
 final class EntryTable {
@@ -19,19 +23,54 @@ final class EntryTable {
   private static final int HAS_PAYLOAD = 40;
   private static final int ROW_BYTES = 41;
 
+  /** Complete pages move to a mapped block in groups of this many. */
+  private static final int PAGES_PER_BLOCK = 8;
+
+  private final Disk disk;
   private final Long2ObjectMap<Page> pages = new Long2ObjectOpenHashMap<>();
+  private final Set<Page> completePages = new LinkedHashSet<>();
 
   /** The rows of consecutive sequences, followed by their encoded headers. */
   private static final class Page {
-    NativeBlock block = new NativeBlock(PAGE_ROWS * ROW_BYTES);
-    ByteBuffer buffer = block.getMemory().asByteBuffer().position(PAGE_ROWS * ROW_BYTES);
+    SharedBlock block = new SharedBlock(new NativeBlock(PAGE_ROWS * ROW_BYTES));
+    ByteBuffer buffer = block.acquireSlice(PAGE_ROWS * ROW_BYTES).position(PAGE_ROWS * ROW_BYTES);
+
+    void moveBuffer(SharedBlock target, int capacity) {
+      buffer = target.acquireSlice(capacity).put(buffer.flip());
+      block.releaseSlice();
+      block = target;
+    }
 
     void resizeBuffer(int capacity) {
-      NativeBlock previous = block;
-      block = new NativeBlock(capacity);
-      buffer = block.getMemory().asByteBuffer().put(buffer.flip());
-      previous.release();
+      moveBuffer(new SharedBlock(new NativeBlock(capacity)), capacity);
     }
+  }
+
+  /** A block that is freed with its last slice. */
+  private static final class SharedBlock {
+    final NativeBlock memory;
+    long usedBytes;
+    int sliceCount;
+
+    SharedBlock(NativeBlock memory) {
+      this.memory = memory;
+    }
+
+    ByteBuffer acquireSlice(int byteCount) {
+      sliceCount++;
+      usedBytes += byteCount;
+      return memory.getMemory().asSlice(usedBytes - byteCount, byteCount).asByteBuffer();
+    }
+
+    void releaseSlice() {
+      if (--sliceCount == 0) {
+        memory.release();
+      }
+    }
+  }
+
+  EntryTable(Disk disk) {
+    this.disk = disk;
   }
 
   boolean containsEntry(long sequence) {
@@ -74,6 +113,22 @@ final class EntryTable {
         .putInt(row + HEADER_OFFSET, headerOffset)
         .putInt(row + HEADER_SIZE, header.length);
     setLocation(entry);
+    if ((sequence + 1) % PAGE_ROWS == 0
+        && completePages.add(page)
+        && completePages.size() == PAGES_PER_BLOCK) {
+      mapCompletePages();
+    }
+  }
+
+  private void mapCompletePages() {
+    long byteCount = completePages.stream().mapToLong(page -> page.buffer.position()).sum();
+    var block = new SharedBlock(new NativeBlock(byteCount, disk));
+    if (block.memory.isMapped()) {
+      completePages.forEach(page -> page.moveBuffer(block, page.buffer.position()));
+    } else {
+      block.memory.release();
+    }
+    completePages.clear();
   }
 
   /** Updates everything but the header of an existing entry. */
@@ -107,7 +162,7 @@ final class EntryTable {
   void removeFirstEntry(long sequence) {
     removeEntry(sequence);
     if ((sequence + 1) % PAGE_ROWS == 0) {
-      pages.remove(sequence / PAGE_ROWS).block.release();
+      releasePage(sequence / PAGE_ROWS);
     }
   }
 
@@ -115,13 +170,19 @@ final class EntryTable {
   void releasePagesBefore(long sequence) {
     for (long pageNumber : pages.keySet().toLongArray()) {
       if (pageNumber < sequence / PAGE_ROWS) {
-        pages.remove(pageNumber).block.release();
+        releasePage(pageNumber);
       }
     }
   }
 
-  long getByteSize() {
-    return pages.values().stream().mapToLong(page -> page.buffer.capacity()).sum();
+  private void releasePage(long pageNumber) {
+    Page page = pages.remove(pageNumber);
+    completePages.remove(page);
+    page.block.releaseSlice();
+  }
+
+  Stream<NativeBlock> streamBlocks() {
+    return pages.values().stream().map(page -> page.block.memory).distinct();
   }
 
   private ByteBuffer getBuffer(long sequence) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.SitePosition;
+import io.bordermine.runtime.Disk;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -15,17 +16,22 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The headers of all durable records, off the heap. Methods are thread-safe and do no I/O. */
+/**
+ * The headers of all durable records, off the heap. Methods are thread-safe. Only those that change
+ * the index, or that read an old record which the page cache has evicted, can wait for the disk.
+ */
 public final class LogIndex {
   /**
    * The unbroken hash chain from {@link #base} to {@link #tail}, and recovered records beyond a
    * gap, which join the chain when the gap is filled.
    */
-  private EntryTable entries = new EntryTable();
+  private EntryTable entries;
 
-  private NativeHashTable insertsByBatchId = new NativeHashTable(1);
+  private final Disk disk;
+  private NativeHashTable insertsByBatchId;
   private LiveBatches liveBatches = new LiveBatches();
 
   /** For each revised batch, its revisions by the sequence that made each. */
@@ -37,7 +43,12 @@ public final class LogIndex {
   private SitePosition tail = SitePosition.ORIGIN;
   private RecordId committed = RecordId.ORIGIN;
 
-  LogIndex() {}
+  /** Large tables are mapped from temporary files of {@code disk}. */
+  LogIndex(Disk disk) {
+    this.disk = disk;
+    entries = new EntryTable(disk);
+    insertsByBatchId = new NativeHashTable(1, disk);
+  }
 
   /** Returns the position after the last record of the chain. */
   public synchronized SitePosition getTail() {
@@ -99,6 +110,7 @@ public final class LogIndex {
     return last;
   }
 
+  /** Returns the record that has expired or relocated an insert. */
   public synchronized @Nullable RecordHeader findExpiry(long insertSequence) {
     long sequence = getExpirySequence(insertSequence);
     return sequence == 0 ? null : getHeader(sequence);
@@ -199,6 +211,26 @@ public final class LogIndex {
     return corrected;
   }
 
+  /**
+   * Returns whether an insert is unexpired and intact, and no correction depends on its sequence.
+   */
+  synchronized boolean isRelocatable(long insertSequence) {
+    return hasPayload(insertSequence)
+        && getExpirySequence(insertSequence) == 0
+        && getRevisionMap(insertSequence).entrySet().stream()
+            .allMatch(revision ->
+                revision.getValue().kind() == Revision.Kind.ACTIVATE
+                    && !correctsLiveBatch(getHeader(revision.getKey())))
+        && !correctsLiveBatch(getHeader(insertSequence));
+  }
+
+  private boolean correctsLiveBatch(RecordHeader insert) {
+    return getRevisionsBy(insert).stream()
+        .anyMatch(revision ->
+            revision.kind() != Revision.Kind.ACTIVATE
+                && getExpirySequence(revision.insertSequence()) == 0);
+  }
+
   /** Returns whether a replacement of dates still has an unexpired batch of {@code epochDay}. */
   private boolean hasLivePart(RecordHeader replacement, int epochDay) {
     LongStream parts =
@@ -214,8 +246,35 @@ public final class LogIndex {
     return revisions.getOrDefault(insertSequence, Collections.emptyNavigableMap());
   }
 
+  /** Returns the size of the tables that are not mapped from files. */
   public synchronized long getOffHeapBytes() {
-    return entries.getByteSize() + insertsByBatchId.getByteSize();
+    return streamBlocks()
+        .filter(block -> !block.isMapped())
+        .mapToLong(NativeBlock::getByteSize)
+        .sum();
+  }
+
+  synchronized long getMappedBytes() {
+    return streamBlocks().filter(NativeBlock::isMapped).mapToLong(NativeBlock::getByteSize).sum();
+  }
+
+  /** Leaves the mapped tables to the page cache, after a pass over many records. */
+  void unloadMappedBlocks() {
+    List<NativeBlock> blocks;
+    synchronized (this) {
+      blocks = streamBlocks().filter(NativeBlock::isMapped).toList();
+    }
+    for (NativeBlock block : blocks) {
+      synchronized (this) {
+        if (block.getMemory().scope().isAlive()) {
+          block.getMemory().unload();
+        }
+      }
+    }
+  }
+
+  private Stream<NativeBlock> streamBlocks() {
+    return Stream.concat(entries.streamBlocks(), Stream.of(insertsByBatchId.getBlock()));
   }
 
   /** Returns the sequences of the unexpired inserts that have no intact payload. */
@@ -243,9 +302,10 @@ public final class LogIndex {
         for (Revision revision : getRevisionsBy(header)) {
           requireNonNull(revisions.get(revision.insertSequence())).remove(header.getSequence());
         }
-      } else if (isInChain(header.insertSequence())) {
-        entries.setExpirySequence(header.insertSequence(), 0);
-        setLive(getEntry(header.insertSequence()), true);
+      }
+      if (isInChain(header.getEndedSequence())) {
+        entries.setExpirySequence(header.getEndedSequence(), 0);
+        setLive(getEntry(header.getEndedSequence()), true);
       }
       entries.removeEntry(tail.sequence());
       tail = getPosition(tail.sequence() - 1);
@@ -290,7 +350,7 @@ public final class LogIndex {
   private void restartChain(LogBase newBase) {
     entries.releasePagesBefore(newBase.getSequence() + 1);
     insertsByBatchId.release();
-    insertsByBatchId = new NativeHashTable(1);
+    insertsByBatchId = new NativeHashTable(1, disk);
     liveBatches = new LiveBatches();
     revisions.clear();
     missingPayloads.clear();
@@ -358,9 +418,10 @@ public final class LogIndex {
             .computeIfAbsent(revision.insertSequence(), _ -> new TreeMap<>())
             .put(header.getSequence(), revision);
       }
-    } else if (isInChain(header.insertSequence())) {
-      entries.setExpirySequence(header.insertSequence(), header.getSequence());
-      setLive(getEntry(header.insertSequence()), false);
+    }
+    if (isInChain(header.getEndedSequence())) {
+      entries.setExpirySequence(header.getEndedSequence(), header.getSequence());
+      setLive(getEntry(header.getEndedSequence()), false);
     }
   }
 

@@ -6,6 +6,7 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.GenerationFiles.Generation;
 import io.bordermine.site.log.SegmentFormat.Frame;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogStore implements Closeable {
   private final Disk disk;
-  private final LogIndex index = new LogIndex();
+  private final LogIndex index;
   private final SegmentFiles files;
   private final SegmentWriter writer;
   private final Compactor compactor;
@@ -29,6 +30,7 @@ public final class LogStore implements Closeable {
 
   public LogStore(Disk disk, String site, LogSettings settings) {
     this.disk = disk;
+    index = new LogIndex(disk);
     files = new SegmentFiles(disk, site, index);
     writer = new SegmentWriter(disk, files, settings.segmentBytes());
     compactor = new Compactor(files, index, settings);
@@ -38,7 +40,7 @@ public final class LogStore implements Closeable {
   /** Syncs and verifies every segment, and builds the index. It needs no free disk space. */
   public void recoverIndex() throws IOException {
     disk.syncDirectory();
-    EntryTable entries = new EntryTable();
+    EntryTable entries = new EntryTable(disk);
     LongSet corruptSequences = new LongOpenHashSet();
     Generation stored = generationFiles.readGeneration();
     generation = stored.number();
@@ -61,6 +63,7 @@ public final class LogStore implements Closeable {
       }
     }
     index.resetEntries(entries, committed, base);
+    index.unloadMappedBlocks();
   }
 
   /** A later frame supersedes an earlier one, unless it is a worse copy of the same record. */
@@ -186,8 +189,28 @@ public final class LogStore implements Closeable {
   /** Rewrites at most one segment to reclaim space, and returns whether it did. */
   public boolean compactOnce() throws IOException {
     synchronized (compactor) {
-      return index.isComplete() && compactor.compactOnce();
+      boolean rewroteSegment = index.isComplete() && compactor.compactOnce();
+      index.unloadMappedBlocks();
+      return rewroteSegment;
     }
+  }
+
+  /** Returns, once, the inserts that the last compaction has found worth relocating. */
+  public LongList takeRelocations() {
+    synchronized (compactor) {
+      return compactor.takeRelocations();
+    }
+  }
+
+  /** Returns the batch that supersedes an insert, or null if it cannot be relocated now. */
+  public @Nullable EncodedBatch prepareRelocation(long insertSequence) throws IOException {
+    byte[] payload = index.isRelocatable(insertSequence) ? files.readPayload(insertSequence) : null;
+    if (payload == null) {
+      return null;
+    }
+    RecordHeader insert = index.getHeader(insertSequence);
+    return new EncodedBatch(
+        Relocation.createSummary(insert, index.awaitsActivation(insert)), payload, null);
   }
 
   /** Verifies one sealed segment, so that corruption is found while the other copy is intact. */
@@ -195,6 +218,7 @@ public final class LogStore implements Closeable {
     synchronized (compactor) {
       if (index.isComplete()) {
         compactor.scrubNextSegment();
+        index.unloadMappedBlocks();
       }
     }
   }
@@ -206,12 +230,13 @@ public final class LogStore implements Closeable {
       files.archiveSegments();
       generationFiles.writeGeneration(Generation.NONE);
       generation = 0;
-      index.resetEntries(new EntryTable(), RecordId.ORIGIN, LogBase.ORIGIN);
+      index.resetEntries(new EntryTable(disk), RecordId.ORIGIN, LogBase.ORIGIN);
     }
   }
 
   public long getDiskBytes() {
     return writer.getActiveSize()
+        + index.getMappedBytes()
         + files.getSealedSizes().values().stream().mapToLong(Integer::longValue).sum();
   }
 

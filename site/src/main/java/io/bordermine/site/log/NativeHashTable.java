@@ -2,7 +2,9 @@ package io.bordermine.site.log;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.bordermine.runtime.Disk;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap multimap with linear probing, from a uniformly distributed, nonzero hash to a fixed
@@ -12,21 +14,29 @@ final class NativeHashTable {
   static final long ABSENT = -1;
 
   private static final int MIN_CAPACITY = 64;
+  private static final int MIN_MAPPED_CAPACITY = 1 << 16;
 
   /** The words of a slot: its hash, or 0 if it is free, and its values. */
   private final int slotWords;
 
+  private final @Nullable Disk disk;
   private NativeBlock block;
   private long mask = MIN_CAPACITY - 1;
   private long size;
 
-  NativeHashTable(int valueCount) {
+  /** With a {@code disk}, a large table is mapped from it. */
+  NativeHashTable(int valueCount, @Nullable Disk disk) {
+    this.disk = disk;
     slotWords = 1 + valueCount;
     block = new NativeBlock(getByteSize());
   }
 
   long size() {
     return size;
+  }
+
+  NativeBlock getBlock() {
+    return block;
   }
 
   long getByteSize() {
@@ -145,7 +155,9 @@ final class NativeHashTable {
   private void resizeTable(long capacity) {
     NativeBlock previous = block;
     long previousCapacity = mask + 1;
-    block = new NativeBlock(capacity * slotWords * Long.BYTES);
+    block =
+        new NativeBlock(
+            capacity * slotWords * Long.BYTES, capacity < MIN_MAPPED_CAPACITY ? null : disk);
     mask = capacity - 1;
     for (long slot = 0; slot < previousCapacity; slot++) {
       long hash = previous.getMemory().getAtIndex(JAVA_LONG, slot * slotWords);

@@ -129,6 +129,13 @@ public final class ReceiptIndex {
     }
   }
 
+  /** Adds the next record of the group, which moves the receipts of a batch. */
+  public void addRelocation(RecordHeader insert) {
+    if (dates.containsKey(insert.epochDay())) {
+      evictDate(insert.epochDay());
+    }
+  }
+
   private DateIndex loadDate(int epochDay, long timeMillis) throws IOException {
     DateIndex date = dates.get(epochDay);
     if (date == null) {

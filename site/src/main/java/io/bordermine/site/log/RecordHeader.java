@@ -61,7 +61,7 @@ public record RecordHeader(
     long inserted = previous.insertedBaskets() + (isInsert ? summary.getChangedCount() : 0);
     long expired =
         previous.expiredBaskets()
-            + (isInsert
+            + (isInsert && summary.receipts().relocation() == null
                 ? summary.receipts().getReplacedCount() + summary.receipts().getRemovedCount()
                 : summary.basketCount());
     var position = new SitePosition(sequence, 0, inserted, expired);
@@ -81,6 +81,18 @@ public record RecordHeader(
 
   public long getSequence() {
     return position.sequence();
+  }
+
+  /** Returns the sequence with which the operation was acknowledged, before any relocation. */
+  public long getFirstSequence() {
+    Relocation relocation = summary.receipts().relocation();
+    return relocation == null ? getSequence() : relocation.firstSequence();
+  }
+
+  /** Returns the insert whose batch this record expires or relocates, or 0. */
+  public long getEndedSequence() {
+    Relocation relocation = summary.receipts().relocation();
+    return relocation != null ? relocation.previousSequence() : isInsert() ? 0 : insertSequence;
   }
 
   public RecordId getId() {
@@ -121,7 +133,9 @@ public record RecordHeader(
   static RecordHeader parseFrom(byte[] bytes, int offset, int length) throws IOException {
     RecordHeader header;
     try {
-      header = parseVerified(ByteBuffer.wrap(bytes, offset, length), 0);
+      header =
+          parseVerified(
+              ByteBuffer.wrap(bytes, offset, length), Checksums.computeHash(bytes, offset, length));
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IOException("record header of " + length + " bytes is truncated", e);
     }
@@ -130,7 +144,7 @@ public record RecordHeader(
         || header.summary.payloadSize() < 0) {
       throw new IOException("malformed record header at sequence " + header.getSequence());
     }
-    return header.withChainHash();
+    return header;
   }
 
   /** Reads all of the heap buffer {@code input} as a header whose {@code chainHash} is known. */

@@ -68,7 +68,7 @@ public record SharedReceipts(LogStore store) {
     // Format version 2 stored only the number of skipped receipts.
     boolean hasUnknownIds =
         hashes.absentIdHashes().length < other.summary().receipts().skippedCount();
-    return (hasUnknownIds && other.getSequence() > owner.getSequence())
+    return (hasUnknownIds && other.getFirstSequence() > owner.getFirstSequence())
         || Stream.of(hashes.idHashes(), hashes.absentIdHashes())
             .flatMapToLong(Arrays::stream)
             .anyMatch(idHashes::contains);

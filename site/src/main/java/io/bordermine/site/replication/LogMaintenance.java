@@ -3,7 +3,10 @@ package io.bordermine.site.replication;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.RecordId;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,13 +20,15 @@ final class LogMaintenance implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogMaintenance.class);
 
   private final Copy copy;
+  private final WriteQueue writes;
   private final DiskQueue queue;
   private Cancellable timer = () -> {};
   private boolean cancelled;
   private long compactedSequence;
   private long lastScrubNanos;
 
-  LogMaintenance(Copy copy) {
+  LogMaintenance(Copy copy, WriteQueue writes) {
+    this.writes = writes;
     this.copy = copy;
     queue = new DiskQueue(copy.runtime());
     lastScrubNanos = copy.runtime().loop().nanoTime();
@@ -68,8 +73,26 @@ final class LogMaintenance implements Cancellable {
       compactedSequence = 0;
       runDueTask();
     } else {
-      scheduleCheck();
+      queue.submitTask(
+          copy.store()::takeRelocations,
+          sequences -> relocateBatches(sequences.iterator()),
+          this::reportFailure);
     }
+  }
+
+  /** Submits one at a time, so that clients' writes wait little. Only a primary accepts them. */
+  private void relocateBatches(LongIterator sequences) {
+    if (cancelled || !sequences.hasNext()) {
+      scheduleCheck();
+      return;
+    }
+    var future = new CompletableFuture<WriteResult>();
+    var _ =
+        future.whenCompleteAsync(
+            (_, failure) ->
+                relocateBatches(failure == null ? sequences : LongIterators.EMPTY_ITERATOR),
+            copy.runtime().loop());
+    writes.addWrite(new WriteRequest.Relocation(sequences.nextLong()), future);
   }
 
   private void reportFailure(String error) {

@@ -47,7 +47,7 @@ public final class ReplicatedLog implements CommittedLog {
             new SpareRecords(index));
     writes = new WriteQueue(copy);
     roles = new RoleController(copy, writes);
-    maintenance = new LogMaintenance(copy);
+    maintenance = new LogMaintenance(copy, writes);
   }
 
   /** Starts recovery and then replication. Call it on the event loop. */
@@ -157,6 +157,12 @@ public final class ReplicatedLog implements CommittedLog {
           new Revision(
               CommittedLog.createBatchKey(revised, earlierCount),
               CommittedLog.createBatchKey(revised, earlierCount + 1)));
+    }
+    long endedSequence = header.getEndedSequence();
+    if (header.isInsert() && endedSequence > getBaseSequence()) {
+      int earlierCount = index.countRevisionsBefore(endedSequence, sequence);
+      revisions.add(
+          new Revision(CommittedLog.createBatchKey(endedSequence, earlierCount), sequence));
     }
     int revisionCount =
         header.isInsert() ? 0 : index.countRevisionsBefore(header.insertSequence(), sequence);

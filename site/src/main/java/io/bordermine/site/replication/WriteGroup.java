@@ -66,6 +66,7 @@ final class WriteGroup {
                   isRevision(insert)
                       || (insert.batch().hashes() != null && (hasExpiry || hasInsertWithoutIds));
               case WriteRequest.Expiry expiry -> !expiry.force() && hasInsertWithIds;
+              case WriteRequest.Relocation _ -> true;
             };
     return isEmpty() || (!dependsOnMembers && payloadBytes < copy.settings().log().groupBytes());
   }
@@ -92,6 +93,9 @@ final class WriteGroup {
       hasRevision |= isRevision(insert);
       hasInsertWithIds |= insert.batch().hashes() != null;
       hasInsertWithoutIds |= insert.batch().hashes() == null;
+    } else if (request instanceof WriteRequest.Relocation relocation) {
+      factory = () -> createRelocation(relocation, stamp);
+      hasRevision = true;
     } else {
       RecordHeader insert = copy.getIndex().findInsert(request.batchId());
       if (insert == null) {
@@ -134,6 +138,21 @@ final class WriteGroup {
     var header =
         RecordHeader.createInsert(tail, stamp, insert.batchId(), epochDay, batch.summary());
     receipts.addInsert(header, batch.hashes());
+    return new LogRecord(header, batch.payload());
+  }
+
+  private LogRecord createRelocation(WriteRequest.Relocation request, RecordHeader.Stamp stamp)
+      throws IOException {
+    EncodedBatch batch = copy.store().prepareRelocation(request.insertSequence());
+    if (batch == null) {
+      throw new BordermineException(
+          ErrorCode.BATCH_CONFLICT, "record " + request.insertSequence() + " cannot be relocated");
+    }
+    RecordHeader insert = copy.getIndex().getHeader(request.insertSequence());
+    var header =
+        RecordHeader.createInsert(
+            tail, stamp, insert.batchId(), insert.epochDay(), batch.summary());
+    receipts.addRelocation(header);
     return new LogRecord(header, batch.payload());
   }
 

@@ -134,16 +134,16 @@ final class WriteQueue {
         && !insert.batch().summary().hasSameContent(record.summary())) {
       String message =
           "batch %s was inserted at sequence %d with other content; use a new batch id"
-              .formatted(record.batchId(), record.getSequence());
+              .formatted(record.batchId(), record.getFirstSequence());
       write.future.completeExceptionally(
           new BordermineException(ErrorCode.BATCH_CONFLICT, message));
     } else {
       write.future.complete(
           new WriteResult(
-              record.getSequence(),
-              record.summary().getChangedCount(),
+              record.getFirstSequence(),
+              record.summary().getFirstChangedCount(),
               write.duplicate,
-              record.summary().receipts()));
+              record.summary().receipts().getFirstOutcome()));
     }
     return true;
   }

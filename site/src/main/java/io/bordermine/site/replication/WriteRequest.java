@@ -26,4 +26,13 @@ public sealed interface WriteRequest {
    */
   record Expiry(String batchId, boolean force, Set<String> ignoredBatchIds)
       implements WriteRequest {}
+
+  /** The move of an unexpired batch from {@code insertSequence} to the end of the log. */
+  record Relocation(long insertSequence) implements WriteRequest {
+    /** Names no batch, so that it repeats no record. */
+    @Override
+    public String batchId() {
+      return "";
+    }
+  }
 }

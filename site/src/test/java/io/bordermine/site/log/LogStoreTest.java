@@ -22,6 +22,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -185,6 +186,39 @@ class LogStoreTest {
                 oldest.createExpiry(index.getTail(), STAMP, oldest.summary().basketCount()), null));
       }
     }
+  }
+
+  @Test
+  void memoryDoesNotFollowTheRequestCount(@TempDir Path directory) throws IOException {
+    EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch("a"));
+    for (int round = 0; round < 3; round++) {
+      try (LogStore store = new LogStore(new FileDisk(directory), SITE, LogSettings.DEFAULT)) {
+        store.recoverIndex();
+        LogIndex index = store.getIndex();
+        for (int group = 0; group < 10; group++) {
+          List<LogRecord> records = new ArrayList<>();
+          for (SitePosition tail = index.getTail(); records.size() < 10_000; ) {
+            var insert =
+                RecordHeader.createInsert(
+                    tail, STAMP, "id-" + (tail.sequence() + 1), 0, batch.summary());
+            var expiry =
+                insert.createExpiry(insert.position(), STAMP, batch.summary().basketCount());
+            records.addAll(
+                List.of(new LogRecord(insert, batch.payload()), new LogRecord(expiry, null)));
+            tail = expiry.position();
+          }
+          store.appendRecords(records);
+          index.truncateChain(index.getTail().sequence() - 2L * random.nextInt(1000));
+          // A nearly full disk gets no mapped files.
+          assertTrue(index.getOffHeapBytes() < 4 << 20 || new FileDisk(directory).isAlmostFull());
+        }
+        for (long sequence = 1; sequence < index.getTail().sequence(); sequence += 2) {
+          assertEquals(sequence, requireNonNull(index.findInsert("id-" + sequence)).getSequence());
+          assertTrue(index.isExpiredAt(sequence, sequence + 1));
+        }
+      }
+    }
+    assertTrue(new FileDisk(directory).listFiles().stream().allMatch(SegmentFiles::isSegmentName));
   }
 
   private static void appendInsert(LogStore store, String batchId) throws IOException {

@@ -1,23 +1,35 @@
 package io.bordermine.site.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.counting.BatchLimits;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.log.InsertOptions.Mode;
 import io.bordermine.site.log.LogSettings;
+import io.bordermine.site.log.RecordId;
+import io.bordermine.site.ndjson.NdjsonParser;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies whose logs have dropped old records. */
 class LogBaseTest {
@@ -36,17 +48,81 @@ class LogBaseTest {
   }
 
   @Test
-  void unexpiredBatchAndBriefClockJumpDropNothing() {
+  void briefClockJumpDropsNothing() {
     slideWindow(WINDOW_BATCHES + 15);
     site.primary.machine.setClockSkew(Duration.ofDays(3650));
     slideWindow(3);
     site.primary.machine.setClockSkew(Duration.ZERO);
     slideWindow(5);
     assertEquals(0, site.primary.getLog().getBaseSequence());
+  }
 
-    long sequence = site.insertBatch("permanent").sequence();
-    slideWindow(100);
-    assertEquals(sequence - 1, site.primary.getLog().getBaseSequence());
+  @Test
+  void unexpiredBatchKeepsItsBasketsAndReplyButNoLaterRecords() throws IOException {
+    WriteResult first = site.insertBatch("permanent");
+    for (int round = 0; round < 4; round++) {
+      slideWindow(150);
+      WriteResult repeat = site.insertBatch("permanent");
+      assertEquals(
+          List.of(first.sequence(), first.basketCount(), true),
+          List.of(repeat.sequence(), repeat.basketCount(), repeat.duplicate()));
+      for (Node node : List.of(site.primary, site.replica)) {
+        assertTrue(node.getCommittedHeaders().size() < 250);
+        node.assertBatchesIntact();
+      }
+    }
+    long basketCount = site.primary.getCommitted().getBasketCount();
+    assertEquals(first.basketCount(), site.expireBatch("permanent").basketCount());
+    assertEquals(basketCount - first.basketCount(), site.primary.getCommitted().getBasketCount());
+    assertEquals(
+        WINDOW_BATCHES, site.replica.getLog().getIndex().findLiveInserts(0, Long.MAX_VALUE).length);
+  }
+
+  @Test
+  void relocatedReceiptsKeepTheirIdentity() {
+    insertReceipts("expired", Mode.ADD, "1:tea", "2:jam");
+    insertReceipts("correction", Mode.REPLACE_RECEIPTS, "1:rye", "2:jam", "3:oil");
+    site.waitFor(
+        site.primary.getService().expireBatch(new WriteRequest.Expiry("expired", true, Set.of())));
+    insertReceipts("staged", Mode.STAGE, "4:egg");
+    slideWindow(300);
+    assertTrue(site.primary.getLog().getBaseSequence() > 4);
+    WriteResult repeat =
+        insertReceipts("correction", Mode.REPLACE_RECEIPTS, "1:rye", "2:jam", "3:oil");
+    assertEquals(
+        List.of(2L, 2, 1, 1),
+        List.of(
+            repeat.sequence(),
+            repeat.basketCount(),
+            repeat.receipts().skippedCount(),
+            repeat.receipts().getReplacedCount()));
+    assertEquals(
+        2,
+        insertReceipts("overlap", Mode.ADD, "1:rye", "3:oil", "4:egg").receipts().skippedCount());
+    assertEquals(
+        1, insertReceipts("later", Mode.REPLACE_RECEIPTS, "3:ham").receipts().getReplacedCount());
+  }
+
+  @Test
+  void correctedBatchIsNotRelocated() {
+    insertReceipts("night", Mode.ADD, "1:tea", "2:jam");
+    insertReceipts("correction", Mode.REPLACE_RECEIPTS, "1:rye");
+    slideWindow(150);
+    assertEquals(0, site.primary.getLog().getBaseSequence());
+    assertEquals(2, insertReceipts("rerun", Mode.ADD, "1:tea", "2:jam").receipts().skippedCount());
+  }
+
+  /** A receipt is written as {@code ID:ITEM}. */
+  private WriteResult insertReceipts(String batchId, Mode mode, String... receipts) {
+    String body =
+        String.join("\n", receipts).replaceAll("(\\d):(\\w+)", "{\"id\":$1,\"items\":[\"$2\"]}");
+    EncodedBatch batch =
+        EncodedBatch.of(NdjsonParser.parse(body.getBytes(UTF_8), BatchLimits.INGESTION));
+    return site.waitFor(
+        site.primary
+            .getService()
+            .insertBatch(
+                batchId, LocalDate.of(2020, 1, 1), batch, new InsertOptions(mode, false, 0)));
   }
 
   @Test
@@ -61,21 +137,30 @@ class LogBaseTest {
     assertNotNull(site.replica.getLog().getIndex().findInsert("acknowledged"));
   }
 
-  @Test
-  void damagedNodeCatchesUpFromTheBase() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void damagedNodeCatchesUpFromTheBase(int permanentCount) throws IOException {
     for (int seed = 0; seed < Integer.getInteger("bordermine.seeds", 30); seed++) {
       site = startSite(seed);
       batchCount = 0;
+      IntStream.range(0, permanentCount).forEach(index -> site.insertBatch("permanent-" + index));
       RandomGenerator random = site.simulation.getRandom();
       List<Node> nodes = List.of(site.primary, site.replica, site.spare);
       Map<Node, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
       for (int round = 0; round < 20; round++) {
         slideWindow(random.nextInt(1, 30));
-        SitePosition expected = site.primary.getCommitted();
+        SitePosition before = site.primary.getCommitted();
         Node node = nodes.get(random.nextInt(nodes.size()));
         damageNode(node, snapshots.computeIfAbsent(node, _ -> new ArrayList<>()), random);
         site.runSeconds(10);
         site.waitUntilWritable();
+        // A relocation may have followed, which leaves the basket count as it is.
+        site.waitUntil(() ->
+            permanentCount == 0
+                || site.replica.getCommitted().equals(site.primary.getLog().getIndex().getTail()));
+        SitePosition expected = permanentCount == 0 ? before : site.primary.getCommitted();
+        assertEquals(before.getBasketCount(), expected.getBasketCount());
+        assertTrue(site.primary.getLog().getIndex().containsRecord(RecordId.of(before)));
         for (Node copy : List.of(site.primary, site.replica)) {
           assertEquals(expected, copy.getCommitted(), "seed " + seed);
           copy.assertBatchesIntact();
@@ -83,7 +168,7 @@ class LogBaseTest {
         site.waitUntil(() -> site.spare.getLog().getIndex().getTail().equals(expected));
         for (Node other : nodes) {
           assertEquals(
-              Math.min(batchCount, WINDOW_BATCHES),
+              Math.min(batchCount, WINDOW_BATCHES) + permanentCount,
               other.getLog().getIndex().findLiveInserts(0, Long.MAX_VALUE).length);
         }
       }

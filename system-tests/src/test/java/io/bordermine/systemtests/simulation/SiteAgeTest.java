@@ -11,32 +11,44 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.log.LogStore;
+import io.bordermine.site.replication.WriteRequest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Runs one site for two years with an automatic window, by moving the clocks twice a day. Each step
- * has an overlap and a correction, and each batch new items.
+ * Runs one site for two years, by moving the clocks twice a day. Each step has an overlap and a
+ * correction, and each batch new items. Without an automatic window, a client expires all batches
+ * but the first.
  */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class SiteAgeTest {
   private static final int WINDOW_DAYS = 90;
+  private static final int CLIENT_WINDOW_STEPS = 14;
   private static final int BATCHES_PER_STEP = 24;
   private static final int ITEM_COUNT = 1000;
   private static final int BASKETS_PER_BATCH = 5;
   private static final LogSettings LOG = new LogSettings(64 << 10, 16 << 10, 64 << 10);
 
-  private final SimulatedCluster cluster = startCluster();
-  private final RecordingClient client = new RecordingClient(cluster);
-  private final SimulatedCluster.Site site = cluster.sites.getFirst();
+  private final boolean automatic;
+  private final SimulatedCluster cluster;
+  private final RecordingClient client;
+  private final SimulatedCluster.Site site;
   private int stepCount;
   private int batchCount;
 
@@ -47,10 +59,21 @@ class SiteAgeTest {
       long windowBytes,
       long diskBytes,
       long recordCount,
+      long peakRecordCount,
       Duration recoveryTime) {}
+
+  SiteAgeTest(boolean automatic) {
+    this.automatic = automatic;
+    cluster = startCluster(automatic ? WINDOW_DAYS : null);
+    client = new RecordingClient(cluster);
+    site = cluster.sites.getFirst();
+  }
 
   @Test
   void resourcesLevelOff() throws IOException {
+    if (!automatic) {
+      insertReceipts("permanent", 0, "", InsertOptions.Mode.ADD);
+    }
     Usage first = runYear();
     Usage second = runYear();
     String message = "after one year: " + first + "; after two: " + second;
@@ -60,6 +83,7 @@ class SiteAgeTest {
     assertTrue(second.windowBytes < 1.1 * first.windowBytes, message);
     assertTrue(second.diskBytes < 1.1 * first.diskBytes, message);
     assertTrue(second.recordCount < 1.1 * first.recordCount, message);
+    assertTrue(second.peakRecordCount < 1.1 * first.peakRecordCount, message);
 
     Map<String, Long> expected = client.queryCounts("50%");
     for (SimulatedCluster.Copy copy : site.getCopies()) {
@@ -70,7 +94,7 @@ class SiteAgeTest {
     assertEquals(expected.get("tea"), client.queryCounts("1%").get("tea"));
   }
 
-  private static SimulatedCluster startCluster() {
+  private static SimulatedCluster startCluster(@Nullable Integer windowDays) {
     NodeTuning tuning = SimulatedCluster.Shape.createFlat(1).tuning();
     return new SimulatedCluster(
         1,
@@ -78,12 +102,16 @@ class SiteAgeTest {
             1,
             0,
             1,
-            WINDOW_DAYS,
+            windowDays,
             new NodeTuning(tuning.engine(), LOG, tuning.border(), tuning.borderBytes())));
   }
 
   private Usage runYear() throws IOException {
+    long peakRecordCount = 0;
     for (int step = 1; step <= 2 * 365; step++) {
+      LogIndex index = site.primary().getIngestion().getLog().getIndex();
+      peakRecordCount =
+          Math.max(peakRecordCount, index.getTail().sequence() - index.getBase().getSequence());
       Duration skew = Duration.ofHours(12L * stepCount++);
       site.getCopies().forEach(copy -> copy.machine.setClockSkew(skew));
       cluster.getLeader().machine.setClockSkew(skew);
@@ -92,14 +120,30 @@ class SiteAgeTest {
           .forEach(_ -> insertReceipts("batch", ++batchCount, "", InsertOptions.Mode.ADD));
       insertReceipts("overlap", batchCount, "", InsertOptions.Mode.ADD);
       insertReceipts("correction", batchCount - 1, " jam", InsertOptions.Mode.REPLACE_RECEIPTS);
+      if (!automatic && stepCount > CLIENT_WINDOW_STEPS) {
+        expireStep(batchCount - CLIENT_WINDOW_STEPS * BATCHES_PER_STEP);
+      }
       if (step % 73 == 0) {
-        long liveSteps = Math.min(stepCount, 2 * (WINDOW_DAYS + 1) - stepCount % 2);
+        long liveSteps =
+            Math.min(
+                stepCount, automatic ? 2 * (WINDOW_DAYS + 1) - stepCount % 2 : CLIENT_WINDOW_STEPS);
         assertEquals(
-            Map.of("tea", liveSteps * BATCHES_PER_STEP * BASKETS_PER_BATCH),
+            Map.of("tea", (liveSteps * BATCHES_PER_STEP + (automatic ? 0 : 1)) * BASKETS_PER_BATCH),
             client.queryCounts("50%"));
       }
     }
-    return measureUsage();
+    return measureUsage(peakRecordCount);
+  }
+
+  private void expireStep(int lastNumber) {
+    Stream.concat(
+            IntStream.range(0, BATCHES_PER_STEP)
+                .mapToObj(offset -> "batch-" + (lastNumber - offset)),
+            Stream.of("overlap-" + lastNumber, "correction-" + (lastNumber - 1)))
+        .map(id ->
+            site.primary().getIngestion().expireBatch(new WriteRequest.Expiry(id, true, Set.of())))
+        .toList()
+        .forEach(expiry -> cluster.simulation.waitFor(expiry, SimulatedCluster.TIMEOUT));
   }
 
   private void insertReceipts(String kind, int number, String addedItems, InsertOptions.Mode mode) {
@@ -121,7 +165,7 @@ class SiteAgeTest {
         SimulatedCluster.TIMEOUT);
   }
 
-  private Usage measureUsage() throws IOException {
+  private Usage measureUsage(long peakRecordCount) throws IOException {
     ManagementFactory.getMemoryMXBean().gc();
     long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
@@ -136,6 +180,7 @@ class SiteAgeTest {
           cluster.sumCounter("bordermine.window.memory.bytes"),
           disk.takeSnapshot().files().values().stream().mapToLong(bytes -> bytes.length).sum(),
           store.getIndex().getTail().sequence() - store.getIndex().getBase().getSequence(),
+          peakRecordCount,
           recoveryTime);
     }
   }
