@@ -368,8 +368,8 @@ public final class StepPlanner {
     IntPredicate isSelected =
         index -> {
           if (index < plan.size()) {
-            return snapshot.getLowerBound(index) >= early.selectMinCount(index, minBound)
-                && !plan.isExpanded(index)
+            return !plan.isExpanded(index)
+                && snapshot.getLowerBound(index) >= early.selectMinCount(index, minBound)
                 && !search.isLeaf(index);
           }
           if (index < firstKeyIndex) {

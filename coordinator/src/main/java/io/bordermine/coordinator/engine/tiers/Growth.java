@@ -45,6 +45,9 @@ final class Growth {
 
   private static final Duration MIN_LOGGED_STEP_TIME = Duration.ofSeconds(1);
 
+  /** Four times the CPU time to decode a site's vector, for each of its itemsets. */
+  private static final long WAIT_NANOS_PER_ITEMSET = 400;
+
   private static final float[] NO_ESTIMATES = {};
 
   private final EngineContext context;
@@ -101,17 +104,26 @@ final class Growth {
     this.listener = listener;
     timer = new StepTimer(context::nanoTime);
     if (!counts.getSettled().equals(counts.getPlan().getVersion())) {
-      phase =
-          new Advancing(createBarrier(this::isAtSettledVersion), NO_ESTIMATES, Optional.empty());
+      phase = new Advancing(createSettlingBarrier(), NO_ESTIMATES, Optional.empty());
     }
   }
 
-  private SoftBarrier createBarrier(Predicate<Site> isPending) {
+  /**
+   * Settling without a site costs the decoding of its vector. Waiting for a multiple of that time
+   * keeps a delay of dozens of sites from occupying all workers.
+   */
+  private SoftBarrier createSettlingBarrier() {
+    return createBarrier(
+        this::isAtSettledVersion, WAIT_NANOS_PER_ITEMSET * counts.getSettled().size());
+  }
+
+  private SoftBarrier createBarrier(Predicate<Site> isPending, long delayPerSiteNanos) {
     return new SoftBarrier(
         context,
         counts.getContributions().keySet(),
         isPending,
-        () -> timer.endStage("half of the baskets"));
+        () -> timer.endStage("half of the baskets"),
+        delayPerSiteNanos);
   }
 
   boolean isIdle() {
@@ -312,7 +324,7 @@ final class Growth {
                 }
               });
           call.start();
-          phase = new Preparing(plan, call, createBarrier(call::isPending));
+          phase = new Preparing(plan, call, createBarrier(call::isPending, 0));
         });
   }
 
@@ -350,7 +362,7 @@ final class Growth {
         .polledItemsets()
         .increment(plan.getPlan().size() - counts.getSettled().size());
     counts.startVersion(plan);
-    phase = new Advancing(createBarrier(this::isAtSettledVersion), estimates, preparation);
+    phase = new Advancing(createSettlingBarrier(), estimates, preparation);
     if (estimates.length > 0) {
       // Approximate answers need a snapshot of this plan that does not wait for the replies.
       var _ = counts.takeSnapshot();

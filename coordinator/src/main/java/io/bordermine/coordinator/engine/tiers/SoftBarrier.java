@@ -18,19 +18,23 @@ final class SoftBarrier {
   private final long startNanos;
   private final Predicate<Site> isPending;
   private final Runnable onMajority;
+  private final long delayPerSiteNanos;
   private final List<Site> remainingSites;
   private long arrivedBaskets;
   private OptionalLong deadlineNanos = OptionalLong.empty();
 
   /**
    * A site that is not pending at some call of {@link #isPassed} is no longer waited for. {@code
-   * onMajority} runs once the sites with half of the baskets have arrived.
+   * onMajority} runs once the sites with half of the baskets have arrived. Each late site extends
+   * the deadline by {@code delayPerSiteNanos}.
    */
   SoftBarrier(
       EngineContext context,
       Collection<Site> sites,
       Predicate<Site> isPending,
-      Runnable onMajority) {
+      Runnable onMajority,
+      long delayPerSiteNanos) {
+    this.delayPerSiteNanos = delayPerSiteNanos;
     this.onMajority = onMajority;
     this.context = context;
     this.startNanos = context.nanoTime();
@@ -54,6 +58,7 @@ final class SoftBarrier {
                   + MAX_DELAY_RATIO * (now - startNanos)
                   + context.tuning().minStepTimeout().toNanos());
     }
-    return awaited.isEmpty() || now > deadlineNanos.orElse(Long.MAX_VALUE);
+    return awaited.isEmpty()
+        || now - awaited.size() * delayPerSiteNanos > deadlineNanos.orElse(Long.MAX_VALUE);
   }
 }
