@@ -94,3 +94,40 @@ allocation, about 60 MB a reply. A loop over eight lanes was no faster than the 
 - Depth-first order was expected to give the parent's context for free. It gains 2% at best and loses 10% on expansions.
 - Contexts from the plan would take another fifth off refreshes and 5% off expansions. Aggregators would need every plan
   and every expansion step, and decoding would visit all 1.5 million itemsets instead of the 205,000 that changed.
+
+## The leader turned out to be bound by decoding
+
+In the real day at 600 sites, decoding and adding replies took 1.65 of the leader's 4.5 sampled cores, and the machine was saturated. The
+decoder allocated 18 bytes for each entry, 0.8 GB a second, and a fifth of its time built tables of 2,048 states for each of about 40 contexts.
+
+The data is one site of 7.5M baskets with plans of 31,000, 0.9M and 3.7M itemsets: the mean of 24 refreshes, and one expansion. Times are
+the best thread CPU time of repeated runs, in ns for each entry. The machine was shared, and the same code varied by a factor of 1.6.
+
+| Change | Refresh, 0.005% | Refresh, deep | Deep expansion | Bytes of the deep refresh |
+|---|---|---|---|---|
+| Before | 32 | 27 | 19 | 53,998 |
+| One stream for codes and raw bits, read in parts of 512 entries; fewer states and contexts below 2^19 symbols | 8.7 to 12.5 | 8.9 to 10.6 | 9.4 to 14.6 | 53,638 |
+| Runs of the value 1, which 95% of a refresh's entries have | 7.0 | 6.9 | 11.4 | 53,264 |
+
+Nothing is stored between the bit stream and the sums any more. The smaller models cost 3% on the expansion of the smallest plan, and nothing
+elsewhere: with a context for each magnitude, the refreshes' entropy is within 0.5% of that with one for each symbol.
+
+Adding then cost more than decoding. A deep refresh touches 0.54 cache lines of `long` totals for each entry, and 0.28 of `short` ones.
+
+| Decoding and adding a deep refresh, three alternating runs, medians | ns for each entry |
+|---|---|
+| Before | 37, 40, 43 |
+| In parts | 22, 24, 31 |
+| With runs | 25, 27, 30 |
+| Changes in a `short` beside each total | 19, 20, 21 |
+
+The runs' gain in decoding does not show in that table, whose noise is larger. A loop that only loads the lines of a part before it is added lowered
+the ratio of the whole to decoding alone from 2.1-2.3 to 1.75-1.95, in four pairs of runs. The shorts have a price: subtracting a forecast
+takes 1.2 instead of 0.7 ns for each itemset, once a day.
+
+| Tried or considered | Outcome |
+|---|---|
+| Two streams in one loop, with their states in local variables | No faster. I expected the chain of table lookups to be the limit, at 3 ns an entry; it is the instruction count. |
+| One symbol for gap and value together | The same bytes for refreshes, and 13% more for expansions, so it would be a second format. The runs gain the same. |
+| A byte instead of a short | 0.20 lines an entry, but expansions would overflow at an unpredictable branch |
+| Applying 32 replies stripe by stripe | 4 times fewer misses on paper, but their tables exceed the second-level cache, and a snapshot would wait for them |
