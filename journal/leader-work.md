@@ -75,13 +75,62 @@ The reply log did not level. It grew by 1.7 GB a minute, about the rate of the r
 the cleaner has passed all sites, and that may take longer than this day. The machines had 24 GB of disk for it, less than the manual's 30.
 At 19 GB we freed another 7 GB on each, so that low space would not pause the refreshes. Without that, the last three minutes would have been worse.
 
-The next steps, in order:
+## The leader was saturated
 
-1. Record the time in `WorkQueue` by task kind, and the steal time. Give multiplied sites distinct excesses, or they will hide this again.
-2. Let a snapshot that a query waits for overtake replies, and keep its bound incrementally.
-3. Decode each reply once in the cluster, by site shards on all three coordinators. Each now decodes all of them.
-4. Send one reply for all tiers.
-5. Let an added site count its tiers before it joins. The three queries that timed out were sent within 50 s of its addition.
+Both parts of that hypothesis were one cause. The profile counts only Java threads, and misses a quarter of the process: native compression,
+the compilers and the collector. By the processes' own CPU times the leader used about 5.7 cores, and the machine's network stack the rest.
+Pinning the leader of [multiplied sites](multiplied-sites.md) to four cores reproduced the real day: a p99 of 12.9 s, with 8.4 s in `answering`.
+Smallest plan first then gives the deep tier nothing. Steal time on such machines is 0.01 to 0.12 cores, so that guess was wrong, and so
+was the one that clones' shared excesses hid the problem.
+
+The 11% for "merging vectors for the cleaner" were misread too. They were absent sites' vectors, decoded again for each count request.
+
+| Change | Own gain |
+|---|---|
+| Replies are decoded in parts, straight into the sums; runs of 1; totals that change in shorts | Half the time for each entry ([count-codec.md](count-codec.md#the-leader-turned-out-to-be-bound-by-decoding)), and no allocation |
+| A snapshot stores bounds only from the first itemset that can have a width. Below it, an approximate listing is one threshold and one vectorized pass. | One array instead of four. Listing fell from 0.10 cores to below the profile's cutoff of 0.012. |
+| The untracked bound scans named items without copying them, and rows only where a surplus applies | Not measured alone. It is still 0.14 cores in a launch. |
+| An absent site's polled excesses are filtered where they are read | They were a fifth of decoding its vector. |
+| A margin step of a serving tier polls at most 8,000 joins, also after a build | A launch had triggered one step of 337,000 itemsets, which took 94 s and timed out six deep queries. `BulkGrowthTest` bounds it. |
+| A step waits 0.4 µs an itemset for each late site before it settles without them | Not measured alone. Settling without 75 late clones took 100 core-seconds, and deep queries waited 10 to 22 s behind that. |
+| Large refreshes are added by the workers; absent sites are decoded after a tier's replies; a lock for 256 rows of excesses | Not measured alone |
+
+On three coordinators of the real day's machine type, with 600 multiplied sites ([report](data/multiplied-455d82f6.txt), one run, 26,041 rows
+recounted), the leader now uses 4.0 of 8 cores in the phase `day`, and `answering` has a p99 of 0.14 s. **The real day has not been run again.**
+
+| Phase | Queries | Median; p99; slowest, s | What the slowest wait for |
+|---|---|---|---|
+| Undisturbed | 305 | 0.27; 1.84; 1.91 | One pause of 1.8 s in the probes, which I did not explain. The p90 is 0.55 s. |
+| `day` | 773 | 0.39; 4.0; 18.4 | Deep queries, with a median of 3.2 s. Three waited 4 to 8 s for steps at the start of the launch. The slowest is a week's query beside the file load. |
+| Expiry | 343 | 0.30; 4.2; 4.9 | The 0.005% tier: 2.5 s for the slow links, and 1.7 s at the leader, which is saturated for 7 s |
+| Frozen leader | 242 | 0.59; 4.9; 26.5 | About 2 s until the client leaves, 0.9 s of probes and 1.8 s in `answering`. The slowest was a download at the frozen leader. |
+
+### Why this design does not reach 2 s
+
+Deep queries are 3% of the day, so two thirds of them must end within 2 s, and all events together may add almost nothing.
+
+| Stage of a query for 2 to 4M rows | Limit | Measured |
+|---|---|---|
+| The last slow link | A commit is 150 KB for all tiers, and about 340 KB at the largest site: 1.4 s of every 4 at 2 Mbit/s, more in a launch | 1.8 s, after which the site lags. That happens to 31% of them without a launch, and 95% with one. |
+| Snapshot and line | 76 MB copied and read twice: 30 ms | 0.1 to 0.2 s |
+| Download | 12.5 bytes a row at the machines' 60 MB/s: 0.4 to 0.8 s | About 1.3 s, because sorting and storing precede the first byte |
+
+So the floor is about 3 s. Reaching 2 s needs half the bytes on the slow links and half the download, and then the expiry and the failover.
+
+| Not built | Estimate |
+|---|---|
+| Sending once the counts that a tier shares with its parent. A fork's first 1.6M indexes are the parent's itemsets. | 27% fewer bytes, or 0.4 s. It works only while both replies cover the same commits. |
+| Coding a change given its parent's | 26% fewer bytes, for two to three times the decoding |
+| Storing rows while they are sent | 0.3 s |
+| Telling Zstandard the rows' matches through its sequence producer | It takes 240 ns of a row's 650. Levels down to -7 and smaller hash tables gained at most 15% on real rows. |
+| Preparing a lagging answer before 1.8 s | It would move 0.6% of the queries from 2.1 to 1.9 s, which is not where the p99 is. |
+| Bounding late sites from the sums' own excesses, without their vectors | A predicted superset has no bound there. |
+
+### What the tiers cost a site in real time
+
+This is computed from the measured sizes for an average site. 144 commits of 150 KB, an expiry of 0.7 MB and forecasts of 4.4 MB are 27 MB a day,
+or 2.5 kbit/s: 0.12% of the slowest uplink. Each copy spends about 0.15 s on a commit and 3 s on the expiry, or 25 core-seconds a day.
+Probes add about 100 bytes for each query.
 
 ## Failures
 
@@ -101,14 +150,14 @@ The next steps, in order:
 |---|---|
 | Forecasts summed in advance | Sites expire over 5 s, and a query in between needs the sum of half of them |
 | Excesses that follow an expiry in the background | A vector would no longer be a function of one position, on which the followers' sums rely |
-| Bounds stored only from the first index with a width | It saves two copies of 72 MB in a deep snapshot, about 50 ms of 3 s |
 | Coding a refresh given each itemset's parent | 26% fewer bytes ([count-codec.md](count-codec.md)), but every decoder would need the plan |
 | One reply for all tiers | A third fewer bytes on the slow links. It is the next step for deep queries. |
 | Building a lagging answer before 1.8 s have passed | It would shorten the wait by sending older counts for more sites |
 
 ## Size
 
-The engine grew from 11,500 to about 17,400 lines, although it was meant to shrink.
+The engine grew from 11,500 to about 17,400 lines, although it was meant to shrink. The reply log's parts, the followers' decoded vectors and searches by
+item group have since made it 18,800.
 
 | Lines added | For |
 |---|---|
