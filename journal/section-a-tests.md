@@ -46,3 +46,4 @@ Where a test needs an interface that 4f7a00b lacks, the fix was reverted in a co
   predecessor, because answers at one cut are intersected. Writes alone did not reproduce the fault either. The shallower tier must also
   move to the newer cut, so the new test has a second analyst.
 - The audit log's test stops at its first refusal on 4f7a00b, before it reads the file, which that release does not write.
+- The random scenario of the coordinators missed the reverted fence, and its new step found a further case; see uncertain-sites.md.

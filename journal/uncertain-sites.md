@@ -105,6 +105,10 @@ retirements do not shrink the quorum, and the majority must also hold among the 
 the former host knows. Confirmations before the fence are not logged: the former host could publish in between, and they would outlive that.
 The sites write the id in place, so that full disks do not block a reboot; a torn write gives no echo, which is safe.
 
+The random scenario did not notice the reverted fence in 400 seeds. It got a step that visits another host and returns with the opposite
+sites running, and then failed in 23 of 120. With the fence in place, 2 of 600 seeds found a fifth case, the mirror of the third: on the former
+host, retiring an absent site made the running ones half of the members. The log now keeps the members for the read quorum too.
+
 ### Why a statement is unavoidable
 
 Let Q be a set of sites with which a restarted coordinator answers, and R a disjoint set with which `confirm-cut` succeeds on another host.

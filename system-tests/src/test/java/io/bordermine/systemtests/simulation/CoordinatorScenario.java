@@ -175,6 +175,10 @@ final class CoordinatorScenario {
       pauseLeader();
       return;
     }
+    if (cluster.raft == null && random.nextInt(4) == 0) {
+      visitAnotherHost(cluster.getLeader());
+      return;
+    }
     boolean wipesAll = random.nextInt(4) == 0;
     for (Coordinator coordinator : cluster.coordinators) {
       cluster.simulation.waitUntil(
@@ -199,6 +203,33 @@ final class CoordinatorScenario {
     if (random.nextBoolean()) {
       restartWithoutSite();
     }
+  }
+
+  /** The sites that run on the other host are those that are off after the return. */
+  private void visitAnotherHost(Coordinator coordinator) {
+    recordSequences();
+    formerHosts.put(coordinator, HostSnapshot.leaveHost(coordinator.machine, random.nextLong()));
+    cluster.sites.stream().filter(_ -> random.nextBoolean()).forEach(this::switchSite);
+    faults.healMachine(coordinator.machine);
+    IntStream.range(0, 4).forEach(_ -> workload.insertBatch());
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    confirmCutIfSafe();
+    queryAndWait();
+    HostSnapshot former = formerHosts.remove(coordinator);
+    if (former != null) {
+      recordSequences();
+      former.restoreHost(coordinator.machine);
+      documents.forgetResults();
+      cluster.sites.forEach(this::switchSite);
+      faults.healMachine(coordinator.machine);
+      queryAndWait();
+    }
+  }
+
+  private void queryAndWait() {
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    sendQuery(Set.of());
+    cluster.simulation.runFor(Duration.ofSeconds(15));
   }
 
   /** Shows whether what the leader has learned of a site was only in its memory. */

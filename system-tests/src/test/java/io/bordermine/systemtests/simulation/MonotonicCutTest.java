@@ -299,6 +299,30 @@ class MonotonicCutTest extends SimulatedClusterTest {
   }
 
   @Test
+  void retirementOnAFormerHostDoesNotShrinkTheQuorumThatProvesItsDisk() {
+    startCluster(3);
+    Site west = cluster.sites.getLast();
+    client.history.startAbsence(west);
+    stopSite(0);
+    HostSnapshot formerHost = moveCoordinator();
+    runSeconds(1);
+    assertTrue(tryConfirmCut(false));
+    client.insertBatch(SOUTH_INDEX, "jam");
+    tryQuery();
+    assertEquals(1, getPublishedSequence(SOUTH_INDEX));
+    formerHost.restoreHost(getCoordinator());
+    stopSite(SOUTH_INDEX);
+    stopSite(2);
+    startSite(0);
+    restartCoordinator();
+    runSeconds(1);
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().retireSite(west.id()), SimulatedCluster.TIMEOUT);
+    assertWaitingForSite();
+    addSite(west);
+  }
+
+  @Test
   void repeatedAdditionOfAnAbsentSiteDoesNotLowerItsSequence() {
     startCluster(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
     Site south = cluster.createSite();

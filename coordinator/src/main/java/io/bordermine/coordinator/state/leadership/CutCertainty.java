@@ -105,6 +105,9 @@ final class CutCertainty {
     if (history.awaitingEcho() != (proof == LogProof.WITNESSED)) {
       change.setAwaitingEcho(proof == LogProof.WITNESSED);
     }
+    if (proof == LogProof.WITNESSED && change.getEventsCount() > 0) {
+      change.addAllEchoSites(SiteEchoes.listQuorumSites(state));
+    }
     boolean confirming = change.getConfirmedSitesCount() > 0;
     if (confirming) {
       change.setMachineId(machineId.getAsLong());
@@ -117,8 +120,7 @@ final class CutCertainty {
           .forEach(change::addUncertainSites);
       change.setPossiblyIncomplete(true);
       if (!confirming && history.fencingSites().isEmpty()) {
-        change.addAllFencingSites(
-            (state.isInitialized() ? state : next).getMembership().getSites());
+        change.addAllFencingSites(SiteEchoes.listQuorumSites(state.isInitialized() ? state : next));
       }
     }
   }

@@ -15,6 +15,15 @@ import java.util.stream.Stream;
  * intersects that of {@link #isFenced}, so two disks are never both taken for the current one.
  */
 record SiteEchoes(ClusterState state, List<CopyStatus> reports) {
+  /**
+   * Returns the members that the disk had when its proof began. A later retirement must not shrink
+   * the quorum, and a site that is added again may echo an id from before any fence.
+   */
+  static List<String> listQuorumSites(ClusterState state) {
+    List<String> sites = state.getLeaderships().echoSites();
+    return sites.isEmpty() ? state.getMembership().getSites() : sites;
+  }
+
   /** Returns what the echoes show about a witnessed log. */
   LogProof evaluateDisk() {
     List<Long> knownIds = state.getLeaderships().ids();
@@ -24,7 +33,7 @@ record SiteEchoes(ClusterState state, List<CopyStatus> reports) {
         .anyMatch(report -> !knownIds.contains(report.getLastLeadershipId()))) {
       return LogProof.POSSIBLY_STALE;
     }
-    List<String> sites = state.getMembership().getSites();
+    List<String> sites = listQuorumSites(state);
     return 2 * countSites(sites, 2, report -> report.getLastLeadershipId() != 0) >= sites.size()
         ? LogProof.COMPLETE
         : LogProof.WITNESSED;

@@ -11,11 +11,12 @@ import java.util.stream.Stream;
 public record LeadershipHistory(
     List<Long> ids,
     boolean awaitingEcho,
+    List<String> echoSites,
     List<String> fencingSites,
     boolean possiblyIncomplete,
     long machineId) {
   static final LeadershipHistory EMPTY =
-      new LeadershipHistory(List.of(), false, List.of(), false, 0);
+      new LeadershipHistory(List.of(), false, List.of(), List.of(), false, 0);
 
   /** The echo of an older leadership is taken for an unknown one, which is safe. */
   private static final int MAX_ID_COUNT = 256;
@@ -30,6 +31,9 @@ public record LeadershipHistory(
     return new LeadershipHistory(
         nextIds,
         change.hasAwaitingEcho() ? change.getAwaitingEcho() : awaitingEcho,
+        change.getEchoSitesCount() > 0 || change.hasAwaitingEcho()
+            ? List.copyOf(change.getEchoSitesList())
+            : echoSites,
         change.getFencingSitesCount() + change.getConfirmedSitesCount() > 0
             ? List.copyOf(change.getFencingSitesList())
             : fencingSites,
@@ -41,6 +45,7 @@ public record LeadershipHistory(
     return StateChange.newBuilder()
         .addAllLeadershipIds(ids)
         .setAwaitingEcho(awaitingEcho)
+        .addAllEchoSites(echoSites)
         .addAllFencingSites(fencingSites)
         .setPossiblyIncomplete(possiblyIncomplete)
         .setMachineId(machineId);
