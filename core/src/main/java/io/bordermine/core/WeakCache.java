@@ -4,23 +4,31 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers a value for as long as its key is reachable. Thread-safe. */
 public final class WeakCache<K, V> {
-  private final Map<K, V> values = Collections.synchronizedMap(new WeakHashMap<>());
+  private final Map<K, Entry> entries = Collections.synchronizedMap(new WeakHashMap<>());
   private final Function<K, V> loader;
 
-  /** The values of {@code loader} must not refer to their keys. A race may call it twice. */
+  /** Lets the callers with one key share one load, without delaying the others. */
+  private final class Entry {
+    private @Nullable V value;
+
+    synchronized V getValue(K key) {
+      if (value == null) {
+        value = loader.apply(key);
+      }
+      return value;
+    }
+  }
+
+  /** The values of {@code loader} must not refer to their keys. */
   public WeakCache(Function<K, V> loader) {
     this.loader = loader;
   }
 
   public V getValue(K key) {
-    V value = values.get(key);
-    if (value != null) {
-      return value;
-    }
-    V loaded = loader.apply(key);
-    return values.computeIfAbsent(key, _ -> loaded);
+    return entries.computeIfAbsent(key, _ -> new Entry()).getValue(key);
   }
 }
