@@ -16,8 +16,28 @@ discarded tier was tried again unchanged. All times here are single runs on a ma
 | A support was capped at 1, so `minCount` 18 on 17 equal baskets built the failing tier of 17 for ever | Supports up to 1.25 | Found by `QueryTerminationTest` |
 | A query waited for statistics that an absent site without a vector keeps outdated | Wait only for a backlog | Our own regression; found by the outage simulation |
 
-Of 250 seeds of the property test, 3 get a suggestion over four times too high. The upper bound behind it gives an uncounted itemset all
+Of 250 seeds of the property test, 3 got a suggestion over four times too high. The upper bound behind it gives an uncounted itemset all
 combinations of its siblings, which is loose for sparse baskets with a few long ones.
+
+| Option | Decision |
+|---|---|
+| Count the cliques of the frequent pairs | Rejected by estimate: the 20 most popular items of those seeds form one clique |
+| Estimate supersets by independence | Rejected: it underestimates repeated long baskets among sparse ones, and the suggestion would not fit |
+| **Count toward half of the suggestion**, while it is over twice the highest threshold that is proven too large and the plan is below 20,000 itemsets | Kept. 500 seeds pass within the same limit of 40 steps. |
+
+## Words and categories with `topK`
+
+With few matches, the search lowered the threshold of all itemsets for 12 to 47 s and then failed at the size limit.
+
+| Option | Decision |
+|---|---|
+| One `include` query for each matching item | Rejected: a category has hundreds |
+| Give the matching items the highest ids, and expand only their subtrees | Rejected: an item that arrives later breaks that order |
+| **Count only the baskets that have an item of each word and category** | Kept. Matching itemsets get their true counts. The others get partial ones, which the result's own filter drops, so a snapshot need not hide them. |
+
+A group lists the catalog's matches and also carries its word, because only the sites know the codes that the catalog lacks. An absent site adds
+at most its highest count of a group's item. That bound does not hold for the other itemsets, so a stream drops them before it intersects two answers.
+Rules ask the sites for their subsets, as with `include`.
 
 ## No tierless protocol
 
@@ -78,4 +98,5 @@ every candidate's count whatever their quota is, and their profile is flat.
 
 - Reading a region's new counts from the deep tier's counters at the site. It would save the scan of its repair step, about 1 s at a full-size site.
 - Sending a catalog once, and naming it by its digest afterwards.
-- A scope of "any of these items". Without it, `topK` with `search` or `includeCategory` still lowers the threshold of all itemsets.
+
+[cold-limits.md](cold-limits.md) has the later measurements, and the limits of each target.
