@@ -138,3 +138,10 @@ The Java client needed about 3 s to give up a request without heartbeats at a fr
 
 The last two steps are within the noise. Much of the rest is the script: its event loop performs the clients' handshakes before it reads the log. By the log's own
 timestamps, the last three runs were delayed by 1.0, 0.3 and 0.8 s. The source address cannot mark Raft's connections, because hosts may run both roles.
+
+## A download from a frozen leader
+
+One query of a cluster run took 26.5 s, until the pause ended. The first guess was that the client did not notice the freeze, but it did. An
+unsaved result exists only on its coordinator, and the peers kept redirecting there, because the kernel of a frozen process accepts their test
+connection. They now answer `RESULT_EXPIRED` for a coordinator that no longer leads and has failed its last poll, which takes 2 s. Every client
+then repeats its query, as after a crash.

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -19,10 +20,20 @@ import java.util.function.Supplier;
  *
  * @param urlsById the base URL of each coordinator, without a trailing slash
  * @param leaderId returns the leading coordinator, if one is known, without blocking
+ * @param isSilent tests whether a peer has failed its last poll, without blocking
  */
 public record LeaderRouter(
-    String localId, Map<String, URI> urlsById, Supplier<Optional<String>> leaderId) {
+    String localId,
+    Map<String, URI> urlsById,
+    Supplier<Optional<String>> leaderId,
+    Predicate<String> isSilent) {
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
+
+  /** Creates a router that knows of no silent peer. */
+  public LeaderRouter(
+      String localId, Map<String, URI> urlsById, Supplier<Optional<String>> leaderId) {
+    this(localId, urlsById, leaderId, _ -> false);
+  }
 
   /** Returns a handler that runs {@code handler} on the leader, and redirects there elsewhere. */
   public Handler requireLeader(Handler handler) {
@@ -52,9 +63,12 @@ public record LeaderRouter(
   /** Returns false, and does not redirect, if {@code id} is local, unknown or has stopped. */
   boolean redirectToCoordinator(Context context, String id) {
     URI url = urlsById.get(id);
+    boolean leading = leaderId.get().equals(Optional.of(id));
+    // The kernel of a frozen process still accepts connections.
     if (url == null
         || id.equals(localId)
-        || isStopped(url, leaderId.get().equals(Optional.of(id)))) {
+        || (!leading && isSilent.test(id))
+        || isStopped(url, leading)) {
       return false;
     }
     Requests.redirectRequest(context, url.toString());

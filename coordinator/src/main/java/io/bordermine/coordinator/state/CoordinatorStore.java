@@ -212,6 +212,11 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     return log.getLeaderId();
   }
 
+  /** Returns whether the last poll of {@code peerId} has failed. */
+  public boolean isPeerSilent(String peerId) {
+    return log.isPeerSilent(peerId);
+  }
+
   /** Returns why this coordinator is not ready; empty if it has caught up and knows the leader. */
   public Optional<String> findProblem() {
     return log.findProblem()

@@ -37,7 +37,12 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
     Map<String, URI> urlsById =
         context.cluster().listProcesses(Role.COORDINATOR).stream()
             .collect(Collectors.toMap(ProcessConfiguration::id, ProcessConfiguration::url));
-    var router = new LeaderRouter(context.processId(), urlsById, services.store()::getLeaderId);
+    var router =
+        new LeaderRouter(
+            context.processId(),
+            urlsById,
+            services.store()::getLeaderId,
+            services.store()::isPeerSilent);
     var queries =
         new QueryApi(
             services.engine(),

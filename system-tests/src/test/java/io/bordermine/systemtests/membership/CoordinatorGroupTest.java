@@ -1,13 +1,20 @@
 package io.bordermine.systemtests.membership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
+import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.systemtests.ClusterFixture;
 import io.bordermine.systemtests.Commands;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +70,27 @@ class CoordinatorGroupTest {
         load.waitForProgress("restart of " + processId);
       }
       load.checkHistory();
+    }
+  }
+
+  @Test
+  void resultAtAFrozenLeaderExpiresSoThatItsQueryIsRepeated() throws Exception {
+    try (var cluster =
+            ClusterFixture.startCluster(
+                directory, "--sites=1", "--site-processes=2", "--coordinators=3");
+        BordermineClient client = cluster.createClient().withRetryTimeout(Duration.ofSeconds(20))) {
+      client.insertBatch("site-000", "first", null, RequestBody.ofText("tea\n".getBytes(UTF_8)));
+      String resultId = client.runQuery(Map.of("minCount", 1), _ -> {}).resultId();
+      cluster.pauseProcess(findLeader(cluster));
+      assertEquals(
+          ErrorCode.RESULT_EXPIRED,
+          assertThrows(BordermineException.class, () -> client.readResult(resultId)).getCode());
+      assertEquals(
+          1,
+          client
+              .runQueryAndDownload(
+                  Map.of("minCount", 1), _ -> {}, answer -> client.readResult(answer.resultId()))
+              .getRowCount());
     }
   }
 

@@ -23,6 +23,11 @@ public interface StateLog {
   /** Records how many sites this coordinator reaches. A leader yields to one that reaches more. */
   default void setReachableSiteCount(int siteCount) {}
 
+  /** Returns whether the last poll of {@code peerId} has failed. */
+  default boolean isPeerSilent(String peerId) {
+    return false;
+  }
+
   Optional<String> getLeaderId();
 
   /** Returns why this coordinator has not caught up; empty once it has. */

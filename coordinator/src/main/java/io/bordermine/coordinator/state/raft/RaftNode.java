@@ -369,4 +369,8 @@ public final class RaftNode implements Closeable {
     transport.close();
     server.close();
   }
+
+  boolean isPeerSilent(String peerId) {
+    return gate.hasFailedPoll(peerId);
+  }
 }

@@ -191,6 +191,11 @@ public final class RaftStateLog implements StateLog {
   }
 
   @Override
+  public boolean isPeerSilent(String peerId) {
+    return node.filter(current -> current.isPeerSilent(peerId)).isPresent();
+  }
+
+  @Override
   public Optional<String> getLeaderId() {
     return node.flatMap(RaftNode::getLeaderId);
   }

@@ -149,6 +149,10 @@ public final class RecoveryGate {
     peer.failureCount++;
   }
 
+  public synchronized boolean hasFailedPoll(String peerId) {
+    return getPeer(peerId).failureCount > 0;
+  }
+
   private void updateFence(RaftPosition ownPosition) {
     RaftPosition highest = ownPosition;
     for (PeerState peer : peers.values()) {
