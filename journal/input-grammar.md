@@ -87,3 +87,6 @@ may be bought alone.
 
 One rule now covers a first or last column, in place of four, which took `ShapeCheck` from 315 lines to 257 with its new rule. The check of every
 line added more than that saved.
+
+That check first decoded and matched each batch's whole dictionary, and `mine` took 35% more CPU time on kosarak with named items. It now stops once
+a feature is common, and costs about 6% there and on groceries (four alternating runs each, on a busy machine). Files of integers skip it.

@@ -84,3 +84,36 @@ build ran side by side, unpinned, on a busy machine. The regression's cause was 
 | Seconds at 0.05% | 11.1, 9.9 | 14.0, 13.0 |
 | Seconds at 0.005% | 25.0, 24.3 | 59.0, 65.1 |
 | CPU seconds of the primary and the replica at 0.005% | 41, 14 | 104, 49 |
+
+## A fourth attempt: the limit
+
+A 10-minute batch needs about 540 microseconds for its baskets on an idle core with warm caches: 164 to parse, 165 to encode and hash, and by
+the profile's shares 60 for the receipts and 150 for its counting segment. That is 7.0 s for the load. Compiling takes 5 to 7 s whatever
+the options, and the target allows 15 s. **From a cold start, a request, its log record and its replication would have to cost under 0.2 ms,
+unoptimized code included.** The system calls alone take about 0.1 ms. A profile of the last third is flat: baskets 55%, compilers 13%,
+Jetty and its threads 15%, log and replication 14%.
+
+| Design | Result | Kept |
+|---|---|---|
+| One parser of small bodies for each core | With 32 runnable threads, C2 reached the parser's loops only after 11 to 23 s. First third 18.4, 13.4, 13.6 s without, and 14.2, 13.0, 10.9 s with; the other thirds are no faster | Yes |
+| Writes bypass Javalin and the servlet layer | The request threads' share outside the handler fell from 16% of the process to 10% | Yes |
+| Small writes wait for the replica's reply | 13 writes a sync instead of 7; 0.5, 6 and 4% less. It removes the state in which a primary has two unreplicated groups, which `RecoveryTest` sets up | No |
+| A 15 ms delay before each group | No better than that | No |
+| A loop for short items with one branch | 164 microseconds before and after | No |
+| Zstandard `hashLog` 6 or 9; a plain loop for the ids' prefixes | 164 to 171 microseconds either way | No |
+| Several batches in one request | Not built: by the limit above it ends near 15 s too, and no till sends one | No |
+
+JVM options, each in three runs of eight clusters side by side. Equal runs differed by up to 25%, and the default's median is 27 to 28 s.
+
+| Option | Median CPU s | Of which C2 |
+|---|---|---|
+| `FreqInlineSize=80` | 24.8 | 3.4 instead of 4.8 |
+| C2 at niceness 0 | 26.2 | 5.2 |
+| No second tier of C1 | 26.9 | 5.5 |
+| C1 only for ten more packages | 26.9 | 4.8 |
+| The parser compiled 10 times as early | 27.9 | 4.9 |
+| C1 later; C2 later; a young generation of 96 MB | 27.0; 26.1; 25.3 | 4.5; 2.7; 4.3 |
+| C1 alone | 26.0 | 0 |
+
+Only the first shows a gain in its own figure. It was not adopted, because the counting kernel depends on inlining and was not measured with it.
+Wrong guess: that C2 pays for itself within one load. It does not; C1 alone takes as long in all.

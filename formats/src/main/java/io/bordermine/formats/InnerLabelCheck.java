@@ -1,8 +1,11 @@
 package io.bordermine.formats;
 
 import io.bordermine.counting.BasketBatch;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,58 +39,10 @@ final class InnerLabelCheck {
   }
 
   private void checkBaskets(BasketBatch batch, int end, int footer) {
-    int[] roots = findComponents(batch);
-    int[] itemCounts = new int[roots.length];
-    int[] sizes = new int[roots.length];
-    int tokenCount = batch.offsets()[batch.getBasketCount()];
-    for (int index = 0; index < tokenCount; index++) {
-      itemCounts[batch.items()[index]]++;
-    }
-    int largest = 0;
-    for (int item = 0; item < roots.length; item++) {
-      sizes[roots[item]] += itemCounts[item];
-      largest = sizes[roots[item]] > sizes[largest] ? roots[item] : largest;
-    }
-    int main = largest;
-    // The share of the items that occur once estimates the chance that the next item is new.
-    long rareCount =
-        tokenCount
-            - sizes[main]
-            + IntStream.range(0, roots.length)
-                .filter(item -> roots[item] == main && itemCounts[item] == 1)
-                .count();
-    long[] featureCounts = LabelCheck.FEATURES.stream().mapToLong(_ -> -1).toArray();
+    var components = new Components(batch);
     for (int basket = firstBasket; basket < end; basket++) {
-      int root = roots[batch.items()[batch.offsets()[basket]]];
-      if (root == main || 4 * sizes[root] > tokenCount) {
-        continue;
-      }
-      List<String> items = Preview.decodeItems(batch, basket);
-      double rareShare = (rareCount - sizes[root] + 1.0) / (tokenCount + 2);
-      double chance = batch.getBasketCount() * Math.pow(rareShare, Math.min(2, items.size()));
-      boolean label =
-          (basket == footer && LabelCheck.hasLabelWords(new TextRow(basket, items)))
-              || (items.size() > 1
-                  && chance < MAX_CHANCE
-                  && roots.length >= SIGNIFICANT_COUNT + items.size()
-                  && batch.getBasketCount() >= SIGNIFICANT_COUNT * sizes[root] / items.size());
-      for (int index = 0; index < featureCounts.length && !label; index++) {
-        var feature = LabelCheck.FEATURES.get(index).asPredicate();
-        if (items.stream().anyMatch(feature)) {
-          if (featureCounts[index] < 0) {
-            featureCounts[index] =
-                IntStream.range(0, roots.length)
-                    .filter(item -> roots[item] == main && feature.test(batch.itemNames()[item]))
-                    .mapToLong(item -> itemCounts[item])
-                    .sum();
-          }
-          label =
-              featureCounts[index] <= sizes[main] / 50
-                  && (basket == footer ? rareShare : chance) * (featureCounts[index] + 1)
-                      < MAX_CHANCE * (sizes[main] + 2);
-        }
-      }
-      if (label) {
+      if (components.isLabel(basket, basket == footer)) {
+        List<String> items = Preview.decodeItems(batch, basket);
         throw new ItemException(
             items.getFirst(),
             "%s has no item in common with the other lines, like a title or footer; %s, or pass --input-format %s if it is a basket"
@@ -102,26 +57,98 @@ final class InnerLabelCheck {
     firstBasket = 0;
   }
 
-  /** Returns the lowest item code of each item's component. */
-  private static int[] findComponents(BasketBatch batch) {
-    int[] parents = IntStream.range(0, batch.packedNames().size()).toArray();
-    for (int basket = 0; basket < batch.getBasketCount(); basket++) {
-      int root = findRoot(parents, batch.items()[batch.offsets()[basket]]);
-      for (int index = batch.offsets()[basket] + 1; index < batch.offsets()[basket + 1]; index++) {
-        int other = findRoot(parents, batch.items()[index]);
-        parents[Math.max(root, other)] = Math.min(root, other);
-        root = Math.min(root, other);
+  /** The components of one batch. Their sizes count occurrences of items. */
+  private static final class Components {
+    final BasketBatch batch;
+    final int[] parents;
+    final int[] itemCounts;
+    final int[] sizes;
+    final int totalSize;
+    final Map<Pattern, Long> featureCounts = new HashMap<>();
+    int main;
+
+    /** The occurrences outside {@link #main} or of single items, which predict new items. */
+    long rareCount;
+
+    Components(BasketBatch batch) {
+      this.batch = batch;
+      totalSize = batch.offsets()[batch.getBasketCount()];
+      parents = new int[batch.packedNames().size()];
+      itemCounts = new int[parents.length];
+      sizes = new int[parents.length];
+      Arrays.setAll(parents, item -> item);
+      for (int basket = 0; basket < batch.getBasketCount(); basket++) {
+        joinItems(batch.offsets()[basket], batch.offsets()[basket + 1]);
+      }
+      for (int item = 0; item < parents.length; item++) {
+        int root = findRoot(item);
+        parents[item] = root;
+        sizes[root] += itemCounts[item];
+        main = sizes[root] > sizes[main] ? root : main;
+      }
+      for (int item = 0; item < parents.length; item++) {
+        rareCount += parents[item] != main || itemCounts[item] == 1 ? itemCounts[item] : 0;
       }
     }
-    return IntStream.range(0, parents.length).map(item -> findRoot(parents, item)).toArray();
-  }
 
-  private static int findRoot(int[] parents, int item) {
-    int root = item;
-    while (parents[root] != root) {
-      parents[root] = parents[parents[root]];
-      root = parents[root];
+    boolean isLabel(int basket, boolean last) {
+      int root = parents[batch.items()[batch.offsets()[basket]]];
+      if (root == main || 4L * sizes[root] > totalSize) {
+        return false;
+      }
+      List<String> items = Preview.decodeItems(batch, basket);
+      double rareShare = (rareCount - sizes[root] + 1.0) / (totalSize + 2);
+      double chance = batch.getBasketCount() * Math.pow(rareShare, Math.min(2, items.size()));
+      if ((last && LabelCheck.hasLabelWords(new TextRow(basket, items)))
+          || (items.size() > 1
+              && chance < MAX_CHANCE
+              && parents.length >= SIGNIFICANT_COUNT + items.size()
+              && batch.getBasketCount() / SIGNIFICANT_COUNT >= sizes[root] / items.size())) {
+        return true;
+      }
+      for (Pattern feature : LabelCheck.FEATURES) {
+        if (items.stream().anyMatch(feature.asPredicate())) {
+          long count = featureCounts.computeIfAbsent(feature, this::countFeature);
+          if (count <= sizes[main] / 50
+              && (last ? rareShare : chance) * (count + 1) < MAX_CHANCE * (sizes[main] + 2)) {
+            return true;
+          }
+        }
+      }
+      return false;
     }
-    return root;
+
+    /** Stops once {@code feature} is common in the main component. */
+    long countFeature(Pattern feature) {
+      long count = 0;
+      for (int item = 0; item < parents.length && count <= sizes[main] / 50; item++) {
+        if (parents[item] == main && feature.matcher(Preview.decodeName(batch, item)).find()) {
+          count += itemCounts[item];
+        }
+      }
+      return count;
+    }
+
+    void joinItems(int start, int end) {
+      int root = findRoot(batch.items()[start]);
+      for (int index = start; index < end; index++) {
+        int item = batch.items()[index];
+        itemCounts[item]++;
+        if (parents[item] != root) {
+          int other = findRoot(item);
+          parents[Math.max(root, other)] = Math.min(root, other);
+          root = Math.min(root, other);
+        }
+      }
+    }
+
+    int findRoot(int item) {
+      int root = item;
+      while (parents[root] != root) {
+        parents[root] = parents[parents[root]];
+        root = parents[root];
+      }
+      return root;
+    }
   }
 }

@@ -30,16 +30,15 @@ final class Preview {
   /** Decodes only the names of one basket. */
   static List<String> decodeItems(BasketBatch batch, int basket) {
     List<String> items = new ArrayList<>();
-    int[] offsets = batch.packedNames().getOffsets();
     for (int index = batch.offsets()[basket]; index < batch.offsets()[basket + 1]; index++) {
-      int code = batch.items()[index];
-      items.add(
-          new String(
-              batch.packedNames().getBytes(),
-              offsets[code],
-              offsets[code + 1] - offsets[code],
-              UTF_8));
+      items.add(decodeName(batch, batch.items()[index]));
     }
     return items;
+  }
+
+  static String decodeName(BasketBatch batch, int code) {
+    int[] offsets = batch.packedNames().getOffsets();
+    return new String(
+        batch.packedNames().getBytes(), offsets[code], offsets[code + 1] - offsets[code], UTF_8);
   }
 }
