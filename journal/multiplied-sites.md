@@ -63,7 +63,7 @@ The expiry sent 1.64 GB (2.0 GB in the real run), and the new leader received 1.
 - **The real sites can become the bottleneck.** Their refreshes had a median of 20 to 60 ms outside the expiry. At 600 commits a second under the collapsed leader the p99 was
   15.7 s, probably because clones were so far apart that a move became a recount. The report prints these times for every phase.
 - In the expiry, the real sites computed 48 refreshes where 24 would do, with up to 7 s. A large site expires its day in several batches, and I presume that the clones saw two positions.
-- The multiplier used 0.3 to 1.9 cores. 2,000 and 6,000 sites have not been run.
+- The multiplier used 0.3 to 1.9 cores.
 
 ## Reproducing the real day on one machine
 
@@ -117,6 +117,45 @@ Failures:
   at that scale may meet the same; that is not tested with its own cores.
 - The set-up for 2,000 and 6,000 sites was killed, presumably for memory: the script also gave each node's pre-touched heap to the process of `cluster start`.
 - A run of `600-commits` and `backlog` ended at its timeout without output, while its virtual cores waited 2,869 s for the host in 275 s.
+
+## Thousands of sites
+
+At 1c079321, with one coordinator on 5 cores, no count-ahead, 1% of the sites off and the same 4.5B baskets. Each site commits every 25 s. It is one run for each size,
+on a shared machine, with too few queries for a proper p99 ([reports and profiles](data/multiplied-1c079321-targets.txt)). Pairs are without an expiry; with one.
+
+| | 600 sites | 2,000 | 6,000 |
+|---|---|---|---|
+| Queries | 404; 348 | 386; 296 | 180; 161 |
+| Median, s | 0.19; 0.26 | 0.40; 0.39 | 1.4; 1.9 |
+| p99, s | 0.68; 2.05 | 0.92; 14.2 | 11%; 9% time out |
+| Leader's cores, of 5 | 2.5; 2.8 | 4.5; 4.2 | 4.5; 4.3 |
+| Of those, network threads and loop | 0.63; 0.71 | 1.40; 1.35 | 1.45; 1.38 |
+| Leader's resident memory with a fixed 16 GiB heap, GB | 18.5 | 18.5 | 18.3 |
+| Leader's disk at the end, GB | 2.1 | 5.2 | 13.0 |
+| All sites' upload, MB/s | 3.5; 14 | 17; 25 | 20; 32 |
+| All sites' download, MB/s | 0.4 | 1.0; 0.9 | 0.9; 0.6 |
+| Cold 0.005%: seconds; replies; plans sent | 31; 1.2 GB; 0.4 GB | 69; 3.2 GB; 1.3 GB | 225; 8.5 GB; 4.0 GB |
+| A real site's two copies in the whole run: cores; resident, with heaps of 2.5, 1 and 0.5 GiB | 0.19; 3.2 GB | 0.11; 1.3 GB | 0.04; 0.7 GB |
+
+**R14 is missed at 2,000 and 6,000 sites.** The leader is saturated at both, so the ratio of its CPU time is only a lower bound. No recounted row was wrong.
+
+- **Bytes follow the number of sites, not of baskets.** A site with a tenth of the baskets still sends 70% of the bytes for the same plan. Every later cost follows from that:
+  applying them, the log, and the cleaner, whose merges took 1.5 cores at 2,000 sites.
+- **A snapshot waits for all earlier replies of its tier.** At 6,000 sites a background step of 129,000 itemsets took 60 s, which covered the first phase, and queries
+  below 0.05% timed out in `answering` behind it. A third of the workers' time was a map of polled items' names in `derivePolledExcesses`. The expiry has the same effect from 2,000 sites on.
+- Probes and heartbeats alone need 1.4 cores at 2,000 sites. They stay there at 6,000 only because fewer queries end.
+
+The next tenfold step therefore needs sums below the leader, as in the site shards of the design. Aggregators only relay, and were not in these runs.
+
+With 600 sites and count-ahead, on the same commit:
+
+| Measure | Result |
+|---|---|
+| Six sites return with a day's backlog | Exact after 1.3 s at 0.05%, and 7.8 s at 0.005%. Other queries below 0.05% waited up to 6.8 s in `refreshing` meanwhile. The real sites had to rewind, and were still busy from the phase below, so these are upper bounds. |
+| R13, 600 commits a second | p99 1.93 s at 0.05% and above, in 219 queries, at 4.8 cores. **Lower thresholds have no valid figure:** the largest real site fell behind its clones' distinct ranges, with refreshes of up to 48 s, and most of them timed out. That also voids the `400-analysts` that followed. |
+| R13, an hour at 150 commits a second | Not run |
+
+To measure that rate, the multiplier would have to compose a range from single commits.
 
 ## The leader that `replay` did not stop
 
