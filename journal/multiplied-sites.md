@@ -143,7 +143,7 @@ on a shared machine, with too few queries for a proper p99 ([reports and profile
   applying them, the log, and the cleaner, whose merges took 1.5 cores at 2,000 sites.
 - **A snapshot waits for all earlier replies of its tier.** At 6,000 sites a background step of 129,000 itemsets took 60 s, which covered the first phase, and queries
   below 0.05% timed out in `answering` behind it. A third of the workers' time was a map of polled items' names in `derivePolledExcesses`. The expiry has the same effect from 2,000 sites on.
-- Probes and heartbeats alone need 1.4 cores at 2,000 sites. They stay there at 6,000 only because fewer queries end.
+- The network threads and the loop need 1.4 cores at 2,000 sites. They stay there at 6,000, presumably because fewer queries start a round of probes.
 
 The next tenfold step therefore needs sums below the leader, as in the site shards of the design. Aggregators only relay, and were not in these runs.
 
