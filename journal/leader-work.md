@@ -93,6 +93,7 @@ The 11% for "merging vectors for the cleaner" were misread too. They were absent
 | An absent site's polled excesses are filtered where they are read | They were a fifth of decoding its vector. |
 | A margin step of a serving tier polls at most 8,000 joins, also after a build | A launch had triggered one step of 337,000 itemsets, which took 94 s and timed out six deep queries. `BulkGrowthTest` bounds it. |
 | A step waits 0.4 µs an itemset for each late site before it settles without them | Not measured alone. Settling without 75 late clones took 100 core-seconds, and deep queries waited 10 to 22 s behind that. |
+| Large plans leave one worker free | Beside 40 abandoned cold queries, the slowest warm ones no longer wait 100 to 200 ms in `answering`. Their p99 did not improve (128 ms before, 232 ms after, on a busier machine; one run each), so that script still fails. The stalls now show in all stages, as collection pauses would. |
 | Large refreshes are added by the workers; absent sites are decoded after a tier's replies; a lock for 256 rows of excesses | Not measured alone |
 
 On three coordinators of the real day's machine type, with 600 multiplied sites ([report](data/multiplied-455d82f6.txt), one run, 26,041 rows

@@ -19,7 +19,12 @@ public record EngineContext(
     WorkQueue work) {
   public EngineContext(
       NodeRuntime runtime, EngineSettings settings, EngineMetrics metrics, Runnable onProgress) {
-    this(runtime, settings, metrics, onProgress, new WorkQueue(runtime));
+    this(
+        runtime,
+        settings,
+        metrics,
+        onProgress,
+        new WorkQueue(runtime.workers(), runtime.parallelism(), settings.tuning().largePlanSize()));
   }
 
   public EventLoop loop() {

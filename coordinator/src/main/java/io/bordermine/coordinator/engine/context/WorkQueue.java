@@ -1,24 +1,30 @@
 package io.bordermine.coordinator.engine.context;
 
-import io.bordermine.runtime.NodeRuntime;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.concurrent.Executor;
 
 /**
  * Runs the tiers' computations on the worker pool, those of the smallest plan first. The pool's own
- * queue holds at most one task for each thread, so no backlog delays its other users. Thread-safe.
+ * queue holds at most one task for each thread, so no backlog delays its other users. A task is not
+ * suspended, so those of large plans leave one thread free. Thread-safe.
  */
 public final class WorkQueue {
-  private final NodeRuntime runtime;
+  private final Executor workers;
+  private final int threadCount;
+  private final int largePlanSize;
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingInt(Task::planSize).thenComparingLong(Task::number));
   private long submittedCount;
   private int dispatchedCount;
+  private int largeCount;
 
   private record Task(int planSize, long number, Runnable action) {}
 
-  WorkQueue(NodeRuntime runtime) {
-    this.runtime = runtime;
+  WorkQueue(Executor workers, int threadCount, int largePlanSize) {
+    this.workers = workers;
+    this.threadCount = threadCount;
+    this.largePlanSize = largePlanSize;
   }
 
   /** Queues work on a plan with {@code planSize} itemsets. */
@@ -27,24 +33,29 @@ public final class WorkQueue {
     dispatchTask();
   }
 
-  private synchronized void endTask() {
+  private synchronized void endTask(boolean isLarge) {
     dispatchedCount--;
+    largeCount -= isLarge ? 1 : 0;
     dispatchTask();
   }
 
   private void dispatchTask() {
-    if (dispatchedCount < runtime.parallelism() && !tasks.isEmpty()) {
-      Runnable action = tasks.remove().action();
-      dispatchedCount++;
-      runtime
-          .workers()
-          .execute(() -> {
-            try {
-              action.run();
-            } finally {
-              endTask();
-            }
-          });
+    if (dispatchedCount == threadCount || tasks.isEmpty()) {
+      return;
     }
+    boolean isLarge = tasks.element().planSize() > largePlanSize;
+    if (isLarge && largeCount >= Math.max(1, threadCount - 1)) {
+      return;
+    }
+    Runnable action = tasks.remove().action();
+    dispatchedCount++;
+    largeCount += isLarge ? 1 : 0;
+    workers.execute(() -> {
+      try {
+        action.run();
+      } finally {
+        endTask(isLarge);
+      }
+    });
   }
 }
