@@ -153,8 +153,8 @@ Forecasts have parts of their own, or each cycle would copy 1.4 GB of them. A sm
 
 **Payloads before headers.** A follower fetches a segment's parts first, so every header that it has is backed by its payload, and a copy is still described by a list of sizes.
 
-**Checkpoints no longer protect replies for long.** They do for four groups after a merge. In real time that is half an hour, and a restart uses the checkpoint. At 150 commits a second
-replaying the 200 s since a checkpoint costs about as much as adding up the vectors.
+**Checkpoints follow the cleaner.** One is written after every 8 groups, and replies stay until one includes them. That costs about 0.1 cores at low priority and 0.3 GB, both computed. The first
+version let the cleaner delete those replies, on the estimate that adding up the vectors costs about as much as replaying. That was wrong by a factor of four: see the measurements.
 
 **Followers delete after their sums.** Deletion used to trail the end of the log by minutes. Now it trails by seconds, and a follower that was still adding up vectors would have lost sites.
 
@@ -178,6 +178,14 @@ Headers are a third of that test's replies, against 0.3% at full scale, and they
 The test near a full disk failed three times, each time with refused writes and lost vectors. The thresholds ignored the disk's reserve. A backoff meant for a log that cannot shrink also ended the pause
 under steady load. And open long polls deliver one more refresh each, for which segments of 8 KB left no room; at full scale they are 83 MB of a margin of 1 GB.
 
+**At full scale the level is not shown.** With 600 multiplied sites on separate machines the log had 9.7 GB after count-ahead, 12.0 GB after 90 s of `day`, 13.4 GB after an expiry and 13.9 GB
+34 s later. Clones have 2 GB more live bytes than the real sites had, and the computed level for them is 13.5 GB.
+
+Six runs on one machine, with 6 cores for each coordinator, restarted all three between runs. They were meant to add up to ten minutes of cleaning, and instead found the fault of the first
+version. In five runs the deep tier had no usable checkpoint and took 2 to 3.5 minutes, against 3 s in the one that had it. The cleaner waits for all tiers, so it hardly ran, and the log reached 23 GB.
+In the one undisturbed run the followers merged with 1.8 cores each, and the log rose from 14.8 to 16.7 GB and fell to 15.1. The correction has been tested only in the simulation, where checkpoints are
+so frequent that the first version passes too.
+
 ## The failover in the real day
 
 The p99 was 22 s in that minute, against 10 s in the phases before it. The successor's profile, by second:
@@ -191,6 +199,10 @@ The p99 was 22 s in that minute, against 10 s in the phases before it. The succe
 | At 6 s | Copies that lacked a plan asked for it, which took 0.3 s of the loop. The new leader did not know which copy had been answering. | The log names it |
 | 8 to 30 s | A checkpoint of the deep sums took 0.2 to 0.6 cores | None in the first minute |
 | To 30 s | The Java threads got 3.6 cores, against 4.5 at the first leader. Compilation of the leader's code is the guess for the rest. | |
+
+With multiplied sites the tiers were restored 0.19 to 0.28 s after the election, with and without the followers' decoding, and the p99 around a frozen leader stayed at 4.9 to 5.7 s. That change thus has no
+measured gain; the runs with it were disturbed by the restarts. The slowest queries spend about 2 s until the client leaves the frozen leader, 0.8 s probing and 1.1 to 1.9 s answering. The last is
+the same for thresholds of 0.005% and 0.077%, so it is not the absent sites' bounds. Its cause is not known.
 
 ## Forecasts after a restart
 

@@ -28,6 +28,7 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
   private static final int ABSENT_SITE_COUNT = 2;
   private static final int NIGHT_COUNT = 2;
   private static final String REFRESHES = "bordermine.site.refreshes";
+  private static final String READ_BYTES = "bordermine.reply.log.read.bytes";
   private static final String HIGH_SUPPORT = "45%";
   private static final String LOW_SUPPORT = "3%";
 
@@ -174,6 +175,27 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     }
     assertTrue(cluster.sumCounter("bordermine.expansion.steps") >= stepCount + NIGHT_COUNT);
     assertAbsentVectorsAreIntact();
+  }
+
+  /** Adding up the vectors instead takes minutes at full scale. */
+  @Test
+  void restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies() {
+    startDay(Shape.createFlat(50), 8 << 10);
+    for (int restart = 0; restart < 4; restart++) {
+      runCommits(3);
+      runSeconds(2);
+      Coordinator leader = cluster.getLeader();
+      leader.machine.crash();
+      long readBytes = cluster.sumCounter(READ_BYTES);
+      cluster.startIfStopped(leader.machine);
+      cluster.simulation.waitUntil(
+          () -> cluster.sumCounter(READ_BYTES) > readBytes, Duration.ofSeconds(10));
+      cluster.simulation.runFor(Duration.ofMillis(400));
+      double readRatio = (double) (cluster.sumCounter(READ_BYTES) - readBytes) / initialBytes;
+      assertTrue(readRatio < 0.35, "read ratio " + readRatio);
+      runSeconds(12);
+      runQuery(LOW_SUPPORT);
+    }
   }
 
   /** The manual asks for about 3.7 times the live bytes. */

@@ -30,6 +30,10 @@ public final class LogParts {
     return 1 + group;
   }
 
+  static boolean isVectorPart(int part) {
+    return part > MAIN && part <= GROUP_COUNT;
+  }
+
   /** A forecast lasts a day, and would keep the replies around it from being deleted. */
   static int getForecastPart(int group) {
     return 1 + GROUP_COUNT + group;

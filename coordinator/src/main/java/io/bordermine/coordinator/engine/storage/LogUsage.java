@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 /**
  * The records that must stay in the log.
  *
- * @param headerOffset the headers from here on are needed
- * @param payloadOffset the payloads from here on are needed
+ * @param headerOffset the headers, forecasts, plans and sums from here on are needed
+ * @param payloadOffset all records from here on are needed
  * @param groupOffsets for each group of sites, its payloads from here on are needed
  * @param vectors the other needed records
  */
@@ -43,7 +43,7 @@ public record LogUsage(
         .filter(group -> LogParts.mayHaveGroup(part, group))
         .mapToLong(groupOffsets::get)
         .reduce(
-            part == LogParts.MAIN ? Math.min(headerOffset, payloadOffset) : payloadOffset,
+            LogParts.isVectorPart(part) ? payloadOffset : Math.min(headerOffset, payloadOffset),
             Math::min);
   }
 }

@@ -273,6 +273,10 @@ public final class ReplyLog {
     return files.getSegments().getEnd();
   }
 
+  boolean usesParts() {
+    return usesParts;
+  }
+
   long getUnwrittenBytes() {
     return unwrittenBytes;
   }

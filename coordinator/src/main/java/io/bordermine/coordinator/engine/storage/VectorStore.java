@@ -218,6 +218,11 @@ public final class VectorStore {
     return log.files.getSegments().countBytes() + log.getUnwrittenBytes();
   }
 
+  /** Returns whether merging a group frees its replies before the cycle ends. */
+  public boolean usesParts() {
+    return log.usesParts();
+  }
+
   public long computeSegmentBytes() {
     return log.computeSegmentBytes();
   }

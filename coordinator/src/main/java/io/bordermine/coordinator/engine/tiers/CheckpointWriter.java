@@ -43,6 +43,9 @@ final class CheckpointWriter {
   /** The least offset that the saved sums need besides their backlog. */
   private long checkpointOffset;
 
+  /** The offset from which replies are added to the saved sums, or to those being saved. */
+  private long replayOffset;
+
   private Backlog backlog = Backlog.NONE;
   private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
   private long nextSaveNanos;
@@ -55,6 +58,7 @@ final class CheckpointWriter {
     this.tier = tier;
     sums = SiteVector.decode(restored.getParts());
     checkpointOffset = sums.isEmpty() ? Long.MAX_VALUE : restored.getManifestOffset();
+    replayOffset = checkpointOffset;
     nextSaveNanos =
         context.nanoTime()
             + (sums.isEmpty()
@@ -72,6 +76,10 @@ final class CheckpointWriter {
     return Math.min(
         streamRecords().mapToLong(SiteVector::oldestOffset).min().orElseThrow(),
         Math.min(checkpointOffset, backlog.oldestOffset()));
+  }
+
+  long getReplayOffset() {
+    return replayOffset;
   }
 
   long countLiveBytes() {
@@ -110,15 +118,7 @@ final class CheckpointWriter {
     version = PlanVersion.EMPTY;
     chain = SiteVector.EMPTY;
     otherChains = Map.of();
-    if (context.nanoTime() >= nextSaveNanos) {
-      saving = saveSums();
-    } else {
-      saveTier(true);
-      sums = SiteVector.EMPTY;
-      checkpointOffset = Long.MAX_VALUE;
-      backlog = Backlog.NONE;
-      vectors.takeBacklog(tier.getId());
-    }
+    saving = saveSums();
   }
 
   /** A later manifest would bring the deleted tier back. */
@@ -170,6 +170,7 @@ final class CheckpointWriter {
     long manifestOffset = manifest.oldestOffset();
     // The old checkpoint stays usable until the new one is complete.
     checkpointOffset = getOldestOffset();
+    replayOffset = Math.min(replayOffset, manifestOffset);
     backlog = Backlog.NONE;
     return tier.getCounts()
         .copySums()
@@ -196,5 +197,6 @@ final class CheckpointWriter {
                     .setManifestOffset(manifestOffset)
                     .setParts(sums.encode())));
     checkpointOffset = manifestOffset;
+    replayOffset = manifestOffset;
   }
 }

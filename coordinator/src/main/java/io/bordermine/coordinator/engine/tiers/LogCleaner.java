@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,8 +33,8 @@ final class LogCleaner {
   /** A round takes no further group after this many values, which bounds its time on the loop. */
   private static final int MAX_ROUND_VALUE_COUNT = 128;
 
-  /** The replies that a checkpoint needs stay for at most this many groups after their merge. */
-  private static final int MAX_DELETION_LAG = GROUP_COUNT / 8;
+  /** Replies stay until a checkpoint includes them, so one is saved after this many groups. */
+  private static final int CHECKPOINT_GROUP_COUNT = GROUP_COUNT / 4;
 
   private static final Duration BACKOFF = Duration.ofSeconds(10);
 
@@ -68,9 +69,6 @@ final class LogCleaner {
     final int index;
     Inspection inspection = new Inspection(0, List.of(), 0);
     long dueReplyCount;
-
-    /** The end of the log when the group was last cleaned. */
-    long cleanedOffset;
 
     Group(int index) {
       this.index = index;
@@ -172,18 +170,20 @@ final class LogCleaner {
           Collections.max(groups, Comparator.comparingDouble(Group::computeGarbageRatio)).index;
     }
     long byteCount = 0;
+    boolean savesCheckpoints = false;
     while (2 * byteCount < pace.computeRoundBytes()
         && round.valueCount < MAX_ROUND_VALUE_COUNT
         && round.groups.size() < GROUP_COUNT) {
       Group group = groups.get(nextGroupIndex);
       round.rewrites.addAll(selectWastefulValues(addGroup(round, group)));
-      group.cleanedOffset = vectors.getEndOffset();
       byteCount += group.inspection.liveBytes();
       nextGroupIndex = (nextGroupIndex + 1) % GROUP_COUNT;
-      if (nextGroupIndex == 0) {
-        byteCount += countTierBytes();
-        writers.forEach(CheckpointWriter::saveAgain);
-      }
+      savesCheckpoints |=
+          nextGroupIndex % (vectors.usesParts() ? CHECKPOINT_GROUP_COUNT : GROUP_COUNT) == 0;
+    }
+    if (savesCheckpoints) {
+      byteCount += countTierBytes();
+      writers.forEach(CheckpointWriter::saveAgain);
     }
     round.deletes = true;
     forcedGroupCount += isForced ? round.groups.size() : 0;
@@ -288,16 +288,14 @@ final class LogCleaner {
             context.loop());
   }
 
+  private long findLeastOffset(ToLongFunction<CheckpointWriter> getter) {
+    return writers.stream().mapToLong(getter).reduce(vectors.getEndOffset(), Math::min);
+  }
+
   private LogUsage describeUsage() {
-    long replayOffset =
-        writers.stream()
-            .mapToLong(CheckpointWriter::getOldestOffset)
-            .reduce(vectors.getEndOffset(), Math::min);
-    long recentOffset =
-        groups.get(Math.floorMod(nextGroupIndex - MAX_DELETION_LAG, GROUP_COUNT)).cleanedOffset;
     return new LogUsage(
-        replayOffset,
-        Math.max(replayOffset, recentOffset),
+        findLeastOffset(CheckpointWriter::getOldestOffset),
+        findLeastOffset(CheckpointWriter::getReplayOffset),
         groups.stream().map(group -> group.inspection.endOffset()).toList(),
         Stream.concat(
                 writers.stream().flatMap(CheckpointWriter::streamRecords),

@@ -283,7 +283,7 @@ final class StandbyTier {
   }
 
   private void computeSums() {
-    // In a busy cluster, the cleaner soon deletes replies that a checkpoint needs.
+    // A copy with gaps may lack replies that its last checkpoint needs.
     StoredCheckpoint start =
         history.stream().allMatch(change -> log.isReadable(change.records())) ? checkpoint : null;
     List<Change> changes = start == null ? List.of() : List.copyOf(history);
