@@ -14,9 +14,9 @@ long step. Unless a row says otherwise, figures are single runs on five cores of
 | Target | Limit | Measured | Result |
 |---|---|---|---|
 | R5: 4 s | One incremental scan, about 3.8 s on one core, and its reply | 16 sites: 6.6 s. With one site off, 20 s. | Missed |
-| R6: 12 s; 3 s | One scan of 4.2 s. At 2 Mbit/s the plan takes 2.1 s, and the reply about 11 s more than elsewhere. | 16 sites: 21 s, or 29 s with a site off; estimates after 5 s. Multiplied, as count-ahead: 32 s; 3.9 s. | Missed |
-| R11: 90 s | The slowest link alone: 12 s for the plans, and 105 s for the replies | 16 sites: 146 s. Multiplied: 203 s. | Missed |
-| R12, categories: 3 s | 0.6 s of counting and 0.3 s on the link | One idle site: 1.9 s. Multiplied: 2.4 s to build, and 2.9 s for the query. 16 sites: 5.7 s. | Met on multiplied sites only |
+| R6: 12 s; 3 s | One scan of 4.2 s. The slowest link adds 11 s, of which 2.1 s are the plan. | 16 sites: 21 s, or 29 s with a site off; estimates after 5 s. Multiplied, as count-ahead: 32 s; 3.9 s. | Missed |
+| R11: 90 s | The slowest link adds 105 s, of which 12 s are the plans | 16 sites: 146 s. Multiplied: 203 s. | Missed |
+| R12, categories: 3 s | 0.6 s of counting and 0.3 s on the link | One idle site: 1.9 s. Multiplied: 2.4 s to build, and at most 2.9 s for ten queries, but 3.9 s in a later phase. 16 sites: 5.7 s. | First query met on multiplied sites only |
 | R12, others | | 16 sites, one off: two sites 0.4 s; a week 1.6 s; top 20 0.5 s. Multiplied, during the file load: a week 18 s. | Met, except in a file load |
 | Count requests | One pass, 0.2 s | 16 sites with a 10M plan and a site off: 0.42 to 0.66 s | |
 | Four sites: twice `mine` | See below | 6.9 to 7.7 s against 2.3 and 2.6 s | Missed: three times |
@@ -121,13 +121,13 @@ get there, but an absent site could then no longer be bounded.
 
 | Row | 0.1.0 | Now | Result |
 |---|---|---|---|
-| T2, one site under 20 writes a second; all processes on two cores, side by side | 39.2 and 39.9 s | 38.0 and 38.5 s | Gone |
-| T13, the primary's peak in those runs | 817 and 820 MiB | 841 and 848 MiB | Within 4%, instead of 40% |
+| T2, one site under 20 writes a second; all processes on two cores, side by side | 39.9, 39.2 and 42.0 s | 38.0, 38.5 and 46.7 s | Gone |
+| T13, the primary's peak in those runs | 820, 817 and 826 MiB | 848, 841 and 792 MiB | Within 4%, instead of 40% |
 | 60 tiny sites | 29 s | 23 s | Gone |
 | T11, CPU time of `mine` on one core at 0.05% and 0.005%, medians of five | 6.2 and 10.2 s | 9.6 and 13.3 s | **Remains** |
 
 T11's runs vary by 40%, but its profiles are clear. The compilers take about 3.7 s instead of 1.1, because 0.1.0 had over twenty options that delayed and limited them.
-With all of those options the two versions are about equal at 0.005%. We did not restore them ([mine-command.md](mine-command.md)). No small set helps:
+With all of those options the two versions were within 11% at 0.005%, in two runs. We did not restore them ([mine-command.md](mine-command.md)). No small set helps:
 
 | Options | Effect |
 |---|---|

@@ -1,4 +1,5 @@
 package io.bordermine.systemtests.simulation;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -32,11 +33,11 @@ class ItemGroupSearchTest {
     assertTrue(matchCounts.stream().allMatch(count -> count > 0));
   }
 
-  private static final class Scenario implements QueryEngine.Listener {
+  private static final class Scenario  {
     private final SplittableRandom random;
     private final SimulatedCluster cluster;
     private final Map<Set<String>, Long> expectedCounts = new HashMap<>();
-    private final List<Answer> answers = new ArrayList<>();
+    private final RecordingClient client;
 
     Scenario(long seed) {
       random = new SplittableRandom(seed);
@@ -45,7 +46,7 @@ class ItemGroupSearchTest {
               seed,
               Shape.createFlat(4)
                   .withEngine(EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)));
-      var client = new RecordingClient(cluster);
+      client = new RecordingClient(cluster);
       for (int site = 0; site < cluster.sites.size(); site++) {
         List<List<String>> baskets =
             Stream.generate(() -> drawItems(random.nextInt(1, 7))).limit(500).toList();
@@ -112,10 +113,11 @@ class ItemGroupSearchTest {
               QueryEngine.Scope.ALL,
               restriction,
               true);
-      answers.clear();
-      cluster.getLeader().getEngine().submitQuery(query, this);
+      var stream = client.sendQuery(cluster.getLeader().getEngine(), query);
+ List<Answer> answers = stream.answers;
       cluster.simulation.waitUntil(
-          () -> !answers.isEmpty() && query.endsWith(answers.getLast()), SimulatedCluster.TIMEOUT);
+          stream::hasEnded, SimulatedCluster.TIMEOUT);
+ assertNull(stream.error);
 
       PlanScope scope = restriction.restrictScope(QueryEngine.Scope.ALL);
       Map<Set<String>, Long> matches = new HashMap<>(expectedCounts);
@@ -161,14 +163,6 @@ class ItemGroupSearchTest {
           (itemset, count) -> assertTrue(count <= answer.unlistedUpperBound(), itemset::toString));
     }
 
-    @Override
-    public void onAnswer(Answer answer) {
-      answers.add(answer);
-    }
-
-    @Override
-    public void onError(BordermineException error) {
-      throw error;
-    }
+    
   }
 }
