@@ -25,6 +25,9 @@ combinations of its siblings, which is loose for sparse baskets with a few long 
 | Estimate supersets by independence | Rejected: it underestimates repeated long baskets among sparse ones, and the suggestion would not fit |
 | **Count toward half of the suggestion**, while it is over twice the highest threshold that is proven too large and the plan is below 20,000 itemsets | Kept. 500 seeds pass within the same limit of 40 steps. |
 
+After other changes, seed 189 failed in another way. A date range's predicted plan proved the excess at a count of 32, but was complete only from 239 on, which the
+policy suggested. It now leaves such a refusal to a build.
+
 ## Words and categories with `topK`
 
 With few matches, the search lowered the threshold of all itemsets for 12 to 47 s and then failed at the size limit.

@@ -46,9 +46,9 @@ class QueryTerminationTest {
     assertTrue(refusalCounts.size() == 1 || Collections.max(refusalCounts) > 0);
   }
 
-  /** These windows have sparse baskets with a few long ones, whose size bounds are loose. */
+  /** A predicted plan exceeds the limit, or a few long baskets make the size bounds loose. */
   @ParameterizedTest
-  @ValueSource(longs = {224, 226, 241})
+  @ValueSource(longs = {189, 224, 226, 241})
   void suggestionIsNearTheLowestFittingThreshold(long seed) {
     assertTrue(new Scenario(seed).runQueries() > 0);
   }

@@ -34,7 +34,15 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
           long minCount = demand.threshold().getMinCount(curve.getBasketCount());
           String reason = ResultLimit.describeLimit(settings);
           if (curve.getProvenSize(minCount) > settings.maxResultItemsets()) {
-            return Optional.of(createSizeError(demand, minCount, reason));
+            // A predicted plan can prove this far below its complete counts. Only a build then
+            // finds a threshold near the lowest that fits.
+            boolean hasSuggestion =
+                curve.supportsExtrapolation()
+                    || curve.getProvenSize(Math.max(minCount, curve.getLowestCompleteCount() / 2))
+                        > settings.maxResultItemsets();
+            return hasSuggestion
+                ? Optional.of(createSizeError(demand, minCount, reason))
+                : Optional.empty();
           }
           return curve.estimateMinSize(minCount) > settings.maxResultItemsets()
               ? Optional.of(
