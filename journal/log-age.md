@@ -82,3 +82,7 @@ has 19,346 and 20,438 records, 3.4 and 3.5 MB of index and 2.7 and 2.8 MB of dis
 
 A corrected batch is not relocated. Its removed receipts count as outdated exactly while the correction is unexpired, and that link is
 by sequence; a copy would either bring a voided receipt back with the next rerun, or skip it for ever.
+
+The first version told counting of the superseded insert only while that was above the base, as it does for corrections. Counts from between
+the base and the relocation, such as an old disk's checkpoint, then gained the batch twice: an exact answer had 52 baskets for 34. A corrected batch
+is safe because its expiry follows; a relocation is that expiry. Only an independent fault test with a retention of one second found it.

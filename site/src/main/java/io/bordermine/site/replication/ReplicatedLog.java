@@ -159,7 +159,8 @@ public final class ReplicatedLog implements CommittedLog {
               CommittedLog.createBatchKey(revised, earlierCount + 1)));
     }
     long endedSequence = header.getEndedSequence();
-    if (header.isInsert() && endedSequence > getBaseSequence()) {
+    // Also below the base: counts from before this record include that batch.
+    if (header.isInsert() && endedSequence != 0) {
       int earlierCount = index.countRevisionsBefore(endedSequence, sequence);
       revisions.add(
           new Revision(CommittedLog.createBatchKey(endedSequence, earlierCount), sequence));

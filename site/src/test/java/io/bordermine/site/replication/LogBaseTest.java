@@ -1,6 +1,7 @@
 package io.bordermine.site.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +10,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.log.EncodedBatch;
@@ -76,6 +78,19 @@ class LogBaseTest {
     assertEquals(basketCount - first.basketCount(), site.primary.getCommitted().getBasketCount());
     assertEquals(
         WINDOW_BATCHES, site.replica.getLog().getIndex().findLiveInserts(0, Long.MAX_VALUE).length);
+  }
+
+  /** Counts from before the relocation still include the batch under its dropped sequence. */
+  @Test
+  void relocationRemovesADroppedInsert() {
+    site.insertBatch("permanent");
+    ReplicatedLog log = site.primary.getLog();
+    while (log.getBaseSequence() == 0) {
+      slideWindow(1);
+    }
+    long sequence = requireNonNull(log.getIndex().findInsert("permanent")).getSequence();
+    assertEquals(
+        List.of(new CommittedLog.Revision(1, sequence)), log.getOperation(sequence).revisions());
   }
 
   @Test
