@@ -9,7 +9,11 @@ import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.ItemGroup;
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.node.NodeTuning;
+import io.bordermine.site.log.LogSettings;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
@@ -17,23 +21,80 @@ import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Corrections of receipts and dates under random faults, which the recorded history lacks. */
 class CorrectionFaultsTest {
+  private enum Variant {
+    PLAIN,
+    RELOCATIONS,
+    /** Queries have item groups, a maximum length or a catalog level. */
+    RESTRICTIONS
+  }
+
   @Test
   void answersEqualTheCorrectedWindowsUnderRandomFaults() {
-    List<Integer> answerCounts = SeededRuns.runSeeds(30, seed -> new Scenario(seed).runSteps());
+    List<Integer> answerCounts =
+        SeededRuns.runSeeds(30, seed -> new Scenario(seed, Variant.PLAIN).runSteps());
     System.out.printf(
         "%d seeds: checked %d answers%n",
         answerCounts.size(), answerCounts.stream().mapToInt(Integer::intValue).sum());
   }
 
+  @Test
+  void restrictedAnswersAreSoundUnderRandomFaults() {
+    List<Integer> answerCounts =
+        SeededRuns.runSeeds(10, seed -> new Scenario(seed, Variant.RESTRICTIONS).runSteps());
+    assertTrue(answerCounts.stream().allMatch(count -> count > 0));
+  }
+
+  @Test
+  void relocationsChangeNoAnswerUnderRandomFaults() {
+    long relocationCount =
+        SeededRuns.runSeeds(4, CorrectionFaultsTest::countRelocations).stream()
+            .mapToLong(Long::longValue)
+            .sum();
+    System.out.printf("%d relocations%n", relocationCount);
+    assertTrue(relocationCount > 0 || Long.getLong("seedCount", 0) == 1);
+  }
+
+  private static long countRelocations(long seed) {
+    var scenario = new Scenario(seed, Variant.RELOCATIONS);
+    scenario.runSteps();
+    return scenario.writers.stream().mapToLong(ReceiptWriter::countRelocations).sum();
+  }
+
+  /** Lets the sites drop records, and so relocate batches, after seconds instead of 90 days. */
+  private static Shape shortenRetention(Shape shape) {
+    NodeTuning tuning = shape.tuning();
+    var log =
+        new LogSettings(
+            tuning.log().segmentBytes(),
+            tuning.log().groupBytes(),
+            tuning.log().minRetainedBytes(),
+            Duration.ofSeconds(1),
+            12);
+    return new Shape(
+        shape.siteCount(),
+        shape.aggregatorCount(),
+        shape.coordinatorCount(),
+        shape.windowDays(),
+        new NodeTuning(tuning.engine(), log, tuning.border(), tuning.borderBytes()));
+  }
+
   private static final class Scenario {
     private static final int STEP_COUNT = 150;
+
+    /** The items 0 to 5 have three values, which are named like items. Item 6 has none. */
+    private static final ItemMapping LEVEL =
+        new ItemMapping(Map.of("0", "0", "1", "0", "2", "1", "3", "1", "4", "2", "5", "2"));
+
     private static final List<PlanScope> SCOPES =
         List.of(
             PlanScope.ALL,
@@ -41,6 +102,8 @@ class CorrectionFaultsTest {
             new PlanScope(ReceiptWriter.getDate(1), LocalDate.MAX, null, List.of()),
             new PlanScope(LocalDate.MIN, ReceiptWriter.getDate(2), null, List.of()));
 
+    private final Variant variant;
+    private final int stepCount;
     private final SplittableRandom random;
     private final SimulatedCluster cluster;
     private final RecordingClient client;
@@ -50,18 +113,26 @@ class CorrectionFaultsTest {
     /** The acknowledged sequence of each writer when a query was sent. */
     private final Map<AnswerStream, List<Long>> sequencesByStream = new LinkedHashMap<>();
 
-    Scenario(long seed) {
+    Scenario(long seed, Variant variant) {
+      this.variant = variant;
+      boolean provokesRelocations = variant == Variant.RELOCATIONS;
+      stepCount = provokesRelocations ? 3 * STEP_COUNT : STEP_COUNT;
       random = new SplittableRandom(~seed);
-      cluster = new SimulatedCluster(seed, Shape.drawRandom(random, random.nextInt(1, 4), 100_000));
+      Shape shape =
+          Shape.drawRandom(random, provokesRelocations ? 1 : random.nextInt(1, 4), 100_000);
+      cluster = new SimulatedCluster(seed, provokesRelocations ? shortenRetention(shape) : shape);
       client = new RecordingClient(cluster);
       faults = new FaultInjector(cluster);
-      writers = cluster.sites.stream().map(site -> new ReceiptWriter(site, random)).toList();
+      writers =
+          cluster.sites.stream()
+              .map(site -> new ReceiptWriter(site, random, provokesRelocations))
+              .toList();
     }
 
     /** Returns the number of checked answers. */
     int runSteps() {
       double faultRate = random.nextDouble(0.2);
-      for (int step = 0; step < STEP_COUNT; step++) {
+      for (int step = 0; step < stepCount; step++) {
         if (random.nextDouble() < faultRate) {
           faults.injectFault();
         }
@@ -98,11 +169,50 @@ class CorrectionFaultsTest {
                   Duration.ofSeconds(60),
                   false,
                   false,
-                  new QueryEngine.Scope(Set.of(), faults.chooseElement(SCOPES), false),
-                  QueryEngine.Restriction.NONE));
+                  new QueryEngine.Scope(Set.of(), drawScope(), false),
+                  drawRestriction()));
       sequencesByStream.put(
           stream, writers.stream().map(ReceiptWriter::getAcknowledgedSequence).toList());
       return stream;
+    }
+
+    private PlanScope drawScope() {
+      PlanScope dates = faults.chooseElement(SCOPES);
+      return variant == Variant.RESTRICTIONS && random.nextInt(3) == 0
+          ? new PlanScope(dates.fromDate(), dates.toDate(), LEVEL, List.of())
+          : dates;
+    }
+
+    private QueryEngine.Restriction drawRestriction() {
+      if (variant != Variant.RESTRICTIONS) {
+        return QueryEngine.Restriction.NONE;
+      }
+      List<ItemGroup> groups =
+          Stream.of(new ItemGroup(Set.of("0", "3"), ""), new ItemGroup(Set.of("5"), "1"))
+              .filter(_ -> random.nextBoolean())
+              .toList();
+      return new QueryEngine.Restriction(
+          List.of(), random.nextBoolean() ? 2 : Integer.MAX_VALUE, groups);
+    }
+
+    private static List<String> listItems(int mask) {
+      return IntStream.range(0, ReceiptWriter.ITEM_COUNT)
+          .filter(item -> (mask >> item & 1) != 0)
+          .mapToObj(Integer::toString)
+          .toList();
+    }
+
+    private static int computeMask(Stream<String> items) {
+      return items.distinct().mapToInt(item -> 1 << Integer.parseInt(item)).sum();
+    }
+
+    private static int mapBasket(int mask, @Nullable ItemMapping mapping) {
+      return mapping == null
+          ? mask
+          : computeMask(
+              listItems(mask).stream()
+                  .map(item -> mapping.getValuesByItem().get(item))
+                  .filter(Objects::nonNull));
     }
 
     private void checkStream(AnswerStream stream, List<Long> acknowledgedSequences) {
@@ -126,6 +236,7 @@ class CorrectionFaultsTest {
                   writer.streamBaskets(
                       answer.cut().getPosition(writer.site.id()).sequence(),
                       query.scope().baskets()))
+              .map(basket -> mapBasket(basket, query.scope().baskets().mapping()))
               .toArray();
       var basketBounds = answer.getBasketCountBounds(query.scope());
       assertWithin(basketBounds.lowerBound(), baskets.length, basketBounds.upperBound(), answer, 0);
@@ -139,11 +250,14 @@ class CorrectionFaultsTest {
               .toArray();
       ItemsetTable table = answer.itemsets();
       for (int row = 0; row < table.getRowCount(); row++) {
-        int mask = table.getItems(row).stream().mapToInt(item -> 1 << Integer.parseInt(item)).sum();
+        int mask = computeMask(table.getItems(row).stream());
         lowerBounds[mask] = table.getIntervals().lower()[row];
         upperBounds[mask] = table.getIntervals().upper()[row];
       }
+      PlanScope restricted = query.restriction().restrictScope(query.scope());
       IntStream.range(1, lowerBounds.length)
+          .filter(mask -> Integer.bitCount(mask) <= query.restriction().maxLength())
+          .filter(mask -> restricted.meetsGroups(listItems(mask)))
           .forEach(mask -> {
             long count = IntStream.of(baskets).filter(basket -> (basket & mask) == mask).count();
             assertWithin(lowerBounds[mask], count, upperBounds[mask], answer, mask);

@@ -2,8 +2,8 @@ package io.bordermine.systemtests.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.plan.PlanScope;
@@ -19,11 +19,11 @@ import io.bordermine.site.replication.WriteResult;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -44,9 +44,10 @@ final class ReceiptWriter {
 
   final Site site;
   private final RandomGenerator random;
+  private final boolean provokesRelocations;
   private final Map<ReceiptKey, Receipt> window = new HashMap<>();
-  private final List<Map<ReceiptKey, Receipt>> windowsBySequence =
-      new ArrayList<>(List.of(Map.of()));
+  private final NavigableMap<Long, Map<ReceiptKey, Receipt>> windowsBySequence =
+      new TreeMap<>(Map.of(0L, Map.of()));
   private final Map<String, LocalDate> datesByLiveBatch = new TreeMap<>();
   private final Deque<Operation> operations = new ArrayDeque<>();
   private @Nullable CompletableFuture<WriteResult> attempt;
@@ -60,7 +61,9 @@ final class ReceiptWriter {
   private record Operation(
       Function<IngestionService, CompletableFuture<WriteResult>> sender, Runnable modelUpdate) {}
 
-  ReceiptWriter(Site site, RandomGenerator random) {
+  /** With {@code provokesRelocations}, batches are small, and most of them expire early. */
+  ReceiptWriter(Site site, RandomGenerator random, boolean provokesRelocations) {
+    this.provokesRelocations = provokesRelocations;
     this.site = site;
     this.random = random;
   }
@@ -70,12 +73,17 @@ final class ReceiptWriter {
   }
 
   long getAcknowledgedSequence() {
-    return windowsBySequence.size() - 1L;
+    return windowsBySequence.lastKey();
+  }
+
+  /** Returns the number of sequences that no operation of this writer has taken. */
+  long countRelocations() {
+    return getAcknowledgedSequence() - (windowsBySequence.size() - 1);
   }
 
   /** Returns the item masks of the receipts in {@code scope} at {@code sequence}. */
   IntStream streamBaskets(long sequence, PlanScope scope) {
-    return windowsBySequence.get((int) sequence).entrySet().stream()
+    return windowsBySequence.floorEntry(sequence).getValue().entrySet().stream()
         .filter(entry ->
             !entry.getKey().date().isBefore(scope.fromDate())
                 && !entry.getKey().date().isAfter(scope.toDate()))
@@ -89,9 +97,11 @@ final class ReceiptWriter {
       assertNotEquals(ErrorCode.BATCH_CONFLICT, error.getCode(), error::toString);
       assertNotEquals(ErrorCode.INTERNAL, error.getCode(), error::toString);
     } else if (attempt != null && attempt.isDone()) {
-      assertEquals(windowsBySequence.size(), attempt.resultNow().sequence());
+      long sequence = attempt.resultNow().sequence();
+      assertTrue(sequence > getAcknowledgedSequence());
       operations.removeFirst().modelUpdate().run();
-      windowsBySequence.add(Map.copyOf(window));
+      windowsBySequence.put(sequence, Map.copyOf(window));
+      assertTrue(provokesRelocations || countRelocations() == 0);
     }
     attempt = isIdle() ? null : operations.getFirst().sender().apply(site.primary().getIngestion());
   }
@@ -106,7 +116,9 @@ final class ReceiptWriter {
     }
     List<String> liveIds = List.copyOf(datesByLiveBatch.keySet());
     int kind = liveIds.isEmpty() ? 9 : random.nextInt(10);
-    if (kind == 0) {
+    if (provokesRelocations) {
+      drawOperationsOfMixedLifetimes(liveIds);
+    } else if (kind == 0) {
       addExpiry(liveIds.get(random.nextInt(liveIds.size())));
     } else if (kind == 1) {
       // A site forecasts this expiry.
@@ -115,9 +127,25 @@ final class ReceiptWriter {
           .filter(id -> oldest.equals(datesByLiveBatch.get(id)))
           .forEach(this::addExpiry);
     } else if (kind <= 3) {
-      addDateReplacement("dates-" + batchCount++);
+      addDateReplacement("dates-" + batchCount++, 0);
     } else {
-      addCorrection("batch-" + batchCount++);
+      addCorrection("batch-" + batchCount++, 0);
+    }
+  }
+
+  /** The batches of the older dates outlive many others, so the site relocates them. */
+  private void drawOperationsOfMixedLifetimes(List<String> liveIds) {
+    int minDay = random.nextInt(6) == 0 ? DAY_COUNT * random.nextInt(1, 5) : 0;
+    if (random.nextInt(3) == 0) {
+      addDateReplacement("dates-" + batchCount++, minDay);
+    } else {
+      addCorrection("batch-" + batchCount++, minDay);
+    }
+    for (String id : liveIds) {
+      if (requireNonNull(datesByLiveBatch.get(id)).isAfter(getDate(DAY_COUNT))
+          || random.nextInt(40) == 0) {
+        addExpiry(id);
+      }
     }
   }
 
@@ -129,8 +157,8 @@ final class ReceiptWriter {
             () -> window.values().removeIf(receipt -> receipt.batchId().equals(batchId))));
   }
 
-  private void addCorrection(String batchId) {
-    LocalDate date = getDate(random.nextInt(DAY_COUNT));
+  private void addCorrection(String batchId, int minDay) {
+    LocalDate date = getDate(minDay + random.nextInt(DAY_COUNT));
     Map<ReceiptKey, Receipt> receipts = drawReceipts(batchId, date, 0);
     addInsert(
         batchId,
@@ -148,13 +176,13 @@ final class ReceiptWriter {
             }));
   }
 
-  private void addDateReplacement(String batchId) {
+  private void addDateReplacement(String batchId, int minDay) {
     int partCount = random.nextInt(3);
     int firstDay = random.nextInt(DAY_COUNT);
     Map<ReceiptKey, Receipt> content = new HashMap<>();
     for (int number = partCount; number >= 0; number--) {
       String partId = number == 0 ? batchId : batchId + "." + number;
-      LocalDate date = getDate((firstDay + number) % DAY_COUNT);
+      LocalDate date = getDate(minDay + (firstDay + number) % DAY_COUNT);
       Map<ReceiptKey, Receipt> receipts = drawReceipts(partId, date, 1);
       content.putAll(receipts);
       if (number > 0) {
@@ -180,7 +208,8 @@ final class ReceiptWriter {
   private Map<ReceiptKey, Receipt> drawReceipts(String batchId, LocalDate date, int minItemMask) {
     int commonItems = 1 << random.nextInt(ITEM_COUNT);
     Map<ReceiptKey, Receipt> receipts = new HashMap<>();
-    for (int count = random.nextInt(1, random.nextBoolean() ? 5 : 200); count > 0; count--) {
+    int countLimit = random.nextBoolean() ? 5 : provokesRelocations ? 20 : 200;
+    for (int count = random.nextInt(1, countLimit); count > 0; count--) {
       int itemMask =
           random
               .ints(random.nextInt(4), 0, ITEM_COUNT)
