@@ -415,3 +415,56 @@ These suspicions were wrong, by reading:
 other watches were refused at once with 503, but the body had no final newline, and the script reads lines. Error bodies now end with one.
 `abandoned_queries_delay_warm_query` still fails: the p99 rises 4 to 7 times, and the limit is 2. `cold_query_under_writes` passed once, and
 failed once while the machine's load rose from 17 to 77 between its two measurements.
+
+## The sixth check
+
+This one covers the changes since eae9d2b8: the streaming codec, bounds in a snapshot's tail, the reply log's parts, followers' decoded
+reports, fencing, item groups, category pairs, direct routes, and the site's mapped index with its relocations. The checker is a model
+that wrote none of them.
+
+### Findings
+
+| Fault | Found by | State |
+|---|---|---|
+| **An exact answer counted a relocated batch twice** (52 baskets at a cut with 34). Once the first insert was below the log's base, the relocation no longer removed it. A plan from between the base and the relocation still had it. That needs a checkpoint or a tier older than the retention of 90 days. | Reading `ReplicatedLog.getOperation`; then 10 of 120 seeds of `relocationsChangeNoAnswerUnderRandomFaults` | Fixed in 85fe9710: the plan is counted again, as after an expiry. Those seeds and 400 more pass, with 4,216 relocations. |
+| With a site off, a tier of fewer groups answers a narrower search, and bounds the site by its own groups. The bound was sound, but 202 where `ItemGroupSearchTest` allows 168. | Seed 8100500, 1 of 490 | Open. The test is unchanged. |
+
+No random scenario had a retention below 90 days, so none dropped a record. The first attempt at one made no relocation in 16 seeds,
+because some correction changed every long-lived batch. Its assertion on the number of relocations showed that.
+
+### Runs
+
+All seeds are from 8,100,000 on. The builds are aafaefcc and 70567f05.
+
+| Test | Seeds | Failures |
+|---|---|---|
+| `ClusterSimulationTest`, each scenario | 390, and 1,200 more of `CoordinatorScenario` | 0 |
+| `ForecastFaultsTest`, `StandbyFaultsTest`, `QueryTerminationTest` | 490, 190 and 190 | 0 |
+| `MembershipFaultsTest`, `SiteDiskFaultsTest`, `BorrowedVectorTest`, plain corrections | 140 | 0 |
+| Corrections with item groups, lengths and a catalog level (new) | 160 | 0 |
+| `ManySitesFaultsTest`; `BoundsPropertyTest` | 4; 0 to 2,999 | 0 |
+| `ReplyLogSimulationTest` and `MonotonicCutTest`, with the fixed seed replaced | 6 | 3 cases of one seed query 10 ms after an election, and get "does not lead". They pass after 200 ms. |
+| `FaultHistoryTest`, seed 8101, both shapes | 10,418 write attempts; 2,230 exact and 1,243 approximate answers | 0 |
+| The codec, at the lengths where its model changes | 39,866 vectors | 0 |
+
+A cluster of 4f7a00b with three coordinators gave the same answer and the same rows of two saved results after the upgrade. About 80 ordinary
+and malformed requests to a site got the same status from the direct routes as from that release's servlets. A redirect no longer has a body.
+
+These suspicions were wrong, by reading:
+
+- The rules of a search by groups read the partial counts of other rows. They count all missing subsets at the sites.
+- `AbsentBounds` caches its first bounded index while sites are added. It is read only after the last one.
+- A follower's report is adopted for a later state of its site. Every advance appends a record, so the vector identifies the state.
+
+### Reviews of the changed tests
+
+| Change | Verdict |
+|---|---|
+| `rareFirstBasketIsNoTitle` uses `age=low` for `age=30`; the receipt case with `Weekday` needs `--ignore-column` | Weaker: two inputs that were read are now refused. Both refusals are documented. |
+| `FileIngesterTest` passes `--additional` in several tests, and two messages need only name that option | Weaker, as specified: a second file without ids is refused by default. The stored baskets are still asserted. |
+| `hashesInStoredBatchIdsAreStable` to `batchOfTheSecondReleaseIsRecognized` | Stricter on reading a released id. The new test does not pin the id that is written. |
+| `newLeaderAppliesTheForecastsOfItsPredecessor` fills each window first | As strict for a site that has a forecast. A site that has declined is asked again by a new leader, and is no longer in the scenario. |
+| `ItemGroupSearchTest` lets a tenth of the seeds have no match | As strict at its default of 8 seeds |
+| `LogBaseTest`: an unexpired batch no longer keeps later records | It follows the specified change; the former case is kept for a corrected batch. |
+| `CoordinatorScenario`, `CoordinatorAvailabilityTest`, `MonotonicCutTest`, `ReplyLogTest`, `ReplyLogSimulationTest`, `SiteAgeTest`, `CodecTest`, `TierModel` | Stricter |
+| `UncertainSitesTest`, `SpeculationTest`, `ResultStoreTest`, `DisclosureTest`, Python's tests | As strict |
