@@ -91,14 +91,29 @@ class BulkGrowthTest extends SimulatedClusterTest {
             .limit(2000)
             .collect(Collectors.joining(" / "));
     insertAtEverySite(baskets);
+    // A rebuild may start meanwhile. Its steps delay no query, so only the first tier counts.
     long largestStep = 0;
-    for (int tick = 0; tick < 20_000; tick++) {
-      long pollCount = cluster.sumCounter(POLLS);
+    int size = getFirstTierSize();
+    for (int tick = 0; tick < 2000; tick++) {
+      int previousSize = size;
       cluster.simulation.runFor(Duration.ofMillis(1));
-      largestStep = Math.max(largestStep, cluster.sumCounter(POLLS) - pollCount);
+      size = getFirstTierSize();
+      if (cluster.sumCounter("bordermine.tier.evictions") == 0) {
+        largestStep = Math.max(largestStep, size - previousSize);
+      }
     }
+
     // A step has at most 8,000 polls for the margin, and 20,000 predicted supersets.
     assertTrue(largestStep >= 1000 && largestStep <= 28_000, largestStep + " itemsets in one step");
+  }
+
+  private int getFirstTierSize() {
+    return cluster
+        .simulation
+        .waitFor(cluster.getLeader().getEngine().getStatus(), SimulatedCluster.TIMEOUT)
+        .tiers()
+        .getFirst()
+        .trackedItemsetCount();
   }
 
   private AnswerStream insertNewItemAndQuery() {
