@@ -157,6 +157,29 @@ With 600 sites and count-ahead, on the same commit:
 
 To measure that rate, the multiplier would have to compose a range from single commits.
 
+## eae9d2b8 against 70567f05, shortly after a restart
+
+Three alternating runs of `150-commits` with the deep tier, on 5 cores of an otherwise idle machine. Each run restarted every process, and began after 12 s of the same load.
+The host was contended in the third pair. Each run has about 520 queries, of which 7 to 16 are below 0.005% and decide the p99.
+
+| Run by run | eae9d2b8 | 70567f05 |
+|---|---|---|
+| Median, s | 0.36, 0.42, 0.49 | 0.42, 0.37, 0.48 |
+| p99, s | 2.6, 10.8, 7.7 | 4.6, 17.2, 13.5 |
+| Timeouts | 0, 0, 0 | 0, 2, 1; and one refusal after more than 3 s |
+| Median below 0.005%, s | 2.4, 10.8, 7.7 | 4.0, 18.3, 16.9 |
+| p99 from 0.005% to 0.05%, s | 1.4, 1.6, 3.8 | 1.3, 1.3, 2.9 |
+| `answering`, p99, s | 0.24, 6.4, 3.8 | 0.58, 0.43, 2.2 |
+| `counting`, longest, s | None | 25, 18, 26 |
+| Leader's cores | 4.5, 4.8, 4.7 | 4.8, 4.9, 4.6 |
+| Of those, workers | 2.0, 2.4, 2.1 | 2.5, 2.8, not recorded |
+| Replies, GB | 1.52, 1.84, 1.57 | 1.38, 1.20, 1.11 |
+| Itemsets polled | 0, 317,981, 0 | 0, 0, 0 |
+
+**This shows no gain, and the later commit has the worse tail.** Its deep queries waited in `counting` although nothing was polled. The likely cause is a slower restoration of the tiers,
+which is not confirmed, because the logs were not kept. In other runs, 1c079321 restored the 0.005% tier 28 s after its start, where eae9d2b8 needed 5 s, and 11 s for the deep one; their logs
+had different ages. If so, these runs measure a restart rather than the steady state, which needs a comparison that waits for all tiers first.
+
 ## The leader that `replay` did not stop
 
 Both 600-site runs of the scorecard lack the leader's failure, and nothing said so. Their logs are gone, so the cause is inferred. A worker on a coordinator's machine has no sites,
