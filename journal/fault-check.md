@@ -439,13 +439,17 @@ All seeds are from 8,100,000 on. The builds are aafaefcc and 70567f05.
 | Test | Seeds | Failures |
 |---|---|---|
 | `ClusterSimulationTest`, each scenario | 390, and 1,200 more of `CoordinatorScenario` | 0 |
-| `ForecastFaultsTest`, `StandbyFaultsTest`, `QueryTerminationTest` | 490, 190 and 190 | 0 |
+| `ForecastFaultsTest`, `StandbyFaultsTest`, `QueryTerminationTest` | 490 | 0 |
 | `MembershipFaultsTest`, `SiteDiskFaultsTest`, `BorrowedVectorTest`, plain corrections | 140 | 0 |
 | Corrections with item groups, lengths and a catalog level (new) | 160 | 0 |
 | `ManySitesFaultsTest`; `BoundsPropertyTest` | 4; 0 to 2,999 | 0 |
 | `ReplyLogSimulationTest` and `MonotonicCutTest`, with the fixed seed replaced | 6 | 3 cases of one seed query 10 ms after an election, and get "does not lead". They pass after 200 ms. |
 | `FaultHistoryTest`, seed 8101, both shapes | 10,418 write attempts; 2,230 exact and 1,243 approximate answers | 0 |
 | The codec, at the lengths where its model changes | 39,866 vectors | 0 |
+
+After the last fixes, at f67f0f06, these passed too: 80 new seeds of `ClusterSimulationTest`; 60 of `MembershipFaultsTest`,
+`StandbyFaultsTest`, `CorrectionFaultsTest` and `QueryTerminationTest`; `ReplyLogSimulationTest`; and `FaultHistoryTest` with seed 8102
+(10,328 write attempts; 2,134 exact and 1,201 approximate answers).
 
 A cluster of 4f7a00b with three coordinators gave the same answer and the same rows of two saved results after the upgrade. About 80 ordinary
 and malformed requests to a site got the same status from the direct routes as from that release's servlets. A redirect no longer has a body.
@@ -468,3 +472,4 @@ These suspicions were wrong, by reading:
 | `LogBaseTest`: an unexpired batch no longer keeps later records | It follows the specified change; the former case is kept for a corrected batch. |
 | `CoordinatorScenario`, `CoordinatorAvailabilityTest`, `MonotonicCutTest`, `ReplyLogTest`, `ReplyLogSimulationTest`, `SiteAgeTest`, `CodecTest`, `TierModel` | Stricter |
 | `UncertainSitesTest`, `SpeculationTest`, `ResultStoreTest`, `DisclosureTest`, Python's tests | As strict |
+| `backgroundGrowthPollsAWideMarginInShortSteps` measures only the first tier | Too weak: with `MAX_MARGIN_POLLS` raised to 2^29, its largest step is still 15,955 itemsets, and it passes. |
