@@ -140,3 +140,8 @@ With all of those options the two versions were within 11% at 0.005%, in two run
 On the Complete Journey's 457 stores, 0.05% is refused after 8.0 and 10.5 s if only a 1% tier exists, and at once afterwards. The target is 3 s. That tier's 2,776
 itemsets extrapolate to 2 to 4 million, which would fit, and those at 0.5% still do. The first curve that exceeds the limit is near 0.25%, and counting it takes 6.4 to 7.9 s in four steps.
 Refusing from the 1% tier would need an extrapolation that also refuses results that fit, so we kept the correct, slower answer.
+
+## The order on the uplink gained nothing
+
+A week's query took 18.4 s beside a file load, and short cold replies were then given precedence over long warm ones. The same query took 18.7 s in the
+next multiplied run, with 7.5 s of `refreshing` and 6.9 s of `counting`. So the inferred cause was wrong, or not the only one.

@@ -80,8 +80,8 @@ At 19 GB we freed another 7 GB on each, so that low space would not pause the re
 Both parts of that hypothesis were one cause. The profile counts only Java threads, and misses a quarter of the process: native compression,
 the compilers and the collector. By the processes' own CPU times the leader used about 5.7 cores, and the machine's network stack the rest.
 Pinning the leader of [multiplied sites](multiplied-sites.md) to four cores reproduced the real day: a p99 of 12.9 s, with 8.4 s in `answering`.
-Smallest plan first then gives the deep tier nothing. Steal time on such machines is 0.01 to 0.12 cores, so that guess was wrong, and so
-was the one that clones' shared excesses hid the problem.
+Smallest plan first then gives the deep tier nothing. Steal time on such machines was at most 0.12 cores on five of six coordinators, and 1.7 on
+one, so it may have added to that. Clones' shared excesses were not what hid the problem.
 
 The 11% for "merging vectors for the cleaner" were misread too. They were absent sites' vectors, decoded again for each count request.
 
@@ -91,20 +91,24 @@ The 11% for "merging vectors for the cleaner" were misread too. They were absent
 | A snapshot stores bounds only from the first itemset that can have a width. Below it, an approximate listing is one threshold and one vectorized pass. | One array instead of four. Listing fell from 0.10 cores to below the profile's cutoff of 0.012. |
 | The untracked bound scans named items without copying them, and rows only where a surplus applies | Not measured alone. It is still 0.14 cores in a launch. |
 | An absent site's polled excesses are filtered where they are read | They were a fifth of decoding its vector. |
-| A margin step of a serving tier polls at most 8,000 joins, also after a build | A launch had triggered one step of 337,000 itemsets, which took 94 s and timed out six deep queries. `BulkGrowthTest` bounds it. |
+| A margin step of a serving tier polls at most 8,000 joins, also after a build | A launch had triggered one step of 337,000 itemsets, which took 94 s and timed out six deep queries. `BulkGrowthTest` fails without the second half of that change, but does not reach the limit of 8,000. |
 | A step waits 0.4 µs an itemset for each late site before it settles without them | Not measured alone. Settling without 75 late clones took 100 core-seconds, and deep queries waited 10 to 22 s behind that. |
 | Large plans leave one worker free | Beside 40 abandoned cold queries, the slowest warm ones no longer wait 100 to 200 ms in `answering`. Their p99 did not improve (128 ms before, 232 ms after, on a busier machine; one run each), so that script still fails. The stalls now show in all stages, as collection pauses would. |
 | Large refreshes are added by the workers; absent sites are decoded after a tier's replies; a lock for 256 rows of excesses | Not measured alone |
 
-On three coordinators of the real day's machine type, with 600 multiplied sites ([report](data/multiplied-455d82f6.txt), one run, 26,041 rows
-recounted), the leader now uses 4.0 of 8 cores in the phase `day`, and `answering` has a p99 of 0.14 s. **The real day has not been run again.**
+Two runs used three coordinators of the real day's machine type and 600 multiplied sites: [455d82f6](data/multiplied-455d82f6.txt) and
+[85fe9710](data/multiplied-85fe9710.txt). None of 59,947 recounted rows was wrong, and no query failed. The second was slower throughout. Its `day` began while the
+forecasts were still arriving, and one follower had 1.7 cores of steal time, but I cannot exclude the commits between them. **The real day has not been run again.**
 
-| Phase | Queries | Median; p99; slowest, s | What the slowest wait for |
+| Phase | Median; p99; slowest, s: first run | Second run | What the slowest wait for |
 |---|---|---|---|
-| Undisturbed | 305 | 0.27; 1.84; 1.91 | One pause of 1.8 s in the probes, which I did not explain. The p90 is 0.55 s. |
-| `day` | 773 | 0.39; 4.0; 18.4 | Deep queries, with a median of 3.2 s. Three waited 4 to 8 s for steps at the start of the launch. The slowest is a week's query beside the file load. |
-| Expiry | 343 | 0.30; 4.2; 4.9 | The 0.005% tier: 2.5 s for the slow links, and 1.7 s at the leader, which is saturated for 7 s |
-| Frozen leader | 242 | 0.59; 4.9; 26.5 | About 2 s until the client leaves, 0.9 s of probes and 1.8 s in `answering`. The slowest was a download at the frozen leader. |
+| Undisturbed | 0.27; 1.84; 1.91 | | One pause of 1.8 s in the probes, which I did not explain. The p90 is 0.55 s. |
+| 150 commits a second, 1,900 queries | | 0.40; 2.95; 5.2 | Deep queries only, with a median of 2.7 s. All others have a p99 of at most 1.3 s. The p99 at fc1f1b5's time was 3.0 s too: that leader was not saturated. |
+| `day` | 0.39; 4.0; 18.4 | 0.54; 5.5; 18.7 | Deep queries wait 4 to 12 s for steps at the start of the launch. The slowest is a week's query beside the file load. |
+| Expiry | 0.30; 4.2; 4.9 | | The 0.005% tier: 2.5 s for the slow links, and 1.7 s at the leader, which is saturated for 7 s. It was 3.3 s at 12613ab. |
+| Frozen leader | 0.59; 4.9; 26.5 | 0.74; 8.5; 9.4 | About 2 s until the client leaves, 1 s of probes, and 1.8 or 4.7 s in `answering`, with idle workers and an unknown cause. The 26.5 s were a download at the frozen leader, since fixed. |
+
+In `day` the leader used 4.0 and 5.3 of 8 cores, and `answering` had a p99 of 0.14 and 0.87 s.
 
 ### Why this design does not reach 2 s
 
@@ -114,7 +118,7 @@ Deep queries are 3% of the day, so two thirds of them must end within 2 s, and a
 |---|---|---|
 | The last slow link | A commit is 150 KB for all tiers, and about 340 KB at the largest site: 1.4 s of every 4 at 2 Mbit/s, more in a launch | 1.8 s, after which the site lags. That happens to 31% of them without a launch, and 95% with one. |
 | Snapshot and line | 76 MB copied and read twice: 30 ms | 0.1 to 0.2 s |
-| Download | 12.5 bytes a row at the machines' 60 MB/s: 0.4 to 0.8 s | About 1.3 s, because sorting and storing precede the first byte |
+| Download | 12.5 bytes a row at the machines' 60 MB/s: 0.4 to 0.8 s | About 1.3 s, and 2.5 s for the largest in the second run. Sorting and storing precede the first byte. |
 
 So the floor is about 3 s. Reaching 2 s needs half the bytes on the slow links and half the download, and then the expiry and the failover.
 

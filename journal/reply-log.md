@@ -218,3 +218,5 @@ A new store would thus have had no forecast for its first expiry. A decline now 
 - New forecasts are fetched right after an expiry, when the log is largest. Spreading them over a cycle would lower that peak by 1.4 GB.
 - Checkpoints of sums are encoded by the leader, at 2% of a core at most. A follower could do that too.
 - Followers do not run the code that answers queries, so a new leader compiles it under load.
+
+At 85fe9710 the log had 8.1 GB after count-ahead, 11.3 after 90 s of `day`, 14.4 after another 210 s at 150 commits a second, and 14.1 to 15.0 half a minute later.
