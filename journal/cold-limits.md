@@ -144,4 +144,4 @@ Refusing from the 1% tier would need an extrapolation that also refuses results 
 ## The order on the uplink gained nothing
 
 A week's query took 18.4 s beside a file load, and short cold replies were then given precedence over long warm ones. The same query took 18.7 s in the
-next multiplied run, with 7.5 s of `refreshing` and 6.9 s of `counting`. So the inferred cause was wrong, or not the only one.
+next multiplied run, with 7.5 s of `refreshing` and 6.9 s of `counting`. So the inferred cause was wrong, or not the only one. The change is reverted.

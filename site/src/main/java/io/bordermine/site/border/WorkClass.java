@@ -19,16 +19,13 @@ enum WorkClass {
     return request.getCold() || request.hasLookup() || request.hasSample() ? COLD : WARM;
   }
 
-  /**
-   * Returns the priority of a bulk reply: by class, and within it shorter replies first. A scoped
-   * query's short reply also precedes the long warm ones, which take seconds after a file load.
-   */
+  /** Returns the priority of a bulk reply: by class, and within it shorter replies first. */
   int getUplinkPriority(int byteCount) {
     int sizeClass =
         byteCount < 32 << 10 ? 0 : byteCount < 256 << 10 ? 1 : byteCount < 1 << 20 ? 2 : 3;
     return switch (this) {
-      case WARM -> sizeClass + sizeClass / 2;
-      case COLD -> sizeClass < 2 ? 2 : 5;
+      case WARM -> sizeClass;
+      case COLD -> 4 + sizeClass / 2;
       case BACKGROUND, STANDBY -> 6 + sizeClass / 2;
     };
   }
