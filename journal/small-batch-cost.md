@@ -117,3 +117,14 @@ JVM options, each in three runs of eight clusters side by side. Equal runs diffe
 
 Only the first shows a gain in its own figure. It was not adopted, because the counting kernel depends on inlining and was not measured with it.
 Wrong guess: that C2 pays for itself within one load. It does not; C1 alone takes as long in all.
+
+The result, in alternating runs on an otherwise idle machine with three clusters. CPU seconds of the primary: median and range.
+
+| Build | Whole load | Last third | Daily batches |
+|---|---|---|---|
+| Before (six runs, three of daily batches) | 27.8 (26.3 to 31.7) | 6.1 | 9.5 |
+| Without the servlet layer (three runs) | 24.7 (24.4 to 25.4) | 5.9 | |
+| Also one parser for each core (three runs) | 24.5 (22.3 to 24.7) | 5.6 | 9.2 |
+
+That is 306,000 baskets a second from a cold start instead of 270,000, and 449,000 in the last third. **The target is still missed.** The parser
+limit is within the noise by itself: it was faster in four of six pairs, by 4% on average. It stays because it bounds the runnable threads.
