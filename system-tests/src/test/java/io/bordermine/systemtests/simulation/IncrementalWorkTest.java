@@ -40,12 +40,12 @@ class IncrementalWorkTest extends SimulatedClusterTest {
     startCluster(2);
     insertAtEverySite("500x a b c d e f / 300x rye / 170x tea / 30x jam oil");
     assertEquals(63, client.queryCounts("0.4").size());
-    long pollCount = cluster.sumCounter(POLLS);
 
     assertEquals(64, client.queryCounts("0.3").size());
     assertEquals(1, cluster.sumCounter("bordermine.tier.constructions"));
     assertEquals(68, client.queryCounts("0.03").size());
-    assertEquals(pollCount + 5, cluster.sumCounter(POLLS));
+    // Each itemset was polled once, whether the first prediction had it or not.
+    assertEquals(68, cluster.sumCounter(POLLS));
   }
 
   @Test

@@ -73,7 +73,15 @@ class ScopeResolutionTest extends SimulatedClusterTest {
     client.queryCounts("10%");
     stopSecondSite();
 
-    var counts = earlier.countAtLastCut(List.of(List.of("milk")));
+    // The acceptance may have restarted the process that answered, so this asks the current one.
+    var request =
+        new QueryEngine.CountRequest(
+            List.of(List.of("milk")),
+            AllowLag.UNREACHABLE,
+            Duration.ofSeconds(20),
+            QueryEngine.Scope.ALL,
+            earlier.getExactAnswer().toAnsweredCut());
+    var counts = cluster.getLeader().getEngine().countItemsets(request);
     var failure =
         assertThrows(
             CompletionException.class,
