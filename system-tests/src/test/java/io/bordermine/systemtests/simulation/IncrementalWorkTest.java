@@ -42,6 +42,7 @@ class IncrementalWorkTest extends SimulatedClusterTest {
     assertEquals(63, client.queryCounts("0.4").size());
 
     assertEquals(64, client.queryCounts("0.3").size());
+    assertEquals(64, cluster.sumCounter(POLLS));
     assertEquals(1, cluster.sumCounter("bordermine.tier.constructions"));
     assertEquals(68, client.queryCounts("0.03").size());
     // Each itemset was polled once, whether the first prediction had it or not.
