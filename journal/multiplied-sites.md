@@ -180,6 +180,21 @@ The host was contended in the third pair. Each run has about 520 queries, of whi
 which is not confirmed, because the logs were not kept. In other runs, 1c079321 restored the 0.005% tier 28 s after its start, where eae9d2b8 needed 5 s, and 11 s for the deep one; their logs
 had different ages. If so, these runs measure a restart rather than the steady state, which needs a comparison that waits for all tiers first.
 
+## eae9d2b8 against 94fd8d87, with all tiers restored
+
+The same, after b87b779f had made the cleaner keep a checkpoint's replies. Each run waited for the deep tier, and measured 40 s, or about 360 queries. The deep tiers had 7.3M and 9.0M
+itemsets. The later commit's second and third runs and the earlier one's third had 0.5 to 1.7 cores of steal time.
+
+| Run by run | eae9d2b8 | 94fd8d87 |
+|---|---|---|
+| Leader's cores | 4.5, 4.6, 4.9 | 3.9, 4.2, 4.3 |
+| Of those, workers | 1.96, 1.92, 2.22 | 0.85, 1.20, 1.24 |
+| `answering`, p99, s | 0.42, 0.77, 3.29 | 0.07, 0.47, 0.32 |
+| p99; slowest, s | 3.0, 2.4, 4.3; 3.6, 3.1, 20.8 | 2.5, 3.1, 2.2; 3.8, 3.5, 4.4 |
+| From the start to the deep tier, s | 2, 23, 29 | 4, 10, 17 |
+
+The worse tail is gone, and the workers need 40% less CPU time. The p99 is within the noise.
+
 ## The leader that `replay` did not stop
 
 Both 600-site runs of the scorecard lack the leader's failure, and nothing said so. Their logs are gone, so the cause is inferred. A worker on a coordinator's machine has no sites,
