@@ -30,7 +30,10 @@ final class IngestionMetrics {
             .register(registry);
     LogIndex index = log.getIndex();
     addGauge("log.sequence", "Last sequence on this disk", () -> index.getTail().sequence());
-    addGauge("log.baskets", "Baskets in the window", () -> index.getTail().getBasketCount());
+    addGauge(
+        "log.baskets",
+        "Baskets in the window at the last sequence on this disk",
+        () -> index.getTail().getBasketCount());
     addGauge("log.disk.bytes", "Size of all segment files and mapped indexes", log::getDiskBytes);
     addGauge("log.index.bytes", "Off-heap size of the log's indexes", log::getIndexBytes);
     addGauge("log.live.bytes", "Stored size of the unexpired batches", index::getLiveBytes);

@@ -71,9 +71,10 @@ final class LogListing {
 
   void writeLiveBatches(Filter filter) throws IOException {
     JsonGenerator json = startReply();
-    for (long sequence : index.findLiveInserts(filter.firstDay, filter.lastDay)) {
+    for (long sequence :
+        index.findLiveInsertsAt(filter.firstDay, filter.lastDay, committedSequence)) {
       RecordHeader insert = index.getHeader(sequence);
-      if (insert.getFirstSequence() <= committedSequence && filter.matchesBatch(insert)) {
+      if (filter.matchesBatch(insert)) {
         writeLiveBatch(json, insert);
       }
     }
@@ -82,13 +83,13 @@ final class LogListing {
 
   /** Writes the last operation of one batch. */
   void writeBatch(String batchId) throws IOException {
-    RecordHeader insert = index.findInsert(batchId);
-    if (insert == null || insert.getFirstSequence() > committedSequence) {
+    RecordHeader insert = index.findInsertAt(batchId, committedSequence);
+    if (insert == null) {
       throw new BordermineException(ErrorCode.NOT_FOUND, "the site has no batch " + batchId);
     }
     JsonGenerator json = startReply();
     RecordHeader expiry = index.findExpiry(insert.getSequence());
-    if (expiry == null || expiry.isInsert() || expiry.getSequence() > committedSequence) {
+    if (expiry == null || expiry.getSequence() > committedSequence) {
       writeLiveBatch(json, insert);
     } else {
       startLine(json, expiry.getSequence(), expiry, expiry.summary().basketCount())
@@ -100,10 +101,14 @@ final class LogListing {
 
   private void writeLiveBatch(JsonGenerator json, RecordHeader insert) {
     BatchSummary summary = insert.summary();
-    startLine(json, insert.getFirstSequence(), insert, index.countRemainingBaskets(insert))
+    startLine(
+            json,
+            insert.getFirstSequence(),
+            insert,
+            index.countRemainingBasketsAt(insert, committedSequence))
         .writeNumberProperty("requestCount", summary.getRequestCount())
         .writeStringProperty("contentHash", HexFormat.of().toHexDigits(summary.contentHash()));
-    if (index.awaitsActivation(insert)) {
+    if (index.awaitsActivationAt(insert, committedSequence)) {
       json.writeBooleanProperty("staged", true);
     }
     if (summary.receipts().hasIds()) {

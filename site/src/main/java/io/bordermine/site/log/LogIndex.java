@@ -95,7 +95,12 @@ public final class LogIndex {
   }
 
   /** Returns the last insert of an id: the other copy may have dropped an earlier one. */
-  public synchronized @Nullable RecordHeader findInsert(String batchId) {
+  public @Nullable RecordHeader findInsert(String batchId) {
+    return findInsertAt(batchId, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #findInsert}, but ignores the records after {@code sequence}. */
+  public synchronized @Nullable RecordHeader findInsertAt(String batchId, long sequence) {
     RecordHeader last = null;
     long hash = hashBatchId(batchId);
     for (long slot = insertsByBatchId.findSlot(hash);
@@ -103,6 +108,7 @@ public final class LogIndex {
         slot = insertsByBatchId.findNextSlot(hash, slot)) {
       RecordHeader insert = getHeader(insertsByBatchId.getValue(slot, 0));
       if (insert.batchId().equals(batchId)
+          && insert.getSequence() <= sequence
           && (last == null || insert.getSequence() > last.getSequence())) {
         last = insert;
       }
@@ -134,6 +140,21 @@ public final class LogIndex {
     return liveBatches.findSequences(firstDay, lastDay, Integer.MAX_VALUE);
   }
 
+  /** Like {@link #findLiveInserts}, but ignores the records after {@code sequence}. */
+  public synchronized long[] findLiveInsertsAt(long firstDay, long lastDay, long sequence) {
+    List<RecordHeader> endedLater =
+        LongStream.rangeClosed(sequence + 1, tail.sequence())
+            .map(later -> getHeader(later).getEndedSequence())
+            .filter(this::isInChain)
+            .mapToObj(this::getHeader)
+            .toList();
+    // The bitmaps supply the order by date, and the lock hides this change from other threads.
+    endedLater.forEach(insert -> liveBatches.setLive(insert, true));
+    long[] sequences = findLiveInserts(firstDay, lastDay);
+    endedLater.forEach(insert -> liveBatches.setLive(insert, false));
+    return Arrays.stream(sequences).filter(insert -> insert <= sequence).toArray();
+  }
+
   /** Returns the revisions that {@code header} makes to batches above the base. */
   public synchronized List<Revision> getRevisionsBy(RecordHeader header) {
     List<Revision> made = header.summary().receipts().revisions();
@@ -154,9 +175,15 @@ public final class LogIndex {
   }
 
   /** Returns the number of baskets that {@code insert} has in the window until it expires. */
-  public synchronized int countRemainingBaskets(RecordHeader insert) {
+  public int countRemainingBaskets(RecordHeader insert) {
+    return countRemainingBasketsAt(insert, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #countRemainingBaskets}, but ignores the records after {@code sequence}. */
+  public synchronized int countRemainingBasketsAt(RecordHeader insert, long sequence) {
     int count = insert.summary().basketCount();
-    for (Revision revision : getRevisionMap(insert.getSequence()).values()) {
+    for (Revision revision :
+        getRevisionMap(insert.getSequence()).headMap(sequence, true).values()) {
       count +=
           revision.kind() == Revision.Kind.ACTIVATE
               ? revision.basketCount()
@@ -166,8 +193,14 @@ public final class LogIndex {
   }
 
   /** Returns whether {@code insert} is staged and has not been activated. */
-  public synchronized boolean awaitsActivation(RecordHeader insert) {
-    return insert.summary().receipts().isStaged() && getRevisionMap(insert.getSequence()).isEmpty();
+  public boolean awaitsActivation(RecordHeader insert) {
+    return awaitsActivationAt(insert, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #awaitsActivation}, but ignores the records after {@code sequence}. */
+  public synchronized boolean awaitsActivationAt(RecordHeader insert, long sequence) {
+    return insert.summary().receipts().isStaged()
+        && getRevisionMap(insert.getSequence()).floorKey(sequence) == null;
   }
 
   /** Returns false for a batch that is still staged, or whose date has since been replaced. */

@@ -46,6 +46,9 @@ final class WriteQueue {
 
     boolean refusalInExchange;
 
+    /** The end of the log that the refusal may rest on. It is withheld until that is committed. */
+    long refusalSequence;
+
     Write(WriteRequest request, CompletableFuture<WriteResult> future) {
       this.request = request;
       this.future = future;
@@ -117,8 +120,15 @@ final class WriteQueue {
     pending.removeIf(write -> completeIfConfirmed(write) || completeIfRefused(write));
   }
 
-  private static boolean completeIfRefused(Write write) {
-    if (write.refusal == null || !write.refusalInExchange) {
+  private void recordRefusal(Write write, BordermineException refusal) {
+    write.refusal = refusal;
+    write.refusalSequence = index.getTail().sequence();
+  }
+
+  private boolean completeIfRefused(Write write) {
+    if (write.refusal == null
+        || !write.refusalInExchange
+        || write.refusalSequence > confirmedSequence) {
       return false;
     }
     write.future.completeExceptionally(write.refusal);
@@ -193,9 +203,11 @@ final class WriteQueue {
       }
       try {
         group.addWrite(
-            write.request, record -> write.record = record, refusal -> write.refusal = refusal);
+            write.request,
+            record -> write.record = record,
+            refusal -> recordRefusal(write, refusal));
       } catch (BordermineException e) {
-        write.refusal = e;
+        recordRefusal(write, e);
       }
     }
     return group;

@@ -14,6 +14,9 @@ import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.TestBatches;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.ByteArrayOutputStream;
@@ -26,10 +29,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -257,6 +262,46 @@ class SiteRoutesTest {
     assertReply(503, "REPLICA_UNAVAILABLE", response);
     assertTrue(response.headers().firstValue("Retry-After").isPresent());
     assertEquals(1, sendRequest(primary, "GET", "/log").body().lines().count());
+  }
+
+  @Test
+  void listingsShowNoUncommittedOperation() throws Exception {
+    putText("monday?date=2026-03-02", "1\n2\n");
+    putText("tuesday?date=2026-03-03", "1\n2\n3\n");
+    putText("fix.1?date=2026-03-04&stage=true", "4\n");
+    List<String> paths =
+        List.of(
+            "/log",
+            "/batches",
+            "/batches?expired=true",
+            "/batches/monday",
+            "/batches/tuesday",
+            "/batches/fix.1",
+            "/batches/fix");
+    List<String> committed = readListings(paths);
+    IngestionService site = services.getFirst();
+    var options = new InsertOptions(InsertOptions.Mode.REPLACE_DATES, false, 1);
+    EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch("fix"));
+    CompletableFuture<?> lastWrite;
+    // The replica confirms nothing while its index is locked.
+    synchronized (services.getLast().getLog().getIndex()) {
+      var _ = site.expireBatch("monday");
+      lastWrite = site.insertBatch("fix", LocalDate.of(2026, 3, 3), batch, options);
+      while (site.getLog().getIndex().getTail().sequence() < 5 && !lastWrite.isDone()) {
+        Thread.sleep(1);
+      }
+      assertEquals(committed, readListings(paths));
+    }
+    lastWrite.join();
+    assertReply(200, "\"basketCount\":0", sendRequest(primary, "GET", "/batches/tuesday"));
+  }
+
+  private List<String> readListings(List<String> paths) throws Exception {
+    List<String> bodies = new ArrayList<>();
+    for (String path : paths) {
+      bodies.add(sendRequest(primary, "GET", path).body());
+    }
+    return bodies;
   }
 
   private HttpResponse<String> putText(String target, String text) throws Exception {

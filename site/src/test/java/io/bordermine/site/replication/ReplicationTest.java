@@ -14,6 +14,7 @@ import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,24 @@ class ReplicationTest {
   void isolatedPrimaryDoesNotDenyABatchThatItsSuccessorMayHold() {
     site.simulation.getNetwork().isolateHost("primary");
     site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.getService().expireBatch("a"));
+  }
+
+  @Test
+  void refusalWaitsUntilTheRecordsBeforeItAreCommitted() {
+    // The records queue up during one exchange, and then need several.
+    replica.machine.pause();
+    IntStream.range(0, 40)
+        .forEach(number -> {
+          var _ = primary.insertBatch("earlier-" + number);
+        });
+    var original = EncodedBatch.of(TestBatches.addIds(TestBatches.createBatch("a"), "r"));
+    var changed = EncodedBatch.of(TestBatches.addIds(TestBatches.createBatch("b"), "r"));
+    var _ = primary.getService().insertBatch("original", LocalDate.of(2020, 1, 1), original);
+    var conflict = primary.getService().insertBatch("changed", LocalDate.of(2020, 1, 1), changed);
+    site.runSeconds(1);
+    replica.machine.resume();
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, conflict);
+    assertEquals(41, primary.getCommitted().sequence());
   }
 
   @Test
