@@ -33,16 +33,15 @@ public record BatchSummary(
     return getStoredCount() + receipts.skippedCount();
   }
 
-  /** Compares two requests. Ids count only if both have them, so that a client may add them. */
+  /**
+   * Compares the baskets of two requests. Ids count only if both have them, so that a client may
+   * add them.
+   */
   public boolean hasSameContent(BatchSummary other) {
     return getRequestCount() == other.getRequestCount()
         && contentHash == other.contentHash
-        && isEqualOrAbsent(receipts.hash(), other.receipts.hash())
-        && isEqualOrAbsent(
-            receipts.corrections().emptyHash(), other.receipts.corrections().emptyHash());
-  }
-
-  private static boolean isEqualOrAbsent(long firstHash, long secondHash) {
-    return firstHash == 0 || secondHash == 0 || firstHash == secondHash;
+        && (!receipts.hasIds()
+            || !other.receipts.hasIds()
+            || receipts.hash() == other.receipts.hash());
   }
 }

@@ -50,9 +50,9 @@ final class DateReceipts {
   void loadBatches(LogStore store) throws IOException {
     for (long sequence : index.findLiveInserts(date.toEpochDay(), date.toEpochDay())) {
       RecordHeader insert = index.getHeader(sequence);
-      if (insert.summary().receipts().hasIds()) {
+      if (insert.summary().receipts().hasIds() && !index.awaitsActivation(insert)) {
         BasketHashes hashes = store.requireHashes(sequence);
-        addReceipts(sequence, hashes, index.findAbsentBaskets(sequence, Integer.MAX_VALUE));
+        addReceipts(insert, hashes, index.findAbsentBaskets(sequence, Integer.MAX_VALUE));
         index.findCorrectedBaskets(sequence).stream()
             .forEach(basket -> outdatedReceipts.add(hashes.getReceiptHash(basket)));
       } else if (index.countRemainingBaskets(insert) > 0) {
@@ -107,7 +107,7 @@ final class DateReceipts {
     if (hasUnknownReceipt && batchWithoutIds != null && !options.additional()) {
       throw new BordermineException(
           ErrorCode.BATCH_CONFLICT,
-          ("batch %s of %s has no receipt ids, so it may hold these receipts; if it does not, pass"
+          ("batch %s of %s has no receipt ids for some or all baskets, so it may hold these receipts; if it does not, pass"
                   + " additional=true (ingest --additional); to make them the date's whole content,"
                   + " pass replaceDates=true (ingest --replace-dates)")
               .formatted(batchWithoutIds, date));
@@ -122,8 +122,8 @@ final class DateReceipts {
 
   void addInsert(RecordHeader insert, @Nullable BasketHashes hashes) {
     if (hashes != null) {
-      addReceipts(insert.getSequence(), hashes, new BitSet());
-    } else if (!insert.summary().receipts().hasIds() && insert.summary().basketCount() > 0) {
+      addReceipts(insert, hashes, new BitSet());
+    } else if (insert.summary().basketCount() > 0) {
       batchWithoutIds = insert.batchId();
     }
   }
@@ -133,6 +133,7 @@ final class DateReceipts {
     expiredCount += insert.summary().getStoredCount();
     return expiredCount > receipts.size() / 2
         || !insert.summary().receipts().hasIds()
+        || insert.batchId().equals(batchWithoutIds)
         || !index.getRevisions(insert.getSequence()).isEmpty();
   }
 
@@ -212,13 +213,18 @@ final class DateReceipts {
     });
   }
 
-  private void addReceipts(long insertSequence, BasketHashes hashes, BitSet absentBaskets) {
-    for (int basket = 0; basket < hashes.idHashes().length; basket++) {
-      long idHash = hashes.idHashes()[basket];
-      if (idHash != BasketHashes.NO_ID && !absentBaskets.get(basket)) {
+  private void addReceipts(RecordHeader insert, BasketHashes hashes, BitSet absentBaskets) {
+    for (int basket = 0; basket < hashes.itemHashes().length; basket++) {
+      if (absentBaskets.get(basket)) {
+        continue;
+      }
+      long idHash = hashes.idHashes().length == 0 ? BasketHashes.NO_ID : hashes.idHashes()[basket];
+      if (idHash == BasketHashes.NO_ID) {
+        batchWithoutIds = insert.batchId();
+      } else {
         long slot = receipts.findOrAddSlot(idHash);
         receipts.setValue(slot, ITEM_HASH, hashes.itemHashes()[basket]);
-        receipts.setValue(slot, LOCATION, insertSequence << INDEX_BITS | basket);
+        receipts.setValue(slot, LOCATION, insert.getSequence() << INDEX_BITS | basket);
       }
     }
   }

@@ -37,6 +37,10 @@ record DateReplacement(LogStore store, String batchId) {
         }
       }
     }
+    if (outcome.revisions.isEmpty()) {
+      // No batch has sequence 0. This tells the record from a plain insert with the same content.
+      outcome.revisions.add(new Revision(0, Revision.Kind.CLEAR, 0, IntList.of()));
+    }
     outcome.checkSize();
   }
 

@@ -18,7 +18,7 @@ public record SharedReceipts(LogStore store) {
 
   /**
    * Throws if another batch, other than an {@code ignored} one, has skipped a receipt of {@code
-   * insert} or has had it replaced. A corrupt batch must stay expirable, so it is not compared.
+   * insert} or has had it replaced, or if a batch that must be compared is corrupt.
    */
   public void checkExpiry(RecordHeader insert, Predicate<RecordHeader> ignored) throws IOException {
     LogIndex index = store.getIndex();
@@ -30,12 +30,13 @@ public record SharedReceipts(LogStore store) {
             .filter(sequence -> sequence != insert.getSequence())
             .mapToObj(index::getHeader)
             .filter(other -> index.countRemainingBaskets(other) < other.summary().getRequestCount())
-            .filter(other -> index.isActive(other) && !ignored.test(other))
+            .filter(other -> other.summary().receipts().hasIds() && !index.awaitsActivation(other))
+            .filter(ignored.negate())
             .toList();
-    BasketHashes hashes = candidates.isEmpty() ? null : store.readHashes(insert.getSequence());
-    if (hashes == null) {
+    if (candidates.isEmpty()) {
       return;
     }
+    BasketHashes hashes = requireHashes(insert);
     LongSet idHashes = new LongOpenHashSet(hashes.idHashes());
     index.findAbsentBaskets(insert.getSequence(), Integer.MAX_VALUE).stream()
         .forEach(basket -> idHashes.remove(hashes.idHashes()[basket]));
@@ -59,12 +60,21 @@ public record SharedReceipts(LogStore store) {
     }
   }
 
+  private BasketHashes requireHashes(RecordHeader insert) throws IOException {
+    BasketHashes hashes = store.readHashes(insert.getSequence());
+    if (hashes == null) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE,
+          ("shared receipts cannot be checked until the corrupt batch %s is repaired from the other"
+                  + " copy; force=true (expire --force) expires a batch without that check")
+              .formatted(insert.batchId()));
+    }
+    return hashes;
+  }
+
   private boolean hasBrought(RecordHeader other, RecordHeader owner, LongSet idHashes)
       throws IOException {
-    BasketHashes hashes = store.readHashes(other.getSequence());
-    if (hashes == null) {
-      return false;
-    }
+    BasketHashes hashes = requireHashes(other);
     // Format version 2 stored only the number of skipped receipts.
     boolean hasUnknownIds =
         hashes.absentIdHashes().length < other.summary().receipts().skippedCount();

@@ -5,6 +5,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.ReceiptIndex;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.RepeatCheck;
 import io.bordermine.site.replication.CopyState.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -140,10 +141,12 @@ final class WriteQueue {
     if (record == null || record.getSequence() > confirmedSequence) {
       return false;
     }
-    if (write.request instanceof WriteRequest.Insert insert
-        && !insert.batch().summary().hasSameContent(record.summary())) {
+    if (write.duplicate
+        && write.request instanceof WriteRequest.Insert insert
+        && !new RepeatCheck(index, record)
+            .isRepeatedBy(insert.batch().summary(), insert.options())) {
       String message =
-          "batch %s was inserted at sequence %d with other content; use a new batch id"
+          "batch %s was inserted at sequence %d with other content or parameters; use a new batch id"
               .formatted(record.batchId(), record.getFirstSequence());
       write.future.completeExceptionally(
           new BordermineException(ErrorCode.BATCH_CONFLICT, message));

@@ -38,6 +38,8 @@ import org.junit.jupiter.api.Test;
 /** Compares random loads, corrections, expiries and restarts with a map of receipts. */
 class ReceiptIdentityTest {
   private static final LocalDate DATE = LocalDate.of(2026, 3, 1);
+  private static final String RECEIPT = "{'id':1,'items':['tea']}";
+  private static final String OTHER_RECEIPT = "{'id':2,'items':['jam']}";
 
   private final SimulatedSite site = SimulatedSite.startPair(0);
   private final SplittableRandom random = new SplittableRandom(1);
@@ -171,11 +173,99 @@ class ReceiptIdentityTest {
     assertEquals(0, site.primary.getCommitted().getBasketCount());
   }
 
+  @Test
+  void batchWithSomeIdsAlsoNeedsAdditional() {
+    for (boolean restarts : List.of(false, true)) {
+      site.waitFor(submitLines("mixed-" + restarts, Mode.ADD, 0, "['tea']", RECEIPT));
+      if (restarts) {
+        site.primary.restartWith(_ -> {});
+        site.waitUntilWritable();
+      }
+      site.assertRefused(ErrorCode.BATCH_CONFLICT, submitLines("b", Mode.ADD, 0, OTHER_RECEIPT));
+      site.expireBatch("mixed-" + restarts);
+    }
+    site.waitFor(submitLines("b", Mode.ADD, 0, OTHER_RECEIPT));
+    // All receipts of this batch are skipped, and its expiry leaves most of the date's table.
+    site.waitFor(submitLines("c", Mode.ADD, 0, "{'id':3,'items':['a']}", "{'id':4,'items':['a']}"));
+    site.waitFor(submitLines("skipping", Mode.ADD, 0, "['tea']", OTHER_RECEIPT));
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, submitLines("d", Mode.ADD, 0, RECEIPT));
+    site.expireBatch("skipping");
+    site.waitFor(submitLines("d", Mode.ADD, 0, RECEIPT));
+  }
+
+  @Test
+  void addedOrOmittedRemovalIsNoRepeat() {
+    String removal = "{'id':2,'items':[]}";
+    site.waitFor(submitLines("day", Mode.ADD, 0, OTHER_RECEIPT));
+    site.waitFor(submitLines("empty", Mode.REPLACE_RECEIPTS, 0));
+    site.waitFor(submitLines("a", Mode.REPLACE_RECEIPTS, 0, RECEIPT));
+    assertConflict(submitLines("empty", Mode.REPLACE_RECEIPTS, 0, removal));
+    assertConflict(submitLines("a", Mode.REPLACE_RECEIPTS, 0, RECEIPT, removal));
+    site.waitFor(submitLines("b", Mode.REPLACE_RECEIPTS, 0, RECEIPT, removal));
+    assertConflict(submitLines("b", Mode.REPLACE_RECEIPTS, 0, RECEIPT));
+    assertTrue(
+        site.waitFor(submitLines("b", Mode.REPLACE_RECEIPTS, 0, removal, RECEIPT)).duplicate());
+  }
+
+  @Test
+  void requestWhoseModeHasNotTakenEffectIsNoRepeat() {
+    site.waitFor(submitLines("first", Mode.REPLACE_DATES, 0, RECEIPT));
+    site.waitFor(submitLines("added", Mode.ADD, 0, OTHER_RECEIPT));
+    assertTrue(site.waitFor(submitLines("first", Mode.REPLACE_DATES, 0, RECEIPT)).duplicate());
+    assertConflict(submitLines("added", Mode.REPLACE_DATES, 0, OTHER_RECEIPT));
+    assertConflict(submitLines("added", Mode.STAGE, 0, OTHER_RECEIPT));
+
+    site.waitFor(submitLines("first.1", Mode.STAGE, 0, "['jam']"));
+    assertConflict(submitLines("first.1", Mode.ADD, 0, "['jam']"));
+    assertConflict(submitLines("first", Mode.REPLACE_DATES, 1, RECEIPT));
+
+    site.waitFor(submitLines("fix", Mode.REPLACE_RECEIPTS, 0, "{'id':1,'items':['rye']}"));
+    site.waitFor(submitLines("outdated", Mode.ADD, 0, RECEIPT));
+    assertConflict(submitLines("outdated", Mode.REPLACE_RECEIPTS, 0, RECEIPT));
+  }
+
+  @Test
+  void replacementOfADateExpiresOnlyWithItsOriginal() {
+    site.waitFor(submitLines("day", Mode.ADD, 0, RECEIPT));
+    site.waitFor(submitLines("fix", Mode.REPLACE_DATES, 0, RECEIPT));
+    assertConflict(site.primary.getService().expireBatch("fix"));
+    site.expireBatch("day");
+    assertEquals(1, site.expireBatch("fix").basketCount());
+  }
+
+  @Test
+  void corruptPayloadDelaysTheCheckForSharedReceipts() {
+    site.waitFor(submitLines("morning", Mode.ADD, 0, RECEIPT));
+    int morningEnd = (int) site.primary.getLog().getDiskBytes();
+    site.waitFor(submitLines("day", Mode.ADD, 0, RECEIPT, OTHER_RECEIPT));
+    int dayEnd = (int) site.primary.getLog().getDiskBytes();
+    for (int frameEnd : List.of(morningEnd, dayEnd)) {
+      site.primary.disk.corruptFile("000000000001.log", frameEnd - 1);
+      site.assertRefused(ErrorCode.UNAVAILABLE, site.primary.getService().expireBatch("morning"));
+      site.runSeconds(2);
+      assertConflict(site.primary.getService().expireBatch("morning"));
+    }
+  }
+
+  private void assertConflict(CompletableFuture<WriteResult> future) {
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, future);
+  }
+
+  /** Inserts NDJSON {@code lines}, which have single quotes. */
+  private CompletableFuture<WriteResult> submitLines(
+      String batchId, Mode mode, int partCount, String... lines) {
+    byte[] body = String.join("\n", lines).replace('\'', '"').getBytes(UTF_8);
+    EncodedBatch batch = EncodedBatch.of(NdjsonParser.parse(body, BatchLimits.INGESTION));
+    return site.primary
+        .getService()
+        .insertBatch(batchId, DATE, batch, new InsertOptions(mode, false, partCount));
+  }
+
   /** Returns the check of the reply. */
   private Runnable submitExpiry(String batchId, boolean force) {
     boolean shared =
         batches.entrySet().stream()
-            .filter(other -> !other.getKey().equals(batchId) && !other.getValue().cleared)
+            .filter(other -> !other.getKey().equals(batchId))
             .flatMap(other -> other.getValue().receiptKeys.stream())
             .map(window::get)
             .anyMatch(receipt -> receipt != null && receipt.batchId.equals(batchId));
