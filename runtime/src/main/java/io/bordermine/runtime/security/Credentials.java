@@ -39,6 +39,7 @@ public final class Credentials {
   private final Map<String, Token> verifiedTokens = new ConcurrentHashMap<>();
 
   private volatile RevocationList revocations;
+  private volatile SSLContext acceptingSslContext;
   private volatile SSLContext sslContext;
 
   public Credentials(Path directory, String processId)
@@ -49,7 +50,8 @@ public final class Credentials {
     revocations =
         RevocationList.parse(Files.readAllBytes(revocationsFile), authority.getPublicKey());
     installKey(Files.readString(keyFile));
-    sslContext = createSslContext();
+    sslContext = createSslContext(true);
+    acceptingSslContext = createSslContext(false);
   }
 
   /** Returns the file that holds both the key and the certificate, so one rename replaces them. */
@@ -67,7 +69,8 @@ public final class Credentials {
     String keyText = Files.readString(keyFile);
     if (!Pem.parseCertificate(keyText).equals(getCertificate())) {
       installKey(keyText);
-      sslContext = createSslContext();
+      sslContext = createSslContext(true);
+      acceptingSslContext = createSslContext(false);
       LOGGER.info("loaded certificate {}", getCertificate().getSerialNumber().toString(16));
     }
     if (offerRevocations(Files.readAllBytes(revocationsFile)).size() < revocations.size()) {
@@ -82,7 +85,7 @@ public final class Credentials {
     RevocationList offered = RevocationList.parse(encoded, authority.getPublicKey());
     if (offered.size() > revocations.size()) {
       revocations = offered;
-      sslContext = createSslContext();
+      sslContext = createSslContext(true);
       LOGGER.info("loaded a revocation list with {} entries", offered.size());
     }
     return offered;
@@ -110,14 +113,24 @@ public final class Credentials {
     return sslContext;
   }
 
+  /**
+   * Returns a context whose handshake also accepts a revoked client, which may need the revocation
+   * list. The caller must check the client's certificate against {@link #getRevocations}.
+   */
+  public SSLContext getAcceptingSslContext() {
+    return acceptingSslContext;
+  }
+
   public X509Certificate getCertificate() {
     return keyManager.getCertificate();
   }
 
-  private TrustManager createTrustManager() throws GeneralSecurityException {
+  private TrustManager createTrustManager(boolean refuseRevoked) throws GeneralSecurityException {
     var parameters = new PKIXBuilderParameters(Set.of(new TrustAnchor(authority, null)), null);
     parameters.setRevocationEnabled(false);
-    parameters.addCertPathChecker(new RevocationChecker());
+    if (refuseRevoked) {
+      parameters.addCertPathChecker(new RevocationChecker());
+    }
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(new CertPathTrustManagerParameters(parameters));
     return factory.getTrustManagers()[0];
@@ -131,9 +144,12 @@ public final class Credentials {
     keyManager.replaceKey(Pem.parsePrivateKey(keyText), certificate);
   }
 
-  private SSLContext createSslContext() throws GeneralSecurityException {
+  private SSLContext createSslContext(boolean refuseRevoked) throws GeneralSecurityException {
     SSLContext context = SSLContext.getInstance("TLS");
-    context.init(new KeyManager[] {keyManager}, new TrustManager[] {createTrustManager()}, null);
+    context.init(
+        new KeyManager[] {keyManager},
+        new TrustManager[] {createTrustManager(refuseRevoked)},
+        null);
     return context;
   }
 

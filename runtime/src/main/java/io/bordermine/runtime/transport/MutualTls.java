@@ -42,7 +42,7 @@ final class MutualTls implements PeerSecurity {
     this.credentials = credentials;
     engine =
         remote == null
-            ? credentials.getSslContext().createSSLEngine()
+            ? credentials.getAcceptingSslContext().createSSLEngine()
             : credentials.getSslContext().createSSLEngine(remote.host(), remote.port());
     engine.setUseClientMode(remote != null);
     SSLParameters parameters = engine.getSSLParameters();

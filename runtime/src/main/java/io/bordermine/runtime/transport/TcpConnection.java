@@ -264,7 +264,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
     helloReceived = true;
     security.identifyPeer(hello.revocationCount());
-    if (inbox == null) {
+    if (security.isPeerRevoked()) {
+      closeRevokedPeer();
+    } else if (inbox == null) {
       network
           .findListener(hello.service())
           .ifPresentOrElse(
@@ -325,10 +327,23 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
           window.recordSend(length, System.nanoTime());
         }
         queuedBytes.addAndGet(-(long) length - (lane.isContinued() ? 0 : QUEUE_ENTRY_BYTES));
-        writeFrame(lane.frameType | (lane.isContinued() ? FrameType.CONTINUED_FLAG : 0), chunk);
+        writeChunk(lane, chunk);
       }
     }
     channel.flush();
+  }
+
+  private void writeChunk(Lane lane, ByteBuf chunk) {
+    writeFrame(lane.frameType | (lane.isContinued() ? FrameType.CONTINUED_FLAG : 0), chunk);
+  }
+
+  /** A revoked node still serves its own clients, so it needs the list to refuse their tokens. */
+  private void closeRevokedPeer() {
+    security.takeNewerRevocations().ifPresent(revocationLane::addMessage);
+    while (revocationLane.hasChunk()) {
+      writeChunk(revocationLane, revocationLane.takeChunk());
+    }
+    closeWithReason("certificate is revoked");
   }
 
   private void writeFrame(int header, ByteBuf payload) {
@@ -343,7 +358,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       return;
     }
     if (security.isPeerRevoked()) {
-      closeWithReason("certificate is revoked");
+      closeRevokedPeer();
     } else if (channel.config().isAutoRead() && ++ticksSinceRead >= SILENCE_TIMEOUT_TICKS) {
       long millis = network.getTickInterval().toMillis() * SILENCE_TIMEOUT_TICKS;
       closeWithReason("peer was silent for " + millis + " ms");

@@ -13,6 +13,7 @@ import io.bordermine.runtime.security.NodeIdentity;
 import io.bordermine.runtime.transport.TransportFixture.Endpoint;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MutualTlsTest {
   @AutoClose private final TransportFixture fixture = new TransportFixture();
@@ -93,6 +96,25 @@ final class MutualTlsTest {
     }
     site.reloadFiles();
     assertEquals(2000, new Credentials(directory.resolve("site"), "site").getRevocations().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revokedPeerReceivesTheListAndDeliversNoMessage(boolean connected) throws Exception {
+    Endpoint client = connected ? fixture.openConnection(siteNetwork, address) : null;
+    if (connected) {
+      fixture.takeAccepted();
+    }
+    List<BigInteger> serials = new ArrayList<>(List.of(site.getCertificate().getSerialNumber()));
+    LongStream.range(1, 2000).mapToObj(BigInteger::valueOf).forEach(serials::add);
+    revokeAtCoordinator(serials);
+    if (client == null) {
+      client = fixture.openConnection(siteNetwork, address);
+      client.connection().send(new byte[1]);
+    }
+    client.takeCloseReason();
+    assertEquals(2000, site.getRevocations().size());
+    assertEquals(0, fixture.accepted.size());
   }
 
   private void revokeAtCoordinator(List<BigInteger> serials) throws Exception {
