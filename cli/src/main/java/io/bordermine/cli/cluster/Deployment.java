@@ -9,6 +9,7 @@ import io.bordermine.node.process.JvmOptions;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
+import io.bordermine.runtime.security.RevocationList;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
@@ -43,14 +44,46 @@ final class Deployment {
   static void writeDirectory(Path directory, ClusterConfiguration cluster)
       throws IOException, GeneralSecurityException {
     Path file = directory.resolve(ClusterConfiguration.FILE_NAME);
-    if (!Files.exists(file)) {
+    if (Files.exists(file)) {
+      // This fails in a directory of another kind, and leaves its file unchanged.
+      new Deployment(directory).prepareUpdate(cluster);
+    } else {
       CertificateAuthority.create(
           Files.createDirectories(directory).resolve(AUTHORITY_DIRECTORY), cluster.clusterId());
     }
-    // Opening the authority first leaves the file unchanged in a directory of another kind.
-    var _ = new CertificateAuthority(directory.resolve(AUTHORITY_DIRECTORY));
     StrictJson.writeFile(file, cluster);
     new Deployment(directory).writeDerivedFiles();
+  }
+
+  /**
+   * Deletes the revoked credentials of the processes and sites that return with {@code next}, so
+   * that they get new ones. Those that stayed were revoked on purpose, and get none.
+   */
+  private void prepareUpdate(ClusterConfiguration next)
+      throws IOException, GeneralSecurityException {
+    FormerSites.recordRemovals(directory, cluster, next);
+    RevocationList revocations = authority.readRevocations();
+    for (ProcessConfiguration process : next.processes()) {
+      Path credentials = getBundle(process.getHost()).resolve(CREDENTIALS_DIRECTORY);
+      Path file = Credentials.getKeyFile(credentials, process.id());
+      if (!cluster.processes().contains(process)
+          && Files.exists(file)
+          && revocations.contains(Credentials.readCertificate(file).getSerialNumber())) {
+        Files.delete(file);
+      }
+    }
+    List<String> siteIds = cluster.sites().stream().map(SiteConfiguration::id).toList();
+    for (SiteConfiguration site : next.sites()) {
+      Path file = getTokenFile("ingestion-" + site.id());
+      if (!siteIds.contains(site.id())
+          && Files.exists(file)
+          && authority
+              .verifyToken(Files.readString(file).strip())
+              .filter(token -> !revocations.contains(token.serial()))
+              .isEmpty()) {
+        Files.delete(file);
+      }
+    }
   }
 
   ClusterConfiguration getCluster() {

@@ -10,9 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -64,8 +62,12 @@ final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    ClusterConfiguration cluster = createConfiguration(HostList.readFile(hostsFile));
-    Deployment.writeDirectory(deploymentDirectory, cluster);
+    HostList hosts = HostList.readFile(hostsFile);
+    ClusterConfiguration cluster;
+    try (var _ = ConfigurationLock.acquireLock(deploymentDirectory)) {
+      cluster = createConfiguration(hosts);
+      Deployment.writeDirectory(deploymentDirectory, cluster);
+    }
     System.err.printf(
         "Configured %d processes for %d sites. Copy each bundle in %s to its host.%n",
         cluster.processes().size(), cluster.sites().size(), deploymentDirectory.resolve("hosts"));
@@ -77,24 +79,18 @@ final class InitCommand implements Callable<Integer> {
         Optional.of(deploymentDirectory.resolve(ClusterConfiguration.FILE_NAME))
             .filter(Files::exists)
             .map(ClusterConfiguration::readFile);
+    Optional<FormerSites> known =
+        previous.map(cluster -> FormerSites.readWithCurrent(deploymentDirectory, cluster));
     var layout =
         new DeploymentLayout(
-            previous.map(ClusterConfiguration::processes).orElse(List.of()),
+            known.map(FormerSites::processes).orElse(List.of()),
+            known.map(FormerSites::sites).orElse(List.of()),
             basePort,
             dataDirectory);
     layout.addProcesses(Role.COORDINATOR, hosts.coordinators());
     layout.addProcesses(Role.AGGREGATOR, hosts.aggregators());
-    // Changing the packing of an existing site would give both copies an empty data directory.
-    Map<String, Boolean> packing = new HashMap<>();
-    for (SiteConfiguration site : previous.map(ClusterConfiguration::sites).orElse(List.of())) {
-      packing.put(
-          site.id(), !site.primary().equals(SiteConfiguration.formatProcessId(site.id(), 0)));
-    }
     List<SiteConfiguration> sites = new ArrayList<>();
-    hosts
-        .sites()
-        .forEach((id, siteHosts) ->
-            sites.add(layout.addSite(id, siteHosts, packing.getOrDefault(id, pack))));
+    hosts.sites().forEach((id, siteHosts) -> sites.add(layout.addSite(id, siteHosts, pack)));
     ClusterSettings settings =
         settingsOptions.applyTo(
             previous.map(ClusterConfiguration::settings).orElse(ClusterSettings.DEFAULT));

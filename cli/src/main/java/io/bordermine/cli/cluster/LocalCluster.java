@@ -160,6 +160,18 @@ public final class LocalCluster {
     }
   }
 
+  /** Stops those of {@code processIds} that were started before they were given {@code site}. */
+  void stopProcessesWithoutSite(List<String> processIds, String site)
+      throws IOException, InterruptedException {
+    try (var probe = new ReadinessProbe(directory, configuration)) {
+      for (String id : processIds) {
+        if (probe.lacksSite(id, site)) {
+          stopProcesses(List.of(id));
+        }
+      }
+    }
+  }
+
   /** Runs on every poll, because a process that was just killed holds its lock for a moment. */
   private void superviseProcesses(List<String> processIds, Map<String, Process> launched)
       throws IOException {

@@ -127,13 +127,8 @@ final class LocalLayout {
 
   static ProcessConfiguration createProcess(Path directory, String id, Role role, int port) {
     return new ProcessConfiguration(
-        id,
-        role,
-        URI.create("http://127.0.0.1:" + port),
-        port + 1,
-        null,
-        directory.resolve("data", id).toString(),
-        directory.resolve("run", id + ".pid").toString());
+            id, role, URI.create("http://127.0.0.1:" + port), port + 1, null, "", "")
+        .withLocalPaths(directory);
   }
 
   private SiteConfiguration createSite(int siteIndex, int nodesPerSite) {

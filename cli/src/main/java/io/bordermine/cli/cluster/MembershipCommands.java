@@ -5,9 +5,13 @@ import io.bordermine.client.ApiRequest;
 import io.bordermine.client.RequestBody;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import java.io.IOException;
+import java.net.URI;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,34 +66,56 @@ final class MembershipCommands {
       JsonNode membership =
           connection.callCoordinator(
               new ApiRequest(method, target, body == null ? null : RequestBody.ofJson(body)));
-      printChange(findLastOfSite(membership.path("changes")));
+      JsonNode changes = membership.path("changes");
+      printChange(
+          changes
+              .valueStream()
+              .filter(change -> change.path("site").asString().equals(site))
+              .reduce(changes.path(0), (_, later) -> later));
       return membership;
     }
 
-    /** Returns the last element that names the site, or the first one if none does. */
-    JsonNode findLastOfSite(JsonNode elements) {
-      return elements
-          .valueStream()
-          .filter(element -> element.path("site").asString().equals(site))
-          .reduce(elements.path(0), (_, later) -> later);
+    /** An interrupted command may have changed the membership, but not the file. */
+    void fetchMembers(TopologyFile topology) {
+      if (topology.isLocal()) {
+        recordMembers(topology, connection.callCoordinator(ApiRequest.createGet("/v1/membership")));
+      }
+    }
+
+    /** Gives the site in a local cluster's file the nodes that it has in {@code membership}. */
+    void adoptMember(TopologyFile topology, JsonNode membership) {
+      if (topology.isLocal()) {
+        recordMembers(topology, membership);
+        topology.adoptMember(site);
+      }
+    }
+
+    private static void recordMembers(TopologyFile topology, JsonNode membership) {
+      for (JsonNode member : membership.path("sites")) {
+        Map<String, Integer> httpPorts = new LinkedHashMap<>();
+        for (JsonNode node : member.findParents("id")) {
+          httpPorts.put(
+              node.path("id").asString(), URI.create(node.path("url").asString()).getPort());
+        }
+        topology.recordMember(member.path("site").asString(), httpPorts);
+      }
     }
   }
 
   @Command(
       name = "add-site",
       description =
-          "Adds a site to all later answers. In a local cluster it also starts the site's processes.")
+          "Adds a site to all later answers, or new spares to a site. In a local cluster it also starts the site's processes.")
   static final class AddSite extends SiteCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var topology = new TopologyFile(connection.getClusterPath());
-      sendChange(
-          "PUT",
-          "",
-          Map.of(
-              "nodes",
-              topology.ensureSite(site).stream().map(MembershipCommands::describeNode).toList()));
-      topology.applyLocally();
+      try (var topology = new TopologyFile(connection.getClusterPath())) {
+        fetchMembers(topology);
+        List<ProcessConfiguration> processes = topology.ensureSite(site);
+        var nodes = processes.stream().map(MembershipCommands::describeNode).toList();
+        adoptMember(topology, sendChange("PUT", "", Map.of("nodes", nodes)));
+        topology.applyLocally(site, processes.stream().map(ProcessConfiguration::id).toList());
+      }
       return 0;
     }
   }
@@ -101,15 +127,18 @@ final class MembershipCommands {
   static final class RetireSite extends SiteCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var topology = new TopologyFile(connection.getClusterPath());
-      sendChange("DELETE", "", null);
-      topology.removeSite(site);
-      topology.applyLocally();
+      try (var topology = new TopologyFile(connection.getClusterPath())) {
+        sendChange("DELETE", "", null);
+        topology.removeSite(site);
+        topology.applyLocally(site, List.of());
+      }
       return 0;
     }
   }
 
-  @Command(name = "replace-node", description = "Moves one copy of a site to another node.")
+  @Command(
+      name = "replace-node",
+      description = "Moves one copy of a site to another node, or removes a spare that is lost.")
   static final class ReplaceNode extends SiteCommand {
     @Parameters(index = "1", paramLabel = "NODE", description = "The process id to replace.")
     private String nodeId;
@@ -123,14 +152,15 @@ final class MembershipCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var topology = new TopologyFile(connection.getClusterPath());
-      Map<String, Object> body = new HashMap<>(Map.of("node", nodeId));
-      if (replacementId != null) {
-        body.put("replacement", describeNode(topology.ensureReplacement(site, replacementId)));
+      try (var topology = new TopologyFile(connection.getClusterPath())) {
+        fetchMembers(topology);
+        Map<String, Object> body = new HashMap<>(Map.of("node", nodeId));
+        if (replacementId != null) {
+          body.put("replacement", describeNode(topology.ensureReplacement(site, replacementId)));
+        }
+        adoptMember(topology, sendChange("POST", "/replace", body));
+        topology.applyLocally(site, Stream.ofNullable(replacementId).toList());
       }
-      JsonNode member = findLastOfSite(sendChange("POST", "/replace", body).path("sites"));
-      topology.setSiteProcesses(site, member.findValuesAsString("id"));
-      topology.applyLocally();
       return 0;
     }
   }

@@ -28,18 +28,33 @@ final class ReadinessProbe implements AutoCloseable {
 
   /** Returns an empty string if the process is ready. */
   String fetchNotReadyReason(String processId) throws InterruptedException {
-    URI url = cluster.getProcess(processId).url().resolve("/health/ready");
     try {
-      HttpResponse<String> response =
-          client.send(
-              HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT).build(),
-              HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response = sendRequest(processId, "/health/ready");
       // Another cluster on the same ports also answers 200.
       boolean ready = response.statusCode() == 200 && response.body().contains(cluster.clusterId());
       return ready ? "" : "status %d: %.800s".formatted(response.statusCode(), response.body());
     } catch (IOException e) {
       return e.toString();
     }
+  }
+
+  /** Returns whether the process of a local cluster answers that it does not run {@code site}. */
+  boolean lacksSite(String processId, String site) throws InterruptedException {
+    try {
+      return sendRequest(processId, "/v1/sites/" + site + "/log?from=" + Long.MAX_VALUE)
+              .statusCode()
+          == 404;
+    } catch (IOException notListening) {
+      return false;
+    }
+  }
+
+  private HttpResponse<String> sendRequest(String processId, String path)
+      throws IOException, InterruptedException {
+    URI url = cluster.getProcess(processId).url().resolve(path);
+    return client.send(
+        HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT).build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   @Override

@@ -44,15 +44,19 @@ final class StartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path file = directory.resolve(ClusterConfiguration.FILE_NAME);
-    if (Files.exists(file)) {
-      updateConfiguration(file);
-    } else {
+    if (!Files.exists(file)) {
       ClusterConfiguration created =
           layout
               .createConfiguration(directory.toAbsolutePath().normalize())
               .withSettings(settingsOptions.applyTo(ClusterSettings.DEFAULT));
-      JvmOptions.writeForLocalCluster(directory, created);
-      StrictJson.writeFile(file, created);
+      try (var _ = ConfigurationLock.acquireLock(directory)) {
+        if (!Files.exists(file)) {
+          JvmOptions.writeForLocalCluster(directory, created);
+          StrictJson.writeFile(file, created);
+        }
+      }
+    } else {
+      updateConfiguration(file);
     }
     var cluster = new LocalCluster(directory);
     List<String> processIds = cluster.listLocalProcessIds();
@@ -67,13 +71,24 @@ final class StartCommand implements Callable<Integer> {
   }
 
   private void updateConfiguration(Path file) throws IOException {
-    ClusterConfiguration existing = ClusterConfiguration.readFile(file);
-    LocalLayout.checkOptions(spec.commandLine().getParseResult(), existing);
-    ClusterSettings settings = settingsOptions.applyTo(existing.settings());
-    if (!settings.equals(existing.settings())) {
-      StrictJson.writeFile(file, existing.withSettings(settings));
-      printMessage("Saved " + settings + ". A running process needs a restart to apply them.");
+    ClusterConfiguration stored = StrictJson.readFile(file, ClusterConfiguration.class);
+    LocalLayout.checkOptions(spec.commandLine().getParseResult(), stored);
+    // A bundle may be read-only, so only a change takes the lock.
+    if (!stored.equals(readUpdatedConfiguration(file))) {
+      try (var _ = ConfigurationLock.acquireLock(directory)) {
+        ClusterConfiguration updated = readUpdatedConfiguration(file);
+        StrictJson.writeFile(file, updated);
+        if (!updated.settings().equals(stored.settings())) {
+          printMessage(
+              "Saved " + updated.settings() + ". A running process needs a restart to apply them.");
+        }
+      }
     }
+  }
+
+  private ClusterConfiguration readUpdatedConfiguration(Path file) {
+    ClusterConfiguration existing = ClusterConfiguration.readForStart(file);
+    return existing.withSettings(settingsOptions.applyTo(existing.settings()));
   }
 
   private void printMessage(String message) {

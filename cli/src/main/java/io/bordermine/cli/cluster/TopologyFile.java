@@ -8,112 +8,170 @@ import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.node.configuration.StrictJson;
 import io.bordermine.node.process.JvmOptions;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps {@code cluster.json} and the processes of a local cluster in step with a membership change.
  * For a deployment it only reads the file, which {@code cluster init} maintains.
  */
-final class TopologyFile {
+final class TopologyFile implements Closeable {
   private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(10);
 
   private final Path directory;
+  private final Closeable lock;
   private final ClusterConfiguration original;
-  private final Map<String, ProcessConfiguration> processes = new LinkedHashMap<>();
+
+  /** Also those of former sites and of interrupted commands, whose ports stay reserved. */
+  private final Map<String, ProcessConfiguration> knownProcesses = new HashMap<>();
+
+  private final Map<String, SiteConfiguration> knownSites = new HashMap<>();
   private final Map<String, SiteConfiguration> sites = new LinkedHashMap<>();
 
-  TopologyFile(Path clusterFile) {
+  /** In a local cluster, excludes other commands until {@link #applyLocally} has saved the file. */
+  TopologyFile(Path clusterFile) throws IOException {
     directory = clusterFile.toAbsolutePath().normalize().resolveSibling("");
-    original = ClusterConfiguration.readFile(clusterFile);
-    original.processes().forEach(process -> processes.put(process.id(), process));
+    boolean local = ClusterConfiguration.readFile(clusterFile).caFile() == null;
+    lock = local ? ConfigurationLock.acquireLock(directory) : () -> {};
+    original = ClusterConfiguration.readForStart(clusterFile);
+    original.processes().forEach(process -> knownProcesses.put(process.id(), process));
     original.sites().forEach(site -> sites.put(site.id(), site));
+    if (local) {
+      FormerSites known = FormerSites.readWithCurrent(directory, original);
+      known.processes().forEach(process -> knownProcesses.put(process.id(), process));
+      known.sites().forEach(site -> knownSites.put(site.id(), site));
+    }
   }
 
-  private boolean isLocal() {
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  boolean isLocal() {
     return original.caFile() == null;
+  }
+
+  /** Takes over the nodes of a member that the file lacks, with the ports that they have. */
+  void recordMember(String site, Map<String, Integer> httpPortsByNode) {
+    Set<String> configuredIds = collectProcessIds(original.sites());
+    httpPortsByNode.forEach((id, port) -> {
+      ProcessConfiguration known = knownProcesses.get(id);
+      if (known == null || (!configuredIds.contains(id) && known.url().getPort() != port)) {
+        knownProcesses.put(id, LocalLayout.createProcess(directory, id, Role.SITE, port));
+      }
+    });
+    SiteConfiguration known = knownSites.get(site);
+    knownSites.put(
+        site,
+        SiteConfiguration.fromProcessIds(
+            site, List.copyOf(httpPortsByNode.keySet()), known == null ? null : known.link()));
   }
 
   /** Returns the processes of {@code site}. A new local site gets as many as the others have. */
   List<ProcessConfiguration> ensureSite(String site) {
-    return sites
-        .computeIfAbsent(
-            site,
-            _ -> {
-              requireLocal("site " + site);
-              int nodeCount = original.sites().getFirst().getProcessIds().size();
-              return SiteConfiguration.fromProcessIds(
-                  site,
-                  IntStream.range(0, nodeCount)
-                      .mapToObj(index -> SiteConfiguration.formatProcessId(site, index))
-                      .toList(),
-                  null);
-            })
-        .getProcessIds()
-        .stream()
+    return sites.computeIfAbsent(site, this::createSite).getProcessIds().stream()
         .map(this::ensureProcess)
         .toList();
   }
 
+  private SiteConfiguration createSite(String site) {
+    requireLocal("site " + site);
+    int nodeCount = original.sites().getFirst().getProcessIds().size();
+    return knownSites.computeIfAbsent(
+        site,
+        _ ->
+            SiteConfiguration.fromProcessIds(
+                site,
+                IntStream.range(0, nodeCount)
+                    .mapToObj(index -> SiteConfiguration.formatProcessId(site, index))
+                    .toList(),
+                null));
+  }
+
   private ProcessConfiguration ensureProcess(String id) {
-    return processes.computeIfAbsent(
-        id,
-        _ -> {
-          requireLocal("process " + id);
-          return LocalLayout.createProcess(directory, id, Role.SITE, findFreePorts());
-        });
+    return knownProcesses.computeIfAbsent(
+        id, _ -> LocalLayout.createProcess(directory, id, Role.SITE, findFreePorts()));
   }
 
   /** Returns the process {@code replacementId}: one of the site's own, or a new one. */
   ProcessConfiguration ensureReplacement(String site, String replacementId) {
+    SiteConfiguration configured = sites.get(site);
+    List<String> processIds = configured == null ? List.of() : configured.getProcessIds();
+    SiteConfiguration member = knownSites.get(site);
     checkArgument(
-        !processes.containsKey(replacementId)
-            || original.listHostedSiteIds(replacementId).contains(site),
-        "--with is " + replacementId + ", which exists but is not configured for site " + site);
+        processIds.contains(replacementId)
+            || (member != null && member.getProcessIds().contains(replacementId))
+            || (isLocal() && !knownProcesses.containsKey(replacementId)),
+        "--with is %s, expected one of the processes that cluster.json has for site %s: %s%s"
+            .formatted(
+                replacementId,
+                site,
+                processIds,
+                isLocal()
+                    ? ", or a new process id"
+                    : ". For another host, update the host list and run 'cluster init' first"));
     return ensureProcess(replacementId);
   }
 
-  void setSiteProcesses(String site, List<String> processIds) {
-    sites.computeIfPresent(
-        site, (_, current) -> SiteConfiguration.fromProcessIds(site, processIds, current.link()));
+  /** Gives {@code site} the nodes and roles that were last passed to {@link #recordMember}. */
+  void adoptMember(String site) {
+    sites.put(site, Objects.requireNonNull(knownSites.get(site)));
   }
 
   void removeSite(String site) {
     sites.remove(site);
   }
 
-  /** Saves a local cluster, stops processes without a site and starts new ones. Data is kept. */
-  void applyLocally() throws IOException, InterruptedException {
+  /**
+   * Saves a local cluster and stops the processes without a site. Data is kept. Then starts those
+   * of {@code processIds} that do not run {@code site}, which also completes an interrupted
+   * command.
+   */
+  void applyLocally(String site, List<String> processIds) throws IOException, InterruptedException {
     if (!isLocal()) {
       return;
     }
-    Set<String> previousIds = collectProcessIds(original.sites());
     Set<String> currentIds = collectProcessIds(sites.values());
-    List<String> removedIds = previousIds.stream().filter(id -> !currentIds.contains(id)).toList();
-    removedIds.forEach(processes::remove);
-    ClusterConfiguration updated =
-        original.withTopology(List.copyOf(processes.values()), List.copyOf(sites.values()));
+    List<String> removedIds =
+        collectProcessIds(original.sites()).stream()
+            .filter(id -> !currentIds.contains(id))
+            .toList();
+    List<ProcessConfiguration> processes =
+        Stream.concat(
+                original.processes().stream().map(ProcessConfiguration::id), currentIds.stream())
+            .distinct()
+            .filter(id -> !removedIds.contains(id))
+            .map(this::ensureProcess)
+            .toList();
+    ClusterConfiguration updated = original.withTopology(processes, List.copyOf(sites.values()));
     new LocalCluster(directory).stopProcesses(removedIds);
+    FormerSites.recordRemovals(directory, original, updated);
     JvmOptions.writeForLocalCluster(directory, updated);
     StrictJson.writeFile(directory.resolve(ClusterConfiguration.FILE_NAME), updated);
-    new LocalCluster(directory)
-        .startProcesses(
-            currentIds.stream().filter(id -> !previousIds.contains(id)).toList(),
-            READINESS_TIMEOUT);
+    var cluster = new LocalCluster(directory);
+    cluster.stopProcessesWithoutSite(processIds, site);
+    lock.close();
+    cluster.startProcesses(processIds, READINESS_TIMEOUT);
   }
 
   private static Set<String> collectProcessIds(Collection<SiteConfiguration> sites) {
     return sites.stream()
         .flatMap(site -> site.getProcessIds().stream())
-        .collect(Collectors.toSet());
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   private void requireLocal(String missing) {
@@ -124,7 +182,10 @@ final class TopologyFile {
 
   private int findFreePorts() {
     int lastPort =
-        processes.values().stream().mapToInt(ProcessConfiguration::nodePort).max().orElseThrow();
+        knownProcesses.values().stream()
+            .mapToInt(ProcessConfiguration::nodePort)
+            .max()
+            .orElseThrow();
     return LoopbackPorts.findFreeRange(lastPort + 1, ProcessConfiguration.PORT_COUNT);
   }
 }

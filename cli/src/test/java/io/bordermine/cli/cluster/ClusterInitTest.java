@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.process.NodeBackup;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,5 +173,90 @@ final class ClusterInitTest {
   private static void assertRefused(String expectedMessagePart, Executable action) {
     String message = assertThrows(BordermineException.class, action).toString();
     assertTrue(message.contains(expectedMessagePart), message);
+  }
+
+  @Test
+  void hostsKeepTheirProcessesInAnyOrder() throws Exception {
+    ClusterConfiguration first =
+        runInit("coordinator a.invalid b.invalid c.invalid\nsite s x.invalid y.invalid z.invalid");
+    assertEquals(
+        first,
+        runInit("coordinator c.invalid a.invalid b.invalid\nsite s z.invalid y.invalid x.invalid"));
+
+    ClusterConfiguration moved =
+        runInit("coordinator b.invalid c.invalid d.invalid\nsite s y.invalid z.invalid w.invalid");
+    assertEquals(first.sites(), moved.sites());
+    assertEquals(
+        List.of("coordinator-0 d.invalid", "s-primary w.invalid"),
+        moved.processes().stream()
+            .filter(process -> !first.processes().contains(process))
+            .map(process -> process.id() + " " + process.getHost())
+            .toList());
+  }
+
+  @Test
+  void removalOfAHostRenamesNoOtherProcess() throws Exception {
+    ClusterConfiguration first =
+        runInit(
+            "coordinator a.invalid b.invalid c.invalid\naggregator a.invalid b.invalid\n"
+                + "site s x.invalid y.invalid z.invalid");
+    String remaining = "coordinator b.invalid\naggregator b.invalid\nsite s y.invalid z.invalid";
+    assertTrue(first.processes().containsAll(runInit(remaining).processes()));
+    assertTrue(first.processes().containsAll(runInit(remaining, "--pack").processes()));
+  }
+
+  @Test
+  void packedHostsKeepTheirRolesInAnyOrder() throws Exception {
+    assertEquals(
+        runInit(HOST_LIST, "--pack"),
+        runInit("coordinator hq.invalid\nsite a a2.invalid a1.invalid"));
+  }
+
+  @Test
+  void siteThatIsAddedAgainGetsItsFormerProcesses() throws Exception {
+    ClusterConfiguration first = runInit(HOST_LIST + "site b a1.invalid b2.invalid");
+    runInit(HOST_LIST);
+    runInit(HOST_LIST + "site c a1.invalid b2.invalid");
+    assertEquals(
+        first, runInit(HOST_LIST + "site b b2.invalid a1.invalid", "--pack", "--data-dir=/other"));
+  }
+
+  @Test
+  void onlyASiteThatIsAddedAgainGetsNewCredentialsForRevokedOnes() throws Exception {
+    String hostList = HOST_LIST + "site b b1.invalid b2.invalid";
+    runInit(hostList);
+    runInit(HOST_LIST);
+    CommandLine.populateCommand(
+            new CredentialCommands.Revoke(),
+            "--deployment-dir=" + directory,
+            "a-primary",
+            "ingestion-a",
+            "b-primary",
+            "ingestion-b")
+        .call();
+    runInit(hostList);
+    var node = new Credentials(directory.resolve("hosts/a1.invalid/credentials"), "a-primary");
+    for (String site : List.of("a", "b")) {
+      var certificate =
+          Credentials.readCertificate(
+              directory.resolve(
+                  "hosts/%1$s1.invalid/credentials/%1$s-primary.pem".formatted(site)));
+      String token = Files.readString(directory.resolve("tokens/ingestion-" + site + ".token"));
+      assertEquals(site.equals("a"), node.getRevocations().contains(certificate.getSerialNumber()));
+      assertEquals(site.equals("a"), node.verifyToken(token.strip()).isEmpty());
+    }
+  }
+
+  @Test
+  void formerHostCannotRunAMovedNodeWithTheNewClusterFile() throws Exception {
+    runInit(HOST_LIST);
+    runInit(HOST_LIST.replace("a1.invalid", "a3.invalid"));
+    Path file = directory.resolve("hosts/a1.invalid/cluster.json");
+    Files.copy(directory.resolve("cluster.json"), file, StandardCopyOption.REPLACE_EXISTING);
+    // A backup loads the credentials in the same way as the node.
+    var backup = new NodeBackup(file, "a-primary", "a");
+    assertRefused(
+        "is for another host",
+        () -> backup.copyLog(directory.resolve("source"), directory.resolve("target")));
   }
 }

@@ -31,8 +31,16 @@ import tools.jackson.databind.JsonNode;
  *     would start from after the loss of its disk
  */
 public record MembershipApi(
-    MembershipService membership, LeaderRouter router, BiPredicate<String, String> isConfigured) {
+    MembershipService membership,
+    LeaderRouter router,
+    BiPredicate<String, String> isConfigured,
+    RetirementRecord retirements) {
   private static final String SITE_PATH = "/v1/membership/sites/{site}";
+
+  /** Stores outside the coordinator's state which of the configured sites are retired. */
+  public interface RetirementRecord {
+    void setRetired(String site, boolean retired) throws IOException;
+  }
 
   private record MembershipJson(long version, List<SiteJson> sites, List<ChangeJson> changes) {}
 
@@ -58,10 +66,7 @@ public record MembershipApi(
     routes.post(
         "/v1/membership/confirm-cut", Access.ADMINISTRATOR, createHandler(this::confirmCut));
     routes.put(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::addSite));
-    routes.delete(
-        SITE_PATH,
-        Access.ADMINISTRATOR,
-        createHandler(context -> membership.retireSite(getSite(context))));
+    routes.delete(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::retireSite));
     routes.post(SITE_PATH + "/replace", Access.ADMINISTRATOR, createHandler(this::replaceNode));
     routes.post(
         SITE_PATH + "/restore",
@@ -102,9 +107,30 @@ public record MembershipApi(
     parameters.rejectUnknownNames();
     Validation.checkRange("the length of nodes", nodes.size(), 2, 16);
     nodes.forEach(node -> requireConfigured(getSite(context), node));
-    return membership.addSite(
-        new SiteNodes(
-            getSite(context), nodes.get(0), nodes.get(1), nodes.subList(2, nodes.size())));
+    var site =
+        new SiteNodes(getSite(context), nodes.get(0), nodes.get(1), nodes.subList(2, nodes.size()));
+    // A member must never be recorded as retired, so the two changes have opposite orders.
+    synchronized (retirements) {
+      membership.checkAddition(site);
+      retirements.setRetired(site.site(), false);
+      return awaitChange(membership.addSite(site));
+    }
+  }
+
+  private CompletableFuture<MembershipService.Snapshot> retireSite(Context context)
+      throws IOException {
+    String site = getSite(context);
+    synchronized (retirements) {
+      var result = awaitChange(membership.retireSite(site));
+      retirements.setRetired(site, true);
+      return result;
+    }
+  }
+
+  /** Waits even if the client disconnects, and throws if {@code change} fails. */
+  private static <T> CompletableFuture<T> awaitChange(CompletableFuture<T> change) {
+    change.join();
+    return change;
   }
 
   private CompletableFuture<MembershipService.Snapshot> replaceNode(Context context)

@@ -66,6 +66,11 @@ public final class MembershipService {
     return changeMembership(editor -> editor.addSite(nodes));
   }
 
+  /** Throws if {@link #addSite} would refuse {@code nodes} in the current state. */
+  public void checkAddition(SiteNodes nodes) {
+    var _ = new MembershipEditor(store.getState(), 0).addSite(nodes);
+  }
+
   public CompletableFuture<Snapshot> retireSite(String site) {
     return changeMembership(editor -> editor.retireSite(site));
   }

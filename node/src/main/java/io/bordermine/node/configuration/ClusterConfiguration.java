@@ -63,8 +63,22 @@ public record ClusterConfiguration(
         sites.stream().map(SiteConfiguration::id).toList());
   }
 
+  /** Reads {@code file}. The paths of a local cluster follow a move of its directory. */
   public static ClusterConfiguration readFile(Path file) {
-    return StrictJson.readFile(file, ClusterConfiguration.class);
+    return inspectDirectory(file).relocateProcesses();
+  }
+
+  /** Like {@link #readFile}, but fails if it is unknown which of two directories has the data. */
+  public static ClusterConfiguration readForStart(Path file) {
+    DirectoryMove move = inspectDirectory(file);
+    move.requireOneLocation();
+    return move.relocateProcesses();
+  }
+
+  private static DirectoryMove inspectDirectory(Path file) {
+    return new DirectoryMove(
+        file.toAbsolutePath().normalize().resolveSibling(""),
+        StrictJson.readFile(file, ClusterConfiguration.class));
   }
 
   public ClusterConfiguration withTopology(

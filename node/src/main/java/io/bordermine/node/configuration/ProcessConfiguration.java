@@ -2,6 +2,7 @@ package io.bordermine.node.configuration;
 
 import io.bordermine.core.Validation;
 import java.net.URI;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,5 +38,17 @@ public record ProcessConfiguration(
 
   public String getBindHost() {
     return listenHost == null ? getHost() : listenHost;
+  }
+
+  /** Returns this process with the paths that it has in the local cluster in {@code directory}. */
+  public ProcessConfiguration withLocalPaths(Path directory) {
+    return new ProcessConfiguration(
+        id,
+        role,
+        url,
+        nodePort,
+        listenHost,
+        directory.resolve("data", id).toString(),
+        directory.resolve("run", id + ".pid").toString());
   }
 }

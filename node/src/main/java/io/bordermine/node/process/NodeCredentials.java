@@ -2,6 +2,7 @@ package io.bordermine.node.process;
 
 import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -35,6 +36,11 @@ final class NodeCredentials implements Runnable {
           identity.role().equals(process.role().toString()) && identity.sites().containsAll(sites),
           "the certificate of %s has role %s and sites %s, expected %s and %s"
               .formatted(process.id(), identity.role(), identity.sites(), process.role(), sites));
+      // A former host keeps its old key, and would otherwise pass for the node on the new host.
+      Validation.checkArgument(
+          CertificateAuthority.namesHost(credentials.getCertificate(), process.getHost()),
+          "cluster.json has %s on host %s, but its certificate in %s is for another host"
+              .formatted(process.id(), process.getHost(), directory));
       return credentials;
     } catch (IOException | GeneralSecurityException e) {
       throw Validation.createError("cannot load the credentials in " + directory + ": " + e);

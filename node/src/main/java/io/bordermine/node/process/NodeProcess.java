@@ -31,7 +31,7 @@ public final class NodeProcess {
   /** {@code file} is the absolute path of {@code cluster.json}. */
   public static void runUntilKilled(Path file, String processId)
       throws IOException, InterruptedException {
-    ClusterConfiguration cluster = ClusterConfiguration.readFile(file);
+    ClusterConfiguration cluster = ClusterConfiguration.readForStart(file);
     ProcessConfiguration process = cluster.getProcess(processId);
     List<String> sites = cluster.listHostedSiteIds(processId);
     Path dataDirectory = file.resolveSibling(process.dataDirectory());
@@ -39,6 +39,9 @@ public final class NodeProcess {
     PidFile.acquireLock(dataDirectory.resolve("lock"));
     DirectoryIdentity.claimDirectory(
         dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
+    if (process.role() == Role.COORDINATOR) {
+      cluster = new RetirementMarkers(file, cluster).removeRetiredSites(cluster);
+    }
     NativeLibraries.selectDirectory(dataDirectory.resolve("native"));
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::haltProcess);
 

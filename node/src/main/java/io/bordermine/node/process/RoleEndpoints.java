@@ -62,7 +62,8 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
         new MembershipApi(
             services.membership(),
             router,
-            (site, node) -> isConfigured(context.cluster(), clusterFile, site, node));
+            (site, node) -> isConfigured(context.cluster(), clusterFile, site, node),
+            new RetirementMarkers(clusterFile, context.cluster()));
     return new RoleEndpoints(
         routes -> {
           queries.registerRoutes(routes);

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import javax.security.auth.x500.X500Principal;
@@ -34,6 +36,7 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -100,9 +103,7 @@ public final class CertificateAuthority {
       throws IOException, GeneralSecurityException {
     KeyPair keys = generateKeyPair();
     List<GeneralName> names = new ArrayList<>(identity.toAlternativeNames());
-    names.addFirst(
-        new GeneralName(
-            IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
+    names.addFirst(createHostName(host));
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var issued =
         startCertificate(
@@ -124,6 +125,21 @@ public final class CertificateAuthority {
         Pem.formatBlock(Pem.CERTIFICATE, issued.getEncoded())
             + Pem.formatBlock(Pem.PRIVATE_KEY, keys.getPrivate().getEncoded()));
     copyPublicFiles(credentialsDirectory);
+  }
+
+  /** Returns whether {@link #issueCertificate} issued {@code issued} for {@code host}. */
+  public static boolean namesHost(X509Certificate issued, String host)
+      throws GeneralSecurityException {
+    GeneralNames names =
+        GeneralNames.fromExtensions(
+            new JcaX509CertificateHolder(issued).getExtensions(), Extension.subjectAlternativeName);
+    return List.of(names.getNames()).contains(createHostName(host));
+  }
+
+  private static GeneralName createHostName(String host) {
+    return new GeneralName(
+        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
+        host.toLowerCase(Locale.ROOT));
   }
 
   /** Copies the authority's certificate and its revocation list to {@code targetDirectory}. */
@@ -151,15 +167,25 @@ public final class CertificateAuthority {
         .toList();
   }
 
+  /** Returns the claims of {@code text} if this authority signed it, whether revoked or not. */
+  public Optional<Token> verifyToken(String text) {
+    return Token.verify(text, certificate.getPublicKey());
+  }
+
+  public RevocationList readRevocations() throws IOException, GeneralSecurityException {
+    return RevocationList.parse(
+        Files.readAllBytes(directory.resolve(Credentials.REVOCATIONS_FILE)),
+        certificate.getPublicKey());
+  }
+
   /** Adds {@code serials} to the revocation list. */
   public void revokeSerials(Collection<BigInteger> serials)
       throws IOException, GeneralSecurityException {
     // Two concurrent commands would otherwise lose one's entries.
     try (var channel = FileChannel.open(directory.resolve(KEY_FILE), StandardOpenOption.WRITE);
         var _ = channel.lock()) {
-      byte[] current = Files.readAllBytes(directory.resolve(Credentials.REVOCATIONS_FILE));
       Set<BigInteger> revoked = new TreeSet<>(serials);
-      revoked.addAll(RevocationList.parse(current, certificate.getPublicKey()).serials());
+      revoked.addAll(readRevocations().serials());
       writeRevocations(revoked);
     }
   }

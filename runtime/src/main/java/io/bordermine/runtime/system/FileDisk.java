@@ -123,7 +123,7 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private static void syncPath(Path path) throws IOException {
+  public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }

@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.membership;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,11 +14,13 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.systemtests.ClusterFixture;
 import io.bordermine.systemtests.Commands;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +125,95 @@ class MembershipCommandsTest {
               .at("/membership/joinedVersions/site-000")
               .asLong());
       assertEquals(2, client.insertBatch("site-000", "new", null, basket).sequence());
+    }
+  }
+
+  @Test
+  void movedClusterKeepsItsDataAndACopyIsRefused() throws Exception {
+    Path original = directory.resolve("original");
+    Path moved = directory.resolve("moved");
+    try (var cluster = ClusterFixture.startCluster(original, "--sites=1")) {
+      insertBasket(cluster, "site-000", "first");
+      cluster.openCluster().stopProcesses(cluster.openCluster().listLocalProcessIds());
+      Files.move(original, moved);
+      try (var movedCluster = ClusterFixture.openDirectory(moved)) {
+        Path formerData = Files.createDirectories(original.resolve("data/site-000-primary"));
+        Commands.runBordermine("cluster", "start", "--data-dir", moved)
+            .assertFailure(2, "exists too");
+        Files.delete(formerData);
+        Commands.runBordermine("cluster", "start", "--data-dir", moved).assertSuccess();
+        assertEquals(1, runQuery(movedCluster).basketCount());
+        assertFalse(Files.readString(movedCluster.getClusterFile()).contains(original + "/"));
+      }
+    }
+  }
+
+  @Test
+  void retirementOutlastsRestartsUntilTheSiteIsAddedAgain() throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=2", "--site-processes=2");
+        BordermineClient client = cluster.createClient()) {
+      insertBasket(cluster, "site-001", "first");
+      client.callCoordinator(new ApiRequest("DELETE", "/v1/membership/sites/site-001", null));
+      cluster.killProcess("coordinator-0");
+      Path oldDisk = cluster.snapshotDisk("coordinator-0");
+      cluster.startProcesses("coordinator-0");
+      assertEquals(Set.of("site-000"), runQuery(cluster).cut().keySet());
+
+      runCommand("add-site", "site-001").assertSuccess();
+      cluster.killProcess("coordinator-0");
+      cluster.restoreDisk("coordinator-0", oldDisk);
+      cluster.startProcesses("coordinator-0");
+      assertEquals(1, runQuery(cluster).basketCount());
+    }
+  }
+
+  @Test
+  void packedSiteIsAddedAgainAfterARestartWithoutIt() throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=2", "--site-processes=2")) {
+      insertBasket(cluster, "site-000", "first");
+      runCommand("retire-site", "site-000").assertSuccess();
+      cluster.killProcess("sites-0");
+      cluster.startProcesses();
+      runCommand("add-site", "site-000").assertSuccess();
+      insertBasket(cluster, "site-000", "second");
+      assertEquals(2, runQuery(cluster).basketCount());
+    }
+  }
+
+  @Test
+  void concurrentAndRepeatedCommandsKeepTheFileAndTheProcessesComplete() throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--site-ids=north")) {
+      runConcurrently("add-site", "east", "west");
+      // The state after an interrupt of the command.
+      cluster.killProcess("east-primary");
+      runCommand("add-site", "east").assertSuccess();
+      insertBasket(cluster, "east", "first");
+      insertBasket(cluster, "north", "first");
+
+      runConcurrently("retire-site", "north", "west");
+      assertEquals(
+          List.of("coordinator-0", "east-primary", "east-replica"),
+          cluster.openCluster().listLocalProcessIds());
+      runCommand("add-site", "north").assertSuccess();
+      insertBasket(cluster, "north", "second");
+      assertEquals(3, runQuery(cluster).basketCount());
+    }
+  }
+
+  private void runConcurrently(String command, String... sites) throws Exception {
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var results =
+          Stream.of(sites).map(site -> executor.submit(() -> runCommand(command, site))).toList();
+      for (var result : results) {
+        result.get().assertSuccess();
+      }
+    }
+  }
+
+  private static void insertBasket(ClusterFixture cluster, String site, String batchId) {
+    try (BordermineClient client = cluster.createClient()) {
+      client.insertBatch(
+          site, batchId, null, RequestBody.ofText("tea".getBytes(StandardCharsets.UTF_8)));
     }
   }
 
