@@ -481,6 +481,9 @@ paths:
         - {name: replaceDates, in: query, schema: {type: boolean, default: false}}
         - {name: stage, in: query, schema: {type: boolean, default: false}}
         - {name: parts, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: ifNoneAfter, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
+        - {name: except, in: query, schema: {type: string}}
       requestBody:
         description: One basket a line, optionally compressed with gzip
         content:
@@ -526,6 +529,20 @@ paths:
         "200":
           description: One batch a line
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LogEntry"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/receipts/lookup:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      tags: [site]
+      summary: Find the dates on which the site has these receipt ids
+      parameters: [{name: date, in: query, schema: {type: string, format: date}}]
+      requestBody:
+        description: One receipt a line, optionally compressed with gzip
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Receipt"}}}
+      responses:
+        "200":
+          description: The preferred match of each receipt that has one
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReceiptMatches"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/log:
     parameters: [{$ref: "#/components/parameters/site"}]
@@ -1032,6 +1049,21 @@ components:
         contentHash: {type: string}
         receiptHash: {type: string}
         staged: {type: boolean}
+        outdated: {type: boolean}
+    ReceiptMatches:
+      type: object
+      required: [today, matches]
+      properties:
+        today: {type: string, format: date}
+        matches:
+          type: array
+          items:
+            type: object
+            required: [date, kind, indexes]
+            properties:
+              date: {type: string, format: date}
+              kind: {enum: [equal, outdated, changed, unnormalized]}
+              indexes: {type: array, items: {type: integer}}
     ClockReply: {type: object, properties: {time: {type: string, format: date-time}}}
     Endpoints:
       type: array
@@ -1051,8 +1083,8 @@ components:
           properties:
             code:
               enum: [INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, NOT_FOUND, BATCH_CONFLICT, RESULT_EXPIRED,
-                LIMIT_EXCEEDED, OUTSIDE_WINDOW, RESULT_TOO_LARGE, INTERNAL, REPLICA_UNAVAILABLE, SITE_UNREACHABLE,
-                UNAVAILABLE, OVERLOADED, TIMEOUT]
+                PRECONDITION_FAILED, LIMIT_EXCEEDED, OUTSIDE_WINDOW, RESULT_TOO_LARGE, INTERNAL, REPLICA_UNAVAILABLE,
+                SITE_UNREACHABLE, UNAVAILABLE, OVERLOADED, TIMEOUT]
             message: {type: string}
             stage: {$ref: "#/components/schemas/Stage"}
             sites: {type: array, items: {type: string}}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestCount the baskets of the request, which the hashes cover
  * @param receiptHash null unless the request had receipt ids
  * @param staged whether the batch waits for a replacement of its date to activate it
+ * @param outdated whether an unexpired replacement of its date has taken it out of the window
  */
 public record BatchEntry(
     long sequence,
@@ -20,7 +21,8 @@ public record BatchEntry(
     int requestCount,
     @Nullable String contentHash,
     @Nullable String receiptHash,
-    boolean staged) {
+    boolean staged,
+    boolean outdated) {
   public boolean isExpired() {
     return type.equals("expire");
   }

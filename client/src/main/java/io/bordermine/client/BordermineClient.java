@@ -101,7 +101,19 @@ public final class BordermineClient implements AutoCloseable {
       @Nullable LocalDate date,
       RequestBody body,
       InsertOption... options) {
-    Map<String, Object> parameters = new TreeMap<>();
+    return insertBatchIf(null, site, batchId, date, body, options);
+  }
+
+  /** Throws {@code PRECONDITION_FAILED} unless {@code condition} holds or is null. */
+  public WriteReply insertBatchIf(
+      @Nullable InsertCondition condition,
+      String site,
+      String batchId,
+      @Nullable LocalDate date,
+      RequestBody body,
+      InsertOption... options) {
+    Map<String, Object> parameters =
+        new TreeMap<>(condition == null ? Map.of() : condition.getParameters());
     if (date != null) {
       parameters.put("date", date);
     }
@@ -167,6 +179,18 @@ public final class BordermineClient implements AutoCloseable {
    */
   public List<BatchEntry> listBatches(String site, Map<String, ?> filters) {
     return readLines(site, getSitePath(site) + "/batches", filters, BatchEntry.class);
+  }
+
+  /** Finds the receipts of {@code body} among those of {@code date}, or of all dates if null. */
+  public ReceiptMatches findReceipts(String site, @Nullable LocalDate date, RequestBody body) {
+    return callSite(
+        site,
+        ApiRequest.create(
+            "POST",
+            getSitePath(site) + "/receipts/lookup",
+            date == null ? Map.of() : Map.of("date", date),
+            body),
+        reply -> Json.MAPPER.readValue(reply.readAllBytes(), ReceiptMatches.class));
   }
 
   /** Returns the last operation of a batch, or throws {@code NOT_FOUND}. */

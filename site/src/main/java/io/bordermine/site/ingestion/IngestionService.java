@@ -85,6 +85,12 @@ public final class IngestionService {
     return submitWrite(expiry);
   }
 
+  /** Returns the date that a batch without one would get. */
+  CompletableFuture<LocalDate> getToday() {
+    return CompletableFuture.supplyAsync(
+        () -> LocalDate.ofEpochDay(window.resolveDate(null)), loop);
+  }
+
   /** Resumes automatic expiry after a clock jump, and returns the confirmed time. */
   public CompletableFuture<Instant> confirmClock() {
     return CompletableFuture.supplyAsync(window::confirmClock, loop);

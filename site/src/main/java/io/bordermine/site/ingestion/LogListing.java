@@ -111,6 +111,9 @@ final class LogListing {
     if (index.awaitsActivationAt(insert, committedSequence)) {
       json.writeBooleanProperty("staged", true);
     }
+    if (index.isOutdatedAt(insert, committedSequence)) {
+      json.writeBooleanProperty("outdated", true);
+    }
     if (summary.receipts().hasIds()) {
       json.writeStringProperty(
           "receiptHash", HexFormat.of().toHexDigits(summary.receipts().hash()));

@@ -11,6 +11,7 @@ import io.bordermine.server.JsonExchange;
 import io.bordermine.server.Requests;
 import io.bordermine.server.Routes;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertCondition;
 import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.replication.WriteRequest;
 import io.bordermine.site.replication.WriteResult;
@@ -19,12 +20,14 @@ import io.javalin.http.Header;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP endpoints of all site copies in one process. */
 public final class SiteRoutes {
@@ -44,6 +47,7 @@ public final class SiteRoutes {
 
   private final Map<String, IngestionService> sites = new ConcurrentHashMap<>();
   private final BatchReader batches;
+  private final ReceiptFinder receipts = new ReceiptFinder();
 
   /** A request that only the primary serves. */
   private interface PrimaryHandler {
@@ -71,6 +75,11 @@ public final class SiteRoutes {
         new DrainingHandler(routeToPrimary(this::insertBatch)));
     routes.addDirect(
         "DELETE", BATCH_PATH, Access.INGESTION, routeToPrimary(SiteRoutes::expireBatch));
+    routes.addDirect(
+        "POST",
+        "/v1/sites/{site}/receipts/lookup",
+        Access.INGESTION,
+        new DrainingHandler(routeToPrimary(this::findReceipts)));
     routes.get("/v1/sites/{site}/log", Access.INGESTION, this::listOperations);
     routes.get("/v1/sites/{site}/batches", Access.INGESTION, this::listLiveBatches);
     routes.get(
@@ -117,17 +126,30 @@ public final class SiteRoutes {
             "additional",
             "replaceDates",
             "stage",
-            "parts");
+            "parts",
+            "ifNoneAfter",
+            "prefix",
+            "except");
     LocalDate date = parameters.parseDate("date");
     InsertOptions options = parseInsertOptions(parameters, date != null);
-    EncodedBatch batch =
-        batches.readBatch(
-            new BatchReader.Body(
-                exchange.getBody(),
-                exchange.getContentLength(),
-                exchange.getHeader(Header.CONTENT_TYPE),
-                exchange.getHeader(Header.CONTENT_ENCODING)));
-    return site.insertBatch(batchId, date, batch, options).thenApply(SiteRoutes::formatReply);
+    return site.insertBatch(batchId, date, readBatch(exchange), options)
+        .thenApply(SiteRoutes::formatReply);
+  }
+
+  private CompletableFuture<?> findReceipts(IngestionService site, JsonExchange exchange)
+      throws InterruptedException {
+    LocalDate date = new QueryParameters(exchange.getQueryParameters(), "date").parseDate("date");
+    return CompletableFuture.completedFuture(
+        receipts.findReceipts(site, readBatch(exchange).hashes(), date));
+  }
+
+  private EncodedBatch readBatch(JsonExchange exchange) throws InterruptedException {
+    return batches.readBatch(
+        new BatchReader.Body(
+            exchange.getBody(),
+            exchange.getContentLength(),
+            exchange.getHeader(Header.CONTENT_TYPE),
+            exchange.getHeader(Header.CONTENT_ENCODING)));
   }
 
   private static InsertOptions parseInsertOptions(QueryParameters parameters, boolean hasDate) {
@@ -148,7 +170,23 @@ public final class SiteRoutes {
             "parts",
             maxPartCount,
             "up to " + MAX_PART_COUNT + " staged batches, with replaceDates=true");
-    return new InsertOptions(mode, parameters.parseFlag("additional"), (int) partCount);
+    return new InsertOptions(
+        mode, parameters.parseFlag("additional"), (int) partCount, parseCondition(parameters));
+  }
+
+  private static @Nullable InsertCondition parseCondition(QueryParameters parameters) {
+    List<String> prefixes = parameters.getValues("prefix");
+    List<String> ownIdParts = parameters.getValues("except");
+    if (parameters.getValues("ifNoneAfter").isEmpty()) {
+      Validation.checkArgument(
+          prefixes.isEmpty() && ownIdParts.isEmpty(),
+          "prefix and except need the parameter ifNoneAfter");
+      return null;
+    }
+    return new InsertCondition(
+        parameters.parseNumber("ifNoneAfter", Long.MAX_VALUE, "a sequence number"),
+        prefixes,
+        ownIdParts.isEmpty() ? "" : ownIdParts.getFirst());
   }
 
   private static CompletableFuture<?> expireBatch(IngestionService site, JsonExchange exchange) {
@@ -214,7 +252,8 @@ public final class SiteRoutes {
   private static String checkBatchId(String batchId) {
     int size = batchId.getBytes(UTF_8).length;
     if (size > MAX_BATCH_ID_BYTES) {
-      throw Validation.createError(
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
           "batchId has " + size + " bytes, above the limit of " + MAX_BATCH_ID_BYTES);
     }
     return batchId;

@@ -1,5 +1,7 @@
 package io.bordermine.site.log;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How an insert treats the batches of its date.
  *
@@ -7,8 +9,13 @@ package io.bordermine.site.log;
  * @param partCount with {@link Mode#REPLACE_DATES}, the number of staged batches, whose ids are the
  *     insert's with {@code .1}, {@code .2} and so on
  */
-public record InsertOptions(Mode mode, boolean additional, int partCount) {
+public record InsertOptions(
+    Mode mode, boolean additional, int partCount, @Nullable InsertCondition condition) {
   public static final InsertOptions DEFAULT = new InsertOptions(Mode.ADD, false, 0);
+
+  public InsertOptions(Mode mode, boolean additional, int partCount) {
+    this(mode, additional, partCount, null);
+  }
 
   /** The kinds of insert. */
   public enum Mode {

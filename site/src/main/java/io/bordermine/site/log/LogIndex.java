@@ -235,13 +235,23 @@ public final class LogIndex {
         .forEach((sequence, revision) -> {
           boolean holds =
               revision.kind() == Revision.Kind.CLEAR
-                  ? hasLivePart(getHeader(sequence), insert.epochDay())
+                  ? hasLivePart(getHeader(sequence), insert.epochDay(), Long.MAX_VALUE)
                   : getExpirySequence(sequence) == 0;
           if (holds) {
             revision.applyTo(corrected, insert.summary().getStoredCount());
           }
         });
     return corrected;
+  }
+
+  /**
+   * Returns whether, at {@code sequence}, an unexpired replacement of its date has cleared a batch.
+   */
+  public synchronized boolean isOutdatedAt(RecordHeader insert, long sequence) {
+    return getRevisionMap(insert.getSequence()).headMap(sequence, true).entrySet().stream()
+        .anyMatch(revision ->
+            revision.getValue().kind() == Revision.Kind.CLEAR
+                && hasLivePart(getHeader(revision.getKey()), insert.epochDay(), sequence));
   }
 
   /**
@@ -265,14 +275,14 @@ public final class LogIndex {
   }
 
   /** Returns whether a replacement of dates still has an unexpired batch of {@code epochDay}. */
-  private boolean hasLivePart(RecordHeader replacement, int epochDay) {
+  private boolean hasLivePart(RecordHeader replacement, int epochDay, long lastSequence) {
     LongStream parts =
         getRevisionsBy(replacement).stream()
             .filter(revision -> revision.kind() == Revision.Kind.ACTIVATE)
             .mapToLong(Revision::insertSequence);
     return LongStream.concat(LongStream.of(replacement.getSequence()), parts)
         .anyMatch(sequence ->
-            getExpirySequence(sequence) == 0 && getHeader(sequence).epochDay() == epochDay);
+            !isExpiredAt(sequence, lastSequence) && getHeader(sequence).epochDay() == epochDay);
   }
 
   private NavigableMap<Long, Revision> getRevisionMap(long insertSequence) {

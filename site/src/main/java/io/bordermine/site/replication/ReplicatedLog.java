@@ -78,6 +78,11 @@ public final class ReplicatedLog implements CommittedLog {
     return index;
   }
 
+  /** Returns the stored records, for reading only. */
+  public LogStore getStore() {
+    return copy.store();
+  }
+
   /** Returns the off-heap size of the indexes of records, batch ids and receipts. */
   public long getIndexBytes() {
     return index.getOffHeapBytes() + writes.getReceiptIndexBytes();

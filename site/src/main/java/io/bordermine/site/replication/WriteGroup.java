@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertCondition;
 import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.log.LogRecord;
 import io.bordermine.site.log.ReceiptIndex;
@@ -26,6 +27,7 @@ final class WriteGroup {
   private final List<Member> members = new ArrayList<>();
   private final Set<String> batchIds = new HashSet<>();
   private final Set<String> expiredBatchIds = new HashSet<>();
+  private final List<String> insertedBatchIds = new ArrayList<>();
   private final long timeMillis;
   private SitePosition tail;
   private long payloadBytes;
@@ -132,12 +134,17 @@ final class WriteGroup {
 
   private LogRecord createInsert(WriteRequest.Insert insert, int epochDay, RecordHeader.Stamp stamp)
       throws IOException {
+    InsertCondition condition = insert.options().condition();
+    if (condition != null) {
+      condition.checkLog(copy.getIndex(), insertedBatchIds);
+    }
     EncodedBatch batch =
         receipts.resolveBatch(
             insert.batchId(), insert.batch(), epochDay, insert.options(), timeMillis);
     var header =
         RecordHeader.createInsert(tail, stamp, insert.batchId(), epochDay, batch.summary());
     receipts.addInsert(header, batch.hashes());
+    insertedBatchIds.add(insert.batchId());
     return new LogRecord(header, batch.payload());
   }
 

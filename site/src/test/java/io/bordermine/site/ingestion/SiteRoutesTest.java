@@ -114,6 +114,20 @@ class SiteRoutesTest {
   }
 
   @Test
+  void conditionalInsertIsRefusedAfterAnUnlistedBatch() throws Exception {
+    putText("load.1-mine", "1\n");
+    putText("till", "2\n");
+    String condition = "?ifNoneAfter=0&prefix=load.&except=-mine";
+    assertReply(200, "\"sequence\":3", putText("load.2-mine" + condition, "3\n"));
+    assertReply(412, "batch till", putText("other?ifNoneAfter=1&except=-mine", "4\n"));
+    putText("load.1-theirs", "5\n");
+    assertReply(412, "batch load.1-theirs", putText("load.3-mine" + condition, "6\n"));
+    assertReply(200, "\"duplicate\":true", putText("load.2-mine" + condition, "3\n"));
+    assertReply(200, "\"sequence\":5", putText("load.3-mine?ifNoneAfter=4", "6\n"));
+    assertReply(400, "ifNoneAfter", putText("other?prefix=load.", "7\n"));
+  }
+
+  @Test
   void dateIsNeverIgnored() throws Exception {
     assertReply(400, "percent-encoded", putText("a?date=%FF", "1\n"));
     assertReply(400, "repeated", putText("a?date=2020-01-01&date=2020-01-02", "1\n"));
@@ -224,7 +238,7 @@ class SiteRoutesTest {
     assertReply(400, "YYYY-MM-DD", putText("a?date=2027-02-30", "1"));
     assertReply(400, "YYYY-MM-DD", putText("a?date=%2B999999999-01-01", "1"));
     assertReply(400, "expected date", putText("a?Date=2027-02-01", "1"));
-    assertReply(400, "limit of 256", putText("a".repeat(257), "1"));
+    assertReply(413, "limit of 256", putText("a".repeat(257), "1"));
     assertReply(400, "gzip", putGzip("1 2".getBytes(UTF_8)));
     assertReply(400, "gzip", putGzip(Arrays.copyOf(compressBytes("1 2\n3 4".getBytes(UTF_8)), 15)));
     assertReply(

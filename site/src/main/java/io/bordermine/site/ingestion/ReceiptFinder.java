@@ -1,0 +1,65 @@
+package io.bordermine.site.ingestion;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.site.CommittedLog;
+import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.log.ReceiptLookup;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the receipt lookups of all site copies in one process. */
+final class ReceiptFinder {
+  /** Each lookup holds one decoded batch, outside the budget for request bodies. */
+  private static final int MAX_CONCURRENT_LOOKUPS = 2;
+
+  private static final int QUEUE_TIMEOUT_SECONDS = 20;
+
+  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_LOOKUPS, true);
+
+  /** Returns the reply for {@code request}, which is null without ids. A null date means all. */
+  Map<String, Object> findReceipts(
+      IngestionService site, @Nullable BasketHashes request, @Nullable LocalDate date)
+      throws InterruptedException {
+    if (!permits.tryAcquire(QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED,
+          "the limit of " + MAX_CONCURRENT_LOOKUPS + " concurrent receipt lookups is reached");
+    }
+    try {
+      CommittedLog.State state = site.getLog().getState();
+      if (state.committed() == null) {
+        throw new BordermineException(
+            ErrorCode.UNAVAILABLE,
+            "site " + site.getSite() + " is not serving: " + state.problem());
+      }
+      LocalDate today = site.getToday().join();
+      List<Map<String, Object>> matches = new ArrayList<>();
+      if (request != null) {
+        new ReceiptLookup(site.getLog().getStore(), state.committed().sequence(), request, today)
+            .findMatches(
+                date == null ? Long.MIN_VALUE : date.toEpochDay(),
+                date == null ? Long.MAX_VALUE : date.toEpochDay())
+            .forEach((match, indexes) ->
+                matches.add(
+                    Map.of(
+                        "date", match.date().toString(),
+                        "kind", match.kind().name().toLowerCase(Locale.ROOT),
+                        "indexes", indexes)));
+      }
+      return Map.of("today", today.toString(), "matches", matches);
+    } catch (IOException e) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "site " + site.getSite() + " cannot read its log: " + e);
+    } finally {
+      permits.release();
+    }
+  }
+}

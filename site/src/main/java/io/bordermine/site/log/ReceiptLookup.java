@@ -1,0 +1,158 @@
+package io.bordermine.site.log;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.TextNormalization;
+import io.bordermine.counting.PackedNames;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the dates on which the committed batches have the receipt ids of one request. It reads one
+ * batch at a time, and keeps no index of the window.
+ */
+public final class ReceiptLookup {
+  private static final String ID_FIELD_SEPARATOR = "\u001F";
+
+  private final LogStore store;
+  private final long committedSequence;
+  private final long[] idHashes;
+  private final long[] itemHashes;
+  private final Long2IntOpenHashMap firstIndexes = new Long2IntOpenHashMap();
+  private final @Nullable Match[] matches;
+  private final Comparator<Match> preference;
+
+  /** How a stored receipt relates to a requested one, in ascending order of preference. */
+  public enum Kind {
+    /** The ids are equal only after the stored one is normalized. */
+    UNNORMALIZED,
+    /** The window has the id with other items. */
+    CHANGED,
+    /** A batch has the receipt, but a correction has taken it out of the window. */
+    OUTDATED,
+    /** The window has the receipt. */
+    EQUAL
+  }
+
+  /** A stored receipt. */
+  public record Match(LocalDate date, Kind kind) {}
+
+  /** Of two matches of one kind, that of {@code today} is preferred, and then the later one. */
+  public ReceiptLookup(
+      LogStore store, long committedSequence, BasketHashes request, LocalDate today) {
+    this.store = store;
+    this.committedSequence = committedSequence;
+    itemHashes = request.itemHashes();
+    idHashes =
+        LongStream.concat(
+                Arrays.stream(Arrays.copyOf(request.idHashes(), itemHashes.length)),
+                Arrays.stream(request.absentIdHashes()))
+            .toArray();
+    matches = new Match[idHashes.length];
+    firstIndexes.defaultReturnValue(-1);
+    for (int index = 0; index < idHashes.length; index++) {
+      firstIndexes.putIfAbsent(idHashes[index], index);
+    }
+    firstIndexes.remove(BasketHashes.NO_ID);
+    preference =
+        Comparator.comparing(Match::kind)
+            .thenComparing(match -> match.date.equals(today))
+            .thenComparing(Match::date);
+  }
+
+  /**
+   * Returns the indexes of the request's receipts by their preferred match in an inclusive range of
+   * epoch days. The receipts without items follow the baskets.
+   */
+  public Map<Match, List<Integer>> findMatches(long firstDay, long lastDay) throws IOException {
+    LogIndex index = store.getIndex();
+    for (long sequence : index.findLiveInsertsAt(firstDay, lastDay, committedSequence)) {
+      RecordHeader insert = index.getHeader(sequence);
+      if (insert.summary().receipts().hasIds()
+          && !index.awaitsActivationAt(insert, committedSequence)) {
+        compareBatch(insert);
+      }
+    }
+    Map<Match, List<Integer>> indexesByMatch = new LinkedHashMap<>();
+    for (int receipt = 0; receipt < matches.length; receipt++) {
+      Match match = matches[receipt];
+      if (match != null) {
+        indexesByMatch.computeIfAbsent(match, _ -> new IntArrayList()).add(receipt);
+      }
+    }
+    return indexesByMatch;
+  }
+
+  private void compareBatch(RecordHeader insert) throws IOException {
+    long sequence = insert.getSequence();
+    byte[] payload = store.readRecord(sequence).payload();
+    if (payload == null) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE,
+          "receipts cannot be looked up until the corrupt batch at sequence %d is repaired or expired"
+              .formatted(sequence));
+    }
+    BatchContent content = BatchCodec.decodeBatch(payload);
+    BasketHashes hashes = BasketHashes.of(content);
+    long[] normalizedIdHashes = hashNormalizedIds(content.ids(), hashes.idHashes());
+    LogIndex index = store.getIndex();
+    BitSet absent =
+        index.findAbsentBaskets(
+            sequence, index.countRevisionsBefore(sequence, committedSequence + 1));
+    LocalDate date = LocalDate.ofEpochDay(insert.epochDay());
+    for (int basket = 0; basket < hashes.idHashes().length; basket++) {
+      int receipt = firstIndexes.get(hashes.idHashes()[basket]);
+      if (receipt >= 0
+          && receipt < itemHashes.length
+          && itemHashes[receipt] == hashes.itemHashes()[basket]) {
+        offerMatch(receipt, new Match(date, absent.get(basket) ? Kind.OUTDATED : Kind.EQUAL));
+      } else if (!absent.get(basket)) {
+        offerMatch(
+            receipt >= 0 ? receipt : firstIndexes.get(normalizedIdHashes[basket]),
+            new Match(date, receipt >= 0 ? Kind.CHANGED : Kind.UNNORMALIZED));
+      }
+    }
+  }
+
+  private void offerMatch(int receipt, Match match) {
+    if (receipt >= 0) {
+      Match previous = matches[receipt];
+      matches[receipt] =
+          previous == null || preference.compare(match, previous) > 0 ? match : previous;
+    }
+  }
+
+  private static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
+    if (ids == null || isAscii(ids.getBytes())) {
+      return idHashes;
+    }
+    return BasketHashes.hashIds(
+        PackedNames.of(
+            Arrays.stream(ids.getStrings())
+                .map(id ->
+                    Arrays.stream(id.split(ID_FIELD_SEPARATOR, -1))
+                        .map(TextNormalization::normalizeText)
+                        .collect(Collectors.joining(ID_FIELD_SEPARATOR)))
+                .toArray(String[]::new)));
+  }
+
+  private static boolean isAscii(byte[] bytes) {
+    for (byte value : bytes) {
+      if (value < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
