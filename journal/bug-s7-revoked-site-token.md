@@ -14,6 +14,6 @@
 
 The list is signed and holds only serial numbers, so a revoked peer learns nothing else from it.
 
-**Not covered.** Of two lists, the longer counts as newer. An authority that is restored from an older backup can sign another list of the same length, which nodes ignore.
+A related find is in bug-restored-authority.md.
 
 **Cost.** A revoked peer causes a whole handshake. **Test.** `MutualTlsTest.revokedPeerReceivesTheListAndDeliversNoMessage`, connected and reconnecting.

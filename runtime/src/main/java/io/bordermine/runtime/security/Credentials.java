@@ -74,19 +74,18 @@ public final class Credentials {
       LOGGER.info("loaded certificate {}", getCertificate().getSerialNumber().toString(16));
     }
     if (offerRevocations(Files.readAllBytes(revocationsFile)).size() < revocations.size()) {
-      FileDisk.replaceFile(
-          revocationsFile, Pem.formatBlock(Pem.REVOCATION_LIST, revocations.encoded()));
+      FileDisk.replaceFile(revocationsFile, revocations.formatPem());
     }
   }
 
-  /** Verifies a revocation list, adopts it if it is newer, and returns it. */
+  /** Verifies a revocation list, adds its entries to those of this process, and returns it. */
   public synchronized RevocationList offerRevocations(byte[] encoded)
       throws GeneralSecurityException {
     RevocationList offered = RevocationList.parse(encoded, authority.getPublicKey());
-    if (offered.size() > revocations.size()) {
-      revocations = offered;
+    if (!revocations.serials().containsAll(offered.serials())) {
+      revocations = revocations.mergeWith(offered);
       sslContext = createSslContext(true);
-      LOGGER.info("loaded a revocation list with {} entries", offered.size());
+      LOGGER.info("loaded a revocation list with {} entries", revocations.size());
     }
     return offered;
   }

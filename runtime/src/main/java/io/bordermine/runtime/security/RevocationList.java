@@ -1,36 +1,81 @@
 package io.bordermine.runtime.security;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
+import java.security.cert.CRLException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The serial numbers of revoked certificates and tokens. Entries are never removed, so of two lists
- * the longer one is newer.
+ * The serial numbers of revoked certificates and tokens. Entries are never removed. An authority
+ * that was restored from a backup signs lists that lack some, so this may be a union of several.
  *
- * @param encoded the signed X.509 revocation list, in DER
+ * @param signedLists the X.509 revocation lists, of which none includes another
+ * @param hash the hash code of {@code serials}, which every connection compares at each tick
  */
-public record RevocationList(Set<BigInteger> serials, byte[] encoded) {
-  /** Parses a list in DER or PEM and verifies its signature. */
+public record RevocationList(Set<BigInteger> serials, List<X509CRL> signedLists, int hash) {
+  /** Parses one or more lists in DER or PEM and verifies their signatures. */
   static RevocationList parse(byte[] bytes, PublicKey authorityKey)
       throws GeneralSecurityException {
-    var input = new ByteArrayInputStream(bytes);
-    var list = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(input);
-    list.verify(authorityKey);
+    List<X509CRL> lists = new ArrayList<>();
+    for (var parsed :
+        CertificateFactory.getInstance("X.509").generateCRLs(new ByteArrayInputStream(bytes))) {
+      var list = (X509CRL) parsed;
+      list.verify(authorityKey);
+      lists.add(list);
+    }
+    if (lists.isEmpty()) {
+      throw new CRLException("expected a revocation list, got " + bytes.length + " other bytes");
+    }
+    return createUnion(lists);
+  }
+
+  RevocationList mergeWith(RevocationList other) {
+    return createUnion(Stream.concat(signedLists.stream(), other.signedLists.stream()).toList());
+  }
+
+  private static RevocationList createUnion(List<X509CRL> lists) {
+    Set<BigInteger> serials = new HashSet<>();
+    List<X509CRL> needed = new ArrayList<>();
+    for (X509CRL list :
+        lists.stream()
+            .sorted(Comparator.comparingInt(list -> -readSerials(list).size()))
+            .toList()) {
+      if (serials.addAll(readSerials(list)) || needed.isEmpty()) {
+        needed.add(list);
+      }
+    }
+    return new RevocationList(Set.copyOf(serials), List.copyOf(needed), serials.hashCode());
+  }
+
+  private static List<BigInteger> readSerials(X509CRL list) {
     Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
-    return new RevocationList(
-        entries == null
-            ? Set.of()
-            : entries.stream()
-                .map(X509CRLEntry::getSerialNumber)
-                .collect(Collectors.toUnmodifiableSet()),
-        list.getEncoded());
+    return entries == null
+        ? List.of()
+        : entries.stream().map(X509CRLEntry::getSerialNumber).toList();
+  }
+
+  /** Returns the signed lists in PEM. */
+  public String formatPem() {
+    var text = new StringBuilder();
+    try {
+      for (X509CRL list : signedLists) {
+        text.append(Pem.formatBlock(Pem.REVOCATION_LIST, list.getEncoded()));
+      }
+    } catch (CRLException | IOException e) {
+      throw new IllegalStateException("a parsed revocation list has no encoding", e);
+    }
+    return text.toString();
   }
 
   public boolean contains(BigInteger serial) {

@@ -10,10 +10,10 @@ import java.net.ProtocolException;
 /**
  * The first frame in each direction.
  *
- * @param revocationCount the size of the sender's revocation list, which only grows
+ * @param revocationHash the hash code of the serial numbers that the sender has as revoked
  */
-record Hello(String clusterId, String service, int revocationCount) {
-  static final int PROTOCOL_VERSION = 3;
+record Hello(String clusterId, String service, int revocationHash) {
+  static final int PROTOCOL_VERSION = 4;
 
   /** The peer runs another release. */
   static final class VersionException extends ProtocolException {
@@ -27,7 +27,7 @@ record Hello(String clusterId, String service, int revocationCount) {
     output.writeShort(PROTOCOL_VERSION);
     output.writeUTF(clusterId);
     output.writeUTF(service);
-    output.writeInt(revocationCount);
+    output.writeInt(revocationHash);
     return output.buffer();
   }
 

@@ -34,7 +34,7 @@ final class MutualTls implements PeerSecurity {
   private final SSLEngine engine;
   private volatile NodeIdentity peer = new NodeIdentity("", Set.of());
   private BigInteger peerSerial = BigInteger.ZERO;
-  private int peerRevocationCount;
+  private int peerRevocationHash;
 
   /** {@code remote} is the address to connect to, or null on the accepting side. */
   MutualTls(Credentials credentials, HandshakeThreads threads, @Nullable Address remote) {
@@ -71,11 +71,11 @@ final class MutualTls implements PeerSecurity {
   }
 
   @Override
-  public void identifyPeer(int revocationCount) throws IOException, GeneralSecurityException {
+  public void identifyPeer(int revocationHash) throws IOException, GeneralSecurityException {
     var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
     peer = NodeIdentity.fromCertificate(certificate);
     peerSerial = certificate.getSerialNumber();
-    peerRevocationCount = revocationCount;
+    peerRevocationHash = revocationHash;
   }
 
   @Override
@@ -84,23 +84,23 @@ final class MutualTls implements PeerSecurity {
   }
 
   @Override
-  public int getRevocationCount() {
-    return credentials.getRevocations().size();
+  public int getRevocationHash() {
+    return credentials.getRevocations().hash();
   }
 
   @Override
   public Optional<byte[]> takeNewerRevocations() {
     RevocationList list = credentials.getRevocations();
-    if (list.size() <= peerRevocationCount) {
+    if (list.hash() == peerRevocationHash) {
       return Optional.empty();
     }
-    peerRevocationCount = list.size();
-    return Optional.of(list.encoded());
+    peerRevocationHash = list.hash();
+    return Optional.of(list.formatPem().getBytes(UTF_8));
   }
 
   @Override
   public void receiveRevocations(byte[] encoded) throws GeneralSecurityException {
-    peerRevocationCount = credentials.offerRevocations(encoded).size();
+    peerRevocationHash = credentials.offerRevocations(encoded).hash();
   }
 
   @Override

@@ -13,17 +13,17 @@ interface PeerSecurity extends Connection.Peer {
   default void installHandler(ChannelPipeline pipeline) {}
 
   /** Called when the peer's {@link Hello} arrives. */
-  default void identifyPeer(int revocationCount) throws IOException, GeneralSecurityException {}
+  default void identifyPeer(int revocationHash) throws IOException, GeneralSecurityException {}
 
   default boolean isPeerRevoked() {
     return false;
   }
 
-  default int getRevocationCount() {
+  default int getRevocationHash() {
     return 0;
   }
 
-  /** Returns the encoded revocation list, once, if the peer has an older one. */
+  /** Returns the encoded revocation list, once, if the peer has a different one. */
   default Optional<byte[]> takeNewerRevocations() {
     return Optional.empty();
   }

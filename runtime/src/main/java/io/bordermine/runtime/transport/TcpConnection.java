@@ -136,7 +136,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void channelActive(ChannelHandlerContext context) throws IOException {
-    var hello = new Hello(network.getClusterId(), requestedService, security.getRevocationCount());
+    var hello = new Hello(network.getClusterId(), requestedService, security.getRevocationHash());
     writeFrame(FrameType.HELLO, hello.encode());
     helloSent = true;
     flushLanes();
@@ -263,7 +263,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       throw new ProtocolException("expected exactly one side to request a service");
     }
     helloReceived = true;
-    security.identifyPeer(hello.revocationCount());
+    security.identifyPeer(hello.revocationHash());
     if (security.isPeerRevoked()) {
       closeRevokedPeer();
     } else if (inbox == null) {

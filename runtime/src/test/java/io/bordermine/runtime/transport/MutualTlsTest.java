@@ -12,11 +12,13 @@ import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import io.bordermine.runtime.transport.TransportFixture.Endpoint;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,29 @@ final class MutualTlsTest {
     client.takeCloseReason();
     assertEquals(2000, site.getRevocations().size());
     assertEquals(0, fixture.accepted.size());
+  }
+
+  @Test
+  void listOfARestoredAuthorityUndoesNoRevocation() throws Exception {
+    Path file = directory.resolve("authority").resolve(Credentials.REVOCATIONS_FILE);
+    byte[] backup = Files.readAllBytes(file);
+    authority.revokeSerials(List.of(BigInteger.ONE));
+    site.offerRevocations(Files.readAllBytes(file));
+    Files.write(file, backup);
+    revokeAtCoordinator(List.of(BigInteger.TWO));
+    fixture.openConnection(siteNetwork, address);
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (coordinator.getRevocations().size() + site.getRevocations().size() < 4) {
+      assertTrue(System.nanoTime() - deadline < 0, "the lists were not exchanged");
+      Thread.sleep(20);
+    }
+
+    revokeAtCoordinator(List.of(BigInteger.TEN));
+    assertEquals(
+        Set.of(BigInteger.ONE, BigInteger.TWO, BigInteger.TEN),
+        new Credentials(directory.resolve("coordinator"), "coordinator")
+            .getRevocations()
+            .serials());
   }
 
   private void revokeAtCoordinator(List<BigInteger> serials) throws Exception {

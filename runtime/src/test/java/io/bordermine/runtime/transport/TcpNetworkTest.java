@@ -98,7 +98,7 @@ final class TcpNetworkTest {
     try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
       socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 1}));
       assertContains(
-          "protocol version is 1 (release 0.1.0), expected 3; upgrade all nodes",
+          "protocol version is 1 (release 0.1.0), expected 4; upgrade all nodes",
           new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
     }
   }
