@@ -16,7 +16,7 @@ another id, and thus another, empty data directory. They were ready, without the
 | A site that leaves the list and returns in another order, or with other options | `former-sites.json` remembers it (bug-o2-readded-site.md) |
 | At epoch 0, a node took its role from its own `cluster.json`, so a changed file made another node the replica without a new epoch | A node stores the coordinator's assignment if it names other copies. It still takes the addresses from its own file. |
 | A move onto an empty disk beside an empty copy | Refused, unless a spare has a log or `restore-site` has just accepted the loss |
-| A former host that receives the new `cluster.json` believes that it has the new address, and could be a second primary | It keeps its old key, and a process now refuses a certificate for another host |
+| A former host that receives the new `cluster.json` believes that it has the new address, and could be a second primary | The independent test of the operator's tools showed it with a host that stays as a spare; that host now keeps its process. Any other keeps its old key, and a process now refuses a certificate for another host |
 | `cluster start` | Never renumbers; `checkOptions` refuses another layout |
 
 **Options.** Refusing a reordered list would have been shorter, but `B C D` is the natural way to write the move. A plain refusal of every move between

@@ -56,20 +56,18 @@ final class Deployment {
   }
 
   /**
-   * Deletes the revoked credentials of the processes and sites that return with {@code next}, so
-   * that they get new ones. Those that stayed were revoked on purpose, and get none.
+   * Deletes the keys of the processes that return to a host with {@code next}, and the revoked
+   * tokens of the sites that return, so that they get new ones. An old key may be revoked, now or
+   * by {@code --keep-newest}. What stayed and was revoked on purpose gets no replacement.
    */
   private void prepareUpdate(ClusterConfiguration next)
       throws IOException, GeneralSecurityException {
     FormerSites.recordRemovals(directory, cluster, next);
     RevocationList revocations = authority.readRevocations();
     for (ProcessConfiguration process : next.processes()) {
-      Path credentials = getBundle(process.getHost()).resolve(CREDENTIALS_DIRECTORY);
-      Path file = Credentials.getKeyFile(credentials, process.id());
-      if (!cluster.processes().contains(process)
-          && Files.exists(file)
-          && revocations.contains(Credentials.readCertificate(file).getSerialNumber())) {
-        Files.delete(file);
+      if (!cluster.processes().contains(process)) {
+        Path credentials = getBundle(process.getHost()).resolve(CREDENTIALS_DIRECTORY);
+        Files.deleteIfExists(Credentials.getKeyFile(credentials, process.id()));
       }
     }
     List<String> siteIds = cluster.sites().stream().map(SiteConfiguration::id).toList();

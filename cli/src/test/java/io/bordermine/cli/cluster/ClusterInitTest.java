@@ -259,4 +259,20 @@ final class ClusterInitTest {
         "is for another host",
         () -> backup.copyLog(directory.resolve("source"), directory.resolve("target")));
   }
+
+  @Test
+  void processThatReturnsToAHostHasTheNewestCertificate() throws Exception {
+    runInit(HOST_LIST);
+    runInit(HOST_LIST.replace("a1.invalid", "a3.invalid"));
+    runInit(HOST_LIST);
+    CommandLine.populateCommand(
+            new CredentialCommands.Revoke(),
+            "--deployment-dir=" + directory,
+            "--keep-newest",
+            "a-primary")
+        .call();
+    var node = new Credentials(directory.resolve("hosts/a1.invalid/credentials"), "a-primary");
+    assertFalse(node.getRevocations().contains(node.getCertificate().getSerialNumber()));
+    assertEquals(2, node.getRevocations().size());
+  }
 }
