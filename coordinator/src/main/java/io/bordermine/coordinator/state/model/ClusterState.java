@@ -202,6 +202,9 @@ public final class ClusterState {
     Stream.concat(members.sites.stream(), change.getSitesList().stream())
         .forEach(site -> sites.put(site.getAssignment().getSite(), site));
     change.getRetiredSitesList().forEach(sites::remove);
+    List<MembershipEvent> events =
+        Stream.concat(members.events.stream(), change.getEventsList().stream()).toList();
+    AcceptedLosses.applyLoggedLosses(sites, events);
     Map<String, Integer> indexes = new HashMap<>();
     List<Membership.Member> memberList = new ArrayList<>();
     sites.forEach((id, site) -> {
@@ -213,8 +216,6 @@ public final class ClusterState {
               site.getAssignment().getEpoch(),
               SiteNodes.fromRecord(site).listNodeIds()));
     });
-    List<MembershipEvent> events =
-        Stream.concat(members.events.stream(), change.getEventsList().stream()).toList();
     return new Members(
         new Membership(events.getLast().getVersion(), memberList),
         List.copyOf(sites.values()),
