@@ -18,7 +18,7 @@ final class StatusReport {
   static EngineStatus create(QuerySources sources, int requestCount) {
     return new EngineStatus(
         sources.directory().getMembership(),
-        sources.publisher().getPublished(),
+        sources.publisher().getDurable(),
         sources.publisher().getCutTimeMillis(),
         requestCount,
         sources.tiers().getTiers().stream()

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.sites;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
@@ -30,6 +32,7 @@ public final class CutPublisher {
   private final Set<Site> unconfirmedSites = new LinkedHashSet<>();
 
   private Cut published = Cut.EMPTY;
+  private Cut durable = Cut.EMPTY;
   private boolean formerDisksFenced;
   private long term;
   private long cutTimeMillis;
@@ -46,15 +49,8 @@ public final class CutPublisher {
   public void updateMembership(ClusterStateStore.LeaderState state, Set<Site> previousSites) {
     term = state.term();
     formerDisksFenced = state.formerDisksFenced();
-    published =
-        SiteDirectory.createCut(
-            directory.getSites(),
-            site ->
-                SitePosition.max(
-                    state.published().getPosition(site.getName()),
-                    previousSites.contains(site)
-                        ? published.getPosition(site.getName())
-                        : SitePosition.ORIGIN));
+    published = mergeStoredCut(published, state.published(), previousSites);
+    durable = mergeStoredCut(durable, state.published(), previousSites);
     unconfirmedSites.retainAll(Set.copyOf(directory.getSites()));
     // After `confirm-cut`, no later answer may be below what such a site has already reported.
     List<Site> confirmed =
@@ -67,6 +63,22 @@ public final class CutPublisher {
         .filter(site -> state.uncertainSites().contains(site.getName()))
         .forEach(uncertainSites::add);
     confirmSites(confirmed);
+  }
+
+  private Cut mergeStoredCut(Cut own, Cut stored, Set<Site> previousSites) {
+    return SiteDirectory.createCut(
+        directory.getSites(),
+        site ->
+            SitePosition.max(
+                stored.getPosition(site.getName()),
+                previousSites.contains(site)
+                    ? own.getPosition(site.getName())
+                    : SitePosition.ORIGIN));
+  }
+
+  /** Returns the part of {@link #getPublished} that the store has confirmed. */
+  public Cut getDurable() {
+    return durable;
   }
 
   /** Returns a cut that includes every cut that a client has seen. Valid once it is certain. */
@@ -129,19 +141,32 @@ public final class CutPublisher {
   }
 
   private CompletableFuture<Void> storeCut(Cut cut) {
-    long version = directory.getMembership().version();
     if (unconfirmedSites.isEmpty()) {
-      return store.publish(term, version, cut);
+      return writeCut(cut);
     }
     List<Site> sites = List.copyOf(unconfirmedSites);
     CompletableFuture<Void> result =
-        store.publish(
-            term,
-            version,
+        writeCut(
             cut.merge(
                 SiteDirectory.createCut(sites, site -> published.getPosition(site.getName()))));
     loop.whenComplete(result, _ -> sites.forEach(unconfirmedSites::remove), _ -> {});
     return result;
+  }
+
+  private CompletableFuture<Void> writeCut(Cut cut) {
+    long version = directory.getMembership().version();
+    return store
+        .publish(term, version, cut)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              // A later membership has brought the stored cut.
+              if (failure == null
+                  && version == directory.getMembership().version()
+                  && !durable.includes(cut)) {
+                durable = durable.merge(cut);
+              }
+            },
+            loop);
   }
 
   /** Publishes a cut of some or all sites that was current at {@code timeMillis}. */
@@ -149,17 +174,18 @@ public final class CutPublisher {
     if (!published.includes(cut)) {
       published = published.merge(cut);
     }
+    CompletableFuture<Void> stored = storeCut(cut);
     if (cut.positions().size() == directory.getSites().size()) {
-      cutTimeMillis = Math.max(cutTimeMillis, timeMillis);
+      loop.whenComplete(stored, _ -> cutTimeMillis = Math.max(cutTimeMillis, timeMillis), _ -> {});
     }
-    return storeCut(cut)
-        .handle((_, failure) -> {
-          if (failure != null) {
-            throw new BordermineException(
-                ErrorCode.UNAVAILABLE,
-                "the cut could not be made durable: " + failure.getMessage());
-          }
-          return cut;
-        });
+    return stored.handle((_, failure) -> {
+      if (failure != null) {
+        throw new BordermineException(
+            ErrorCode.UNAVAILABLE,
+            "the cut could not be made durable: "
+                + requireNonNullElse(failure.getCause(), failure).getMessage());
+      }
+      return cut;
+    });
   }
 }
