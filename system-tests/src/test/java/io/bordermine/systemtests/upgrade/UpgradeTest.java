@@ -80,6 +80,10 @@ final class UpgradeTest {
         BordermineClient client = cluster.createClient()) {
       cluster.launchProcess("coordinator-0");
       assertMembershipUnchanged(client);
+      // The first start has changed the log, which must still be known as the release's.
+      cluster.killProcess("coordinator-0");
+      cluster.launchProcess("coordinator-0");
+      assertMembershipUnchanged(client);
       runCommand("cluster", "confirm-cut");
       JsonNode withoutSite = JsonMapper.shared().readTree(configuration);
       withoutSite.withArray("sites").remove(1);

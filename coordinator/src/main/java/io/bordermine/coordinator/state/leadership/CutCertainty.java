@@ -31,11 +31,10 @@ final class CutCertainty {
     this.leadershipId = leadershipId;
     this.machineId = machineId;
     LeadershipHistory history = state.getLeaderships();
-    logPredatesEchoes =
-        state.isInitialized() && history.ids().isEmpty() && !history.possiblyIncomplete();
+    logPredatesEchoes = state.isInitialized() && history.ids().isEmpty();
     proof = logProof == LogProof.COMPLETE && history.awaitingEcho() ? LogProof.WITNESSED : logProof;
-    if (proof == LogProof.WITNESSED && history.ids().isEmpty()) {
-      // No site can echo an id of this log.
+    if (proof == LogProof.WITNESSED && !state.isInitialized()) {
+      // Nothing has been published from this log.
       proof = LogProof.COMPLETE;
     }
   }
@@ -51,6 +50,11 @@ final class CutCertainty {
   boolean isFenced(ClusterState state) {
     return fenced
         || (proof == LogProof.COMPLETE && state.getLeaderships().fencingSites().isEmpty());
+  }
+
+  /** A log without ids gets its first with the fence, so that a restart still recognizes it. */
+  boolean defersLeadershipId(ClusterState state) {
+    return logPredatesEchoes && !isFenced(state);
   }
 
   boolean isUncertain(ClusterState state, String site) {

@@ -89,7 +89,8 @@ public final class LeaderTerm {
 
   /** Logs a first entry, with which the followers catch up. */
   public void start() {
-    if (certainty.getProof() == LogProof.WITNESSED) {
+    if (certainty.getProof() == LogProof.WITNESSED
+        || certainty.defersLeadershipId(log.getState())) {
       submitCommand(_ -> StateChange.newBuilder(), new CompletableFuture<>());
     }
     logLeadership();
@@ -101,6 +102,10 @@ public final class LeaderTerm {
         || ended
         || certainty.getProof() == LogProof.WITNESSED
         || !log.getState().isInitialized()) {
+      return;
+    }
+    if (certainty.defersLeadershipId(log.getState())) {
+      leadershipAnnounced = true;
       return;
     }
     loggingLeadership = true;
