@@ -22,6 +22,9 @@ public interface Platform {
     return Optional.empty();
   }
 
+  /** Opens such files for this process's copy of {@code site}. */
+  Optional<Disk> openSiteMemory(SiteConfiguration site);
+
   /** Returns an id of this machine that survives a reboot; 0 if it has none. */
   long getMachineId();
 

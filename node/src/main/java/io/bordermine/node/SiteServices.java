@@ -63,7 +63,8 @@ public record SiteServices(List<SiteNode> nodes) {
       throws IOException {
     return new SiteNode(
         context.platform().createSiteRuntime(site),
-        createSettings(context.cluster(), context.processId(), site, context.tuning().log()),
+        createSettings(context.cluster(), context.processId(), site, context.tuning().log())
+            .withSharedMemory(context.platform().openSiteMemory(site).orElse(null)),
         new BorderService.Settings(
             site.id(), context.processId(), selectParents(context, site), borderBytes, shared),
         context.metrics());

@@ -2,6 +2,7 @@ package io.bordermine.site;
 
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.LogSettings;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -9,6 +10,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one copy of one site.
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
  * @param initialSpares all other nodes of the site
  * @param windowDays the length of the automatic window; 0 if only clients expire batches
  * @param timeZone defines the days of the automatic window and of undated batches
+ * @param sharedMemory files of this copy that outlive the process but not a reboot, if any can
  */
 public record SiteSettings(
     NodeEndpoint node,
@@ -25,11 +28,28 @@ public record SiteSettings(
     List<NodeEndpoint> initialSpares,
     int windowDays,
     ZoneId timeZone,
-    LogSettings log) {
+    LogSettings log,
+    @Nullable Disk sharedMemory) {
+
+  /** Creates the settings of a copy without shared memory. */
+  public SiteSettings(
+      NodeEndpoint node,
+      SiteAssignment initialAssignment,
+      List<NodeEndpoint> initialSpares,
+      int windowDays,
+      ZoneId timeZone,
+      LogSettings log) {
+    this(node, initialAssignment, initialSpares, windowDays, timeZone, log, null);
+  }
 
   /** Creates the settings of a site in UTC that has no spare. */
   public SiteSettings(NodeEndpoint node, SiteAssignment initialAssignment, int windowDays) {
     this(node, initialAssignment, List.of(), windowDays, ZoneOffset.UTC, LogSettings.DEFAULT);
+  }
+
+  public SiteSettings withSharedMemory(@Nullable Disk memory) {
+    return new SiteSettings(
+        node, initialAssignment, initialSpares, windowDays, timeZone, log, memory);
   }
 
   /** Returns the site's nodes in this process's configuration, with this one. */

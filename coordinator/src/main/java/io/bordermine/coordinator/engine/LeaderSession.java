@@ -28,10 +28,13 @@ import io.bordermine.coordinator.routing.ChildLink;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +42,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Connects and drives the parts of the engine during one term of leadership. */
 final class LeaderSession implements ChildRegistry.Listener {
@@ -114,7 +118,7 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   void start(StandbyTiers standby, ClusterStateStore.LeaderState state) {
     updateMembership(state);
-    tiers.restoreTiers(standby, state.term());
+    tiers.restoreTiers(standby, state.term(), children::sendAssignments);
     runMaintenance();
   }
 
@@ -155,6 +159,30 @@ final class LeaderSession implements ChildRegistry.Listener {
   /** Returns the sites that must report before anything is published. Any thread may call it. */
   List<String> getUncertainSites() {
     return uncertainSites;
+  }
+
+  /**
+   * Raises the position that the copies must have from the published one to the highest known one.
+   * Copies that lost a counted position would assign its sequence to other baskets. So restarted
+   * copies get no assignment until the stored tiers have revealed their positions.
+   */
+  Optional<SiteAssignment> addKnownPosition(SiteAssignment assignment) {
+    if (!tiers.isRestored()
+        && children.getCopies(assignment.getSite()).stream()
+            .noneMatch(copy -> copy.status().hasCommitted())) {
+      return Optional.empty();
+    }
+    SitePosition verified =
+        directory
+            .findSite(assignment.getSite())
+            // The store knows of a restore before the directory does.
+            .filter(site -> site.getMember().epoch() >= assignment.getAcceptedLossEpoch())
+            .map(Site::getVerifiedPosition)
+            .orElse(SitePosition.ORIGIN);
+    SitePosition known =
+        Stream.of(verified, children.findCommittedPosition(assignment))
+            .reduce(Positions.decode(assignment.getPublished()), SitePosition::max);
+    return Optional.of(assignment.toBuilder().setPublished(Positions.encode(known)).build());
   }
 
   Templates getTemplates() {

@@ -71,7 +71,10 @@ public final class MiningEngine implements QueryEngine {
   private Optional<SiteAssignment> findAnnouncement(String site) {
     return session == null
         ? Optional.empty()
-        : store.findAssignment(site).flatMap(epochs::findAnnouncement);
+        : store
+            .findAssignment(site)
+            .flatMap(session::addKnownPosition)
+            .flatMap(epochs::findAnnouncement);
   }
 
   /** Starts accepting children and following the leadership. Any thread may call it. */

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.routing;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
@@ -36,6 +37,7 @@ public final class ChildRegistry {
   private final Set<ChildLink> links = new LinkedHashSet<>();
   private final Map<String, SortedMap<String, SiteCopy>> copiesBySite = new LinkedHashMap<>();
   private final Function<String, Optional<SiteAssignment>> assignments;
+  private final CommittedReports committedReports = new CommittedReports();
   private @Nullable Listener listener;
 
   /** Receives the children's messages on the event loop. */
@@ -65,7 +67,11 @@ public final class ChildRegistry {
   /** Sets the listener. Without one, only heartbeats have an effect. */
   public void setListener(@Nullable Listener listener) {
     this.listener = listener;
-    // The membership may have changed, and the next heartbeat is up to one interval away.
+    sendAssignments();
+  }
+
+  /** Sends changed assignments now, because the next heartbeat is up to one interval away. */
+  public void sendAssignments() {
     runtime.loop().execute(() -> streamCopies().forEach(this::sendAssignmentIfNeeded));
   }
 
@@ -91,6 +97,12 @@ public final class ChildRegistry {
   /** Returns the copies of {@code site} that have ever connected, ordered by node id. */
   public Collection<SiteCopy> getCopies(String site) {
     return copiesBySite.getOrDefault(site, Collections.emptySortedMap()).values();
+  }
+
+  /** Returns the highest committed position in the heartbeats since the last accepted loss. */
+  public SitePosition findCommittedPosition(SiteAssignment assignment) {
+    return committedReports.findHighestPosition(
+        assignment.getSite(), assignment.getAcceptedLossEpoch());
   }
 
   public Stream<SiteCopy> streamCopies() {
@@ -169,6 +181,7 @@ public final class ChildRegistry {
                   ? previous.servingSinceNanos()
                   : now);
       copies.put(status.getNode(), copy);
+      committedReports.recordStatus(status);
       nodesBySite.put(status.getSite(), status.getNode());
       // The answer to an inquiry may release the assignment for all nodes of the site.
       (status.getInquiryId() == 0 ? List.of(copy) : copies.values())

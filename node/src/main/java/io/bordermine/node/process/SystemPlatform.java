@@ -55,6 +55,13 @@ record SystemPlatform(
     return SharedMemory.openDirectory(clusterId + "/" + processId);
   }
 
+  /** The key has the directory, so that a copy of a cluster on this machine has its own files. */
+  @Override
+  public Optional<Disk> openSiteMemory(SiteConfiguration site) {
+    Path directory = SiteConfiguration.resolveLogDirectory(dataDirectory, site.id());
+    return SharedMemory.openDirectory(clusterId + "/" + directory.toAbsolutePath().normalize());
+  }
+
   @Override
   public long getMachineId() {
     return MachineIdentity.readMachineId();

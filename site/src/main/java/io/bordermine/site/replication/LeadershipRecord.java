@@ -7,10 +7,12 @@ import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.StateFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last leadership of the coordinators that this node has stored. A coordinator that does not
- * know it has an outdated disk; see journal/uncertain-sites.md. Confined to the event loop.
+ * know it has an outdated disk; see journal/uncertain-sites.md. This node's disk may be outdated
+ * too, so only shared memory restores the id. Confined to the event loop.
  */
 final class LeadershipRecord {
   private static final Content EMPTY = new Content(0, 0);
@@ -18,16 +20,18 @@ final class LeadershipRecord {
 
   private final DiskQueue queue;
   private final StateFile file;
+  private final @Nullable StateFile memoryFile;
   private final Runnable onChange;
   private Content stored = EMPTY;
 
   /** The fields of the same names in {@link CopyStatus}. */
   private record Content(long leadershipId, long machineId) {}
 
-  LeadershipRecord(Disk disk, DiskQueue queue, Runnable onChange) {
+  LeadershipRecord(Disk disk, @Nullable Disk memory, DiskQueue queue, Runnable onChange) {
     this.queue = queue;
     this.onChange = onChange;
     file = new StateFile(disk, "leadership");
+    memoryFile = memory == null ? null : new StateFile(memory, file.name());
   }
 
   /** An unreadable file gives the id 0, which coordinators take for no evidence. */
@@ -62,16 +66,30 @@ final class LeadershipRecord {
   /** Writes in place, so that a full disk does not delay a coordinator's start. */
   private Content updateFile(SiteAssignment message) throws IOException {
     Content next = applyMessage(readContent(), message);
-    file.overwriteContent(
+    byte[] bytes =
         ByteBuffer.allocate(CONTENT_BYTES)
             .putLong(next.leadershipId)
             .putLong(next.machineId)
-            .array());
+            .array();
+    file.overwriteContent(bytes);
+    if (memoryFile != null) {
+      try {
+        memoryFile.overwriteContent(bytes);
+      } catch (IOException _) {
+        // No id is safe, but a former one is not.
+        memoryFile.disk().delete(memoryFile.name());
+      }
+    }
     return next;
   }
 
   private Content readContent() throws IOException {
-    byte[] bytes = file.readContent();
+    Content remembered = memoryFile == null ? EMPTY : readFile(memoryFile);
+    return remembered.equals(EMPTY) ? new Content(0, readFile(file).machineId) : remembered;
+  }
+
+  private static Content readFile(StateFile source) throws IOException {
+    byte[] bytes = source.readContent();
     if (bytes == null || bytes.length != CONTENT_BYTES) {
       return EMPTY;
     }

@@ -53,13 +53,7 @@ final class Reconciler {
   }
 
   static String describeLostPublication(Copy copy, RecordId published) {
-    return ("the log ends at sequence %d and lacks published sequence %d with chain hash %016x;"
-            + " restore a later backup, or accept the loss with `cluster restore-site %s`")
-        .formatted(
-            copy.getIndex().getTail().sequence(),
-            published.sequence(),
-            published.chainHash(),
-            copy.settings().getSite());
+    return SpareRecords.describeLoss(copy.getIndex(), copy.settings().getSite(), published);
   }
 
   static RecordId getTail(ReplicationReply reply) {

@@ -28,6 +28,7 @@ final class RoleController {
   private final AssignmentFile file;
   private final NodeSurvey survey;
   private final LeadershipRecord leadership;
+  private final Optional<CommitWitness> witness;
   private Cancellable surveyListener = () -> {};
   private volatile SiteAssignment stored = AssignmentFile.UNKNOWN;
 
@@ -57,12 +58,19 @@ final class RoleController {
     settings = copy.settings();
     file = new AssignmentFile(copy.runtime().disk());
     leadership =
-        new LeadershipRecord(copy.runtime().disk(), copy.queue(), copy.state()::notifyListeners);
+        new LeadershipRecord(
+            copy.runtime().disk(),
+            settings.sharedMemory(),
+            copy.queue(),
+            copy.state()::notifyListeners);
+    witness =
+        Optional.ofNullable(settings.sharedMemory()).map(memory -> new CommitWitness(copy, memory));
     survey = new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), settings.getSite());
   }
 
   void startRecovery() {
     leadership.startRecovery();
+    witness.ifPresent(present -> copy.state().addListener(present::recordCommit));
     surveyListener = survey.answerRequests(this::createReport);
     updateDisk(
         "recover the log",
@@ -73,6 +81,9 @@ final class RoleController {
             copy.getIndex().advanceCommitted(RecordId.of(copy.getIndex().getTail()));
           }
           startedEmpty = !hasHistory();
+          if (witness.isPresent()) {
+            witness.get().requireLastRecord();
+          }
           return file.readAssignment(settings.initialAssignment());
         });
   }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed records that spares hold and this copy lacks. Each is an acknowledged write, so the
@@ -16,6 +17,7 @@ import java.util.function.BinaryOperator;
 final class SpareRecords {
   private final LogIndex index;
   private final Map<String, SpareLog> logsByNode = new TreeMap<>();
+  private @Nullable SpareLog ownFormerLog;
   private volatile boolean requested;
 
   /**
@@ -54,7 +56,12 @@ final class SpareRecords {
     return true;
   }
 
-  /** Throws unless this copy has every committed record that a spare has reported. */
+  /** Records the log that this node had before its restart; see {@link CommitWitness}. */
+  synchronized void setOwnFormerLog(SpareLog log) {
+    ownFormerLog = log;
+  }
+
+  /** Throws unless this copy has every committed record that it or a spare has reported. */
   synchronized void requireRecords(SiteAssignment assignment) throws IOException {
     removeResolvedLogs(assignment);
     if (!logsByNode.isEmpty()) {
@@ -65,6 +72,15 @@ final class SpareRecords {
                   + " move it away and accept the loss with `cluster restore-site %s`")
               .formatted(log.node, log.committed.sequence(), assignment.getSite()));
     }
+    if (ownFormerLog != null && !isResolved(ownFormerLog, assignment)) {
+      throw new IOException(describeLoss(index, assignment.getSite(), ownFormerLog.committed));
+    }
+  }
+
+  static String describeLoss(LogIndex index, String site, RecordId lost) {
+    return ("the log ends at sequence %d and lacks published sequence %d with chain hash %016x;"
+            + " restore a later backup, or accept the loss with `cluster restore-site %s`")
+        .formatted(index.getTail().sequence(), lost.sequence(), lost.chainHash(), site);
   }
 
   /** Returns whether this primary accepts records from spares, because both copies lack some. */

@@ -184,6 +184,37 @@ class MonotonicCutTest extends SimulatedClusterTest {
     assertWaitingForSite();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost(boolean copyReboots) {
+    startAndPublish();
+    SimulatedNode primary = cluster.sites.getFirst().primary().machine;
+    cluster.sites.getFirst().replica().machine.crash();
+    SimulatedDisk.Snapshot oldDisk = primary.getDisk().takeSnapshot();
+    HostSnapshot formerHost = moveCoordinator();
+    publishAtSouth();
+    getCoordinator().crash();
+    if (copyReboots) {
+      primary.losePower();
+    }
+    primary.crash();
+    primary.getDisk().restoreSnapshot(oldDisk);
+    queryFormerHostWithoutSouth(formerHost);
+  }
+
+  @Test
+  void statusShowsNoCutThatTheDiskHasRefused() {
+    startAndPublish();
+    getCoordinator().getDisk().setFull(true);
+    client.insertBatch(SOUTH_INDEX, "jam");
+    assertEquals(List.of(), client.runQuery("0.1", AllowLag.NONE).answers);
+    assertEquals(1, getPublishedSequence(SOUTH_INDEX));
+    getCoordinator().getDisk().setFull(false);
+    runSeconds(5);
+    client.queryCounts("0.1");
+    assertEquals(2, getPublishedSequence(SOUTH_INDEX));
+  }
+
   private void restartNorth() {
     stopSite(0);
     startSite(0);

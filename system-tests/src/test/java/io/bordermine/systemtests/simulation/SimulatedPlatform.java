@@ -35,6 +35,11 @@ record SimulatedPlatform(SimulatedNode machine, NodeRuntime runtime, @Nullable R
   }
 
   @Override
+  public Optional<Disk> openSiteMemory(SiteConfiguration site) {
+    return Optional.of(machine.mountSharedMemory());
+  }
+
+  @Override
   public CoordinatorStore openReplicatedStore(
       NodeRuntime runtime, String id, List<NodeEndpoint> peers, List<SiteNodes> initialSites)
       throws IOException {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.protocol.Uplink;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
@@ -28,6 +29,10 @@ class SpareRecoveryTest extends SpareSiteTest {
   @BeforeEach
   void insertBatchesAroundSnapshots() {
     client.insertBatch(0, "tea");
+    takeSnapshotsAndInsertBatches();
+  }
+
+  private void takeSnapshotsAndInsertBatches() {
     site.getCopies().forEach(copy -> oldDisks.put(copy, copy.machine.getDisk().takeSnapshot()));
     client.insertBatch(0, "jam");
     client.insertBatch(0, "jam");
@@ -61,22 +66,27 @@ class SpareRecoveryTest extends SpareSiteTest {
 
   @Test
   void divergentSpareStopsTheSiteUntilTheLossIsAccepted() {
+    // The copies diverge only if the coordinator and their shared memory do not know the writes.
+    simulation.getNetwork().setDropFilter(message -> message.service().equals(Uplink.SERVICE));
+    takeSnapshotsAndInsertBatches();
     spare.machine.crash();
+    site.getCopies().forEach(copy -> copy.machine.losePower());
+    simulation.getNetwork().setDropFilter(_ -> false);
     restartCopiesWithOldDisks();
     runSeconds(30);
     client.insertBatch(0, "rye");
     cluster.startIfStopped(spare.machine);
     runSeconds(10);
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
-    assertTrue(first.toString().contains("committed sequence 3"), first::toString);
-    assertEquals(3, spare.getIngestion().getLog().getIndex().getTail().sequence());
-    assertRestoreRefused();
+    assertTrue(first.toString().contains("committed sequence 5"), first::toString);
+    assertEquals(5, spare.getIngestion().getLog().getIndex().getTail().sequence());
+    assertRestoreRefused(5);
 
     restartWithEmptyDisk(spare);
     runSeconds(10);
     assertFalse(site.isHealthy());
     restoreSite();
-    assertEquals(Map.of("tea", 1L, "rye", 1L), client.queryCounts("0.1"));
+    assertEquals(Map.of("tea", 1L, "jam", 2L, "rye", 1L), client.queryCounts("0.1"));
   }
 
   @Test
@@ -85,7 +95,7 @@ class SpareRecoveryTest extends SpareSiteTest {
     spare.machine.crash();
     restartCopiesWithOldDisks();
     runSeconds(30);
-    assertRestoreRefused();
+    assertRestoreRefused(3);
     cluster.startIfStopped(spare.machine);
     assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
   }
@@ -140,8 +150,8 @@ class SpareRecoveryTest extends SpareSiteTest {
         cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
   }
 
-  private void assertRestoreRefused() {
+  private void assertRestoreRefused(long spareSequence) {
     String message = assertThrows(CompletionException.class, this::restoreSite).toString();
-    assertTrue(message.contains("holds sequence 3"), message);
+    assertTrue(message.contains("holds sequence " + spareSequence), message);
   }
 }

@@ -81,6 +81,11 @@ public final class Site {
     return verified;
   }
 
+  /** Returns that position without counting a visit, for work that follows each heartbeat. */
+  public SitePosition getVerifiedPosition() {
+    return verified.getPosition();
+  }
+
   /** Accepts a position that some leader has verified, and returns its shared instance. */
   public VerifiedPosition acceptVerified(SitePosition position, long confirmedMillis) {
     // A time in the future comes from a leader with a wrong clock.

@@ -93,7 +93,7 @@ public final class TierManager {
   }
 
   /** Puts the stored tiers into service, each as soon as it has been read. */
-  public void restoreTiers(StandbyTiers standby, long term) {
+  public void restoreTiers(StandbyTiers standby, long term, Runnable onRestored) {
     context
         .loop()
         .whenComplete(
@@ -109,6 +109,7 @@ public final class TierManager {
                 }),
             _ -> {
               restored = true;
+              onRestored.run();
               context.onProgress().run();
             },
             failure -> {

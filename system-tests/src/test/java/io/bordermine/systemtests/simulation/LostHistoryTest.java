@@ -1,0 +1,109 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.protocol.Uplink;
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Both copies of a site lose acknowledged writes that no answer has included. If any node knows of
+ * them, the site must not assign their sequences again before {@code restore-site}.
+ */
+@SuppressWarnings("NullAway.Init")
+class LostHistoryTest extends SimulatedClusterTest {
+  private Site site;
+  private List<SimulatedDisk.Snapshot> oldDisks;
+
+  private void startAndTakeSnapshots(SimulatedCluster.Shape shape) {
+    startCluster(shape);
+    site = cluster.sites.getFirst();
+    client.insertBatch(0, "milk");
+    client.queryCounts("0.1");
+    oldDisks = site.nodes().stream().map(node -> node.machine.getDisk().takeSnapshot()).toList();
+  }
+
+  private void insertTea() {
+    client.insertBatch(0, "tea");
+    client.insertBatch(0, "tea");
+  }
+
+  private void restoreOldDisks(Consumer<SimulatedNode> stop) {
+    client.history.recordRestore(site, 1, 1);
+    for (int index = 0; index < oldDisks.size(); index++) {
+      SimulatedNode machine = site.nodes().get(index).machine;
+      stop.accept(machine);
+      machine.getDisk().restoreSnapshot(oldDisks.get(index));
+    }
+  }
+
+  private void assertStoppedUntilRestore() {
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    cluster.coordinators.forEach(coordinator -> cluster.startIfStopped(coordinator.machine));
+    assertFalse(
+        cluster.simulation.runUntil(
+            site.primary().getIngestion().getLog()::isReplicating, SimulatedCluster.TIMEOUT));
+    assertTrue(site.primary().toString().contains("restore-site"), site.primary()::toString);
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
+    client.history.recordRestoreAcceptance();
+    cluster.waitUntilHealthy();
+    client.insertBatch(0, "coffee");
+    client.insertBatch(0, "coffee");
+    assertEquals(Map.of("milk", 1L, "coffee", 2L), client.queryCounts("0.1"));
+
+    site.nodes().forEach(node -> node.machine.crash());
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    cluster.waitUntilHealthy();
+    client.insertBatch(0, "coffee");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countedWritesStopTheSite(boolean leaderRestarts) {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1));
+    insertTea();
+    runSeconds(15);
+    restoreOldDisks(SimulatedNode::losePower);
+    if (leaderRestarts) {
+      cluster.getLeader().machine.crash();
+    }
+    assertStoppedUntilRestore();
+  }
+
+  @Test
+  void writesThatOnlyAFollowerHasHeardOfStopTheSite() {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
+    SimulatedNode leader = cluster.getLeader().machine;
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.service().equals(Uplink.SERVICE) && message.target().equals(leader.getHost()));
+    insertTea();
+    runSeconds(2);
+    restoreOldDisks(SimulatedNode::losePower);
+    leader.crash();
+    cluster.simulation.getNetwork().setDropFilter(_ -> false);
+    runSeconds(15);
+    assertStoppedUntilRestore();
+  }
+
+  @Test
+  void writesWithoutACoordinatorStopTheSiteIfItsMachinesHaveNotRebooted() {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1));
+    cluster.getLeader().machine.crash();
+    insertTea();
+    restoreOldDisks(SimulatedNode::crash);
+    assertStoppedUntilRestore();
+  }
+}
