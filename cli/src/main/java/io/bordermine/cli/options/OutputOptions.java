@@ -7,6 +7,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.export.OutputFormat;
 import java.io.FileDescriptor;
+import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,6 +20,9 @@ import picocli.CommandLine.Option;
 
 /** The format and destination of a result. */
 public final class OutputOptions {
+  /** The limit of Linux. */
+  private static final int MAX_LINK_COUNT = 40;
+
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
@@ -64,7 +68,7 @@ public final class OutputOptions {
       case "csv" -> OutputFormat.CSV;
       case "ndjson", "jsonl" -> OutputFormat.NDJSON;
       case "parquet" -> OutputFormat.PARQUET;
-      case "json", "ods", "xls", "xlsx" ->
+      case "json", "ods", "xls", "xlsx", "gz", "zst", "bz2", "xz", "zip" ->
           throw Validation.createError(
               "--output " + file + " names an unsupported format; use .csv, .ndjson or .parquet");
       default -> OutputFormat.TABLE;
@@ -93,21 +97,49 @@ public final class OutputOptions {
       return;
     }
     try {
-      // A device, a pipe or a link cannot be replaced by renaming.
-      boolean replaceable =
-          !Files.isSymbolicLink(file) && (Files.notExists(file) || Files.isRegularFile(file));
-      Path target =
-          replaceable ? Path.of(file + "." + ProcessHandle.current().pid() + ".tmp") : file;
-      try (OutputStream output = new FileOutputStream(target.toFile())) {
-        writer.writeResult(output);
-        Files.move(target, file, StandardCopyOption.REPLACE_EXISTING);
-      } finally {
-        if (replaceable) {
-          Files.deleteIfExists(target);
+      Path destination = findReplaceableFile(file);
+      if (destination == null) {
+        try (OutputStream output = new FileOutputStream(file.toFile())) {
+          writer.writeResult(output);
         }
+      } else {
+        replaceFile(destination, writer);
       }
     } catch (IOException e) {
-      throw Validation.createError("cannot write --output " + file + ": " + e.getMessage());
+      // FileOutputStream throws this subclass if it cannot open the path.
+      throw new BordermineException(
+          e instanceof FileNotFoundException ? ErrorCode.INVALID_ARGUMENT : ErrorCode.INTERNAL,
+          "cannot write --output " + file + ": " + e.getMessage());
+    }
+  }
+
+  /** Follows links. Returns null for a device, a pipe or an open file, such as /dev/stdout. */
+  private static @Nullable Path findReplaceableFile(Path link) throws IOException {
+    Path path = link.toAbsolutePath();
+    for (int count = 0; Files.isSymbolicLink(path); count++) {
+      Path directory = path.resolveSibling("").toRealPath();
+      if (directory.startsWith("/proc") || count == MAX_LINK_COUNT) {
+        return null;
+      }
+      path = directory.resolve(Files.readSymbolicLink(path));
+    }
+    return !path.startsWith("/dev/fd") && (Files.notExists(path) || Files.isRegularFile(path))
+        ? path
+        : null;
+  }
+
+  private static void replaceFile(Path destination, ResultWriter writer) throws IOException {
+    Path temporary = Path.of(destination + "." + ProcessHandle.current().pid() + ".tmp");
+    try {
+      try (OutputStream output = new FileOutputStream(temporary.toFile())) {
+        if (Files.exists(destination)) {
+          Files.setPosixFilePermissions(temporary, Files.getPosixFilePermissions(destination));
+        }
+        writer.writeResult(output);
+      }
+      Files.move(temporary, destination, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
     }
   }
 
