@@ -122,6 +122,11 @@ final class BatchReader {
   private BatchContent parseContent(byte[] content, String contentType) {
     String mediaType = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
     if (mediaType.equals("text/plain") || content.length == 0) {
+      // ASCII in UTF-16 or UTF-32 is valid UTF-8.
+      for (byte character : content) {
+        Validation.checkArgument(
+            character != 0, "the text has a NUL byte, as UTF-16 has; send UTF-8");
+      }
       return new BatchContent(FimiParser.parse(content, limits), null);
     }
     if (mediaType.equals("application/x-ndjson")) {

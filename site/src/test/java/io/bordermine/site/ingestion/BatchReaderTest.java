@@ -1,5 +1,7 @@
 package io.bordermine.site.ingestion;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -11,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -70,6 +73,14 @@ class BatchReaderTest {
     assertEquals(
         MAX_BODY_BYTES / 2,
         readText(new ByteArrayInputStream(LARGEST_BODY), -1).summary().basketCount());
+  }
+
+  @Test
+  void refusesUtf16Text() {
+    for (Charset charset : List.of(UTF_16LE, UTF_16BE)) {
+      InputStream stream = new ByteArrayInputStream("tea jam\n".getBytes(charset));
+      assertEquals(ErrorCode.INVALID_ARGUMENT, getRefusal(stream, -1));
+    }
   }
 
   private ErrorCode getRefusal(InputStream stream, long contentLength) {
