@@ -5,6 +5,7 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import httpx
 import pandas as pd
 import pytest
 from conftest import ROOT, run_command
@@ -37,6 +38,31 @@ def test_repeated_insert_counts_once(client: Client) -> None:
     assert fetch_counts(client) == {"04011": 1, "4011": 1, "a\u2028b": 1, "4011,a\u2028b": 1}
     counts = client.count_itemsets([[4011], ["tea"]])
     assert counts.site_counts.to_numpy().tolist() == [[1, 0], [0, 0]]
+
+
+def test_request_finds_the_stored_spelling(client: Client, cluster_directory: Path) -> None:
+    typed, opaque = "cafe\u0301", "big\u00a0ham"
+    client.insert_baskets([[typed, "tea"]], site="site-000", batch_id="normalized")
+    cluster = json.loads((cluster_directory / "cluster.json").read_text())
+    urls = {process["id"]: process["url"] for process in cluster["processes"]}
+    httpx.put(
+        urls[cluster["sites"][0]["primary"]] + "/v1/sites/site-000/batches/opaque",
+        content=opaque,
+        headers={"Content-Type": "text/plain"},
+        follow_redirects=True,
+        trust_env=False,
+    ).raise_for_status()
+    assert fetch_counts(client).keys() == {"caf\u00e9", "tea", "caf\u00e9,tea", opaque}
+    counts = client.count_itemsets([[typed], [opaque]]).counts
+    assert counts == {frozenset([typed]): 1, frozenset([opaque]): 1}
+    assert client.run_query(min_count=1, include=typed).itemset_count == 2
+    assert len(client.run_query(min_count=1).fetch_itemsets(exclude=[typed, opaque])) == 1
+    command, connection = ROOT / "bin/bordermine", ("--cluster", cluster_directory)
+    for item in (typed, opaque):
+        reply = json.loads(run_command(command, "count", item, "--json", *connection))
+        assert reply["itemsets"][0]["count"] == 1
+    options = ("--min-count=1", "--include", typed, "--format=ndjson")
+    assert len(run_command(command, "query", *options, *connection).splitlines()) == 2
 
 
 def test_large_input_is_split_into_batches(client: Client) -> None:

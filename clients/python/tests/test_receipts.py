@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 from conftest import ROOT, run_command
 
-from bordermine import Client, InvalidInputError
+from bordermine import Client, InvalidInputError, PartialInsertError
 from bordermine.dates import read_date_column
 
 
@@ -36,7 +36,7 @@ def test_receipts_of_the_command_line_count_once(
     assert [(reply.basket_count, reply.skipped_count) for reply in replies] == [(0, 1), (0, 1)]
 
     corrected = frame.iloc[[0, 1, 1, 2]].assign(quantity=[1, 1, -1, 2], receipt=[1, 1, 1, 2])
-    with pytest.raises(InvalidInputError, match="BATCH_CONFLICT"):
+    with pytest.raises(PartialInsertError, match=r"BATCH_CONFLICT.*sent to site-001"):
         insert_frame(corrected, batch_id="corrected", quantity_column="quantity")
     assert list(client.count_itemsets([["tea"], ["jam"]]).counts.values()) == [3, 1]
     replies = insert_frame(

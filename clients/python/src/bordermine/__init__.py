@@ -6,6 +6,7 @@ from bordermine.errors import (
     BordermineError,
     InvalidInputError,
     NoExactAnswerError,
+    PartialInsertError,
     ResultExpiredError,
     UnavailableError,
 )
@@ -30,6 +31,7 @@ __all__ = [
     "ItemsetCounts",
     "LogEntry",
     "NoExactAnswerError",
+    "PartialInsertError",
     "Progress",
     "ResultExpiredError",
     "Scope",

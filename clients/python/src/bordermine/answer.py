@@ -10,8 +10,10 @@ import pandas as pd
 import pyarrow
 import pyarrow.parquet
 
+from bordermine.errors import convert_errors, convert_reply_errors
 from bordermine.records import (
     Filters,
+    Interval,
     Progress,
     ResultOptions,
     RuleOptions,
@@ -21,6 +23,7 @@ from bordermine.records import (
     encode_options,
     to_snake_case,
 )
+from bordermine.spellings import resolve_fields
 from bordermine.transport import NodeGroup
 
 # The server is silent while it generates rules.
@@ -66,6 +69,8 @@ class Answer:
     #: The ``type`` of rows and the options that a saved result was saved with. They are the
     #: defaults of the method that fetches that type.
     view: dict[str, Any] = field(default_factory=dict)
+    #: Only if a date range makes ``basket_count`` uncertain.
+    basket_count_bounds: Interval | None = None
 
     def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> pd.DataFrame:
         """Download the itemsets, by default by descending count.
@@ -97,14 +102,18 @@ class Answer:
         """
         return self._fetch_frame("substitutes", options)
 
+    @convert_errors()
     def _fetch_frame(self, row_type: str, options: Mapping[str, Any]) -> pd.DataFrame:
         defaults = dict(self.view)
         if defaults.pop("type", "itemsets") != row_type:
             defaults = {name: defaults[name] for name in _FILTER_NAMES.intersection(defaults)}
+        fields = encode_options(defaults | dict(options))
+        if "level" not in self.scope:
+            fields = resolve_fields(self._coordinators, fields)
         body = self._coordinators.fetch_bytes(
             "POST",
             f"/v1/results/{self.result_id}" + ("" if row_type == "itemsets" else f"/{row_type}"),
-            json=encode_options(defaults | dict(options)) | {"format": "parquet"},
+            json=fields | {"format": "parquet"},
             read_timeout=_READ_TIMEOUT_SECONDS,
         )
         table = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(body)).read()
@@ -118,13 +127,17 @@ class Answer:
             scope=self.scope,
             catalog_version=self.catalog_version,
         )
+        if self.basket_count_bounds:
+            frame.attrs["basket_count_bounds"] = asdict(self.basket_count_bounds)
         if self.base:
             frame.attrs["base"] = asdict(self.base)
         return frame
 
 
+@convert_reply_errors()
 def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
     base = line.get("base")
+    bounds = line.get("basketCountBounds")
     return Answer(
         is_exact=line["status"] == "exact",
         is_converged=line.get("converged", False),
@@ -144,10 +157,12 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         else None,
         view=decode_names(line.get("view", {})),
         progress=parse_progress(line),
+        basket_count_bounds=bounds and Interval(bounds["lowerBound"], bounds["upperBound"]),
         stage_millis=line.get("stageMillis", {}),
     )
 
 
+@convert_reply_errors()
 def parse_progress(line: dict[str, Any]) -> Progress | None:
     fields = line.get("progress")
     if fields is None:

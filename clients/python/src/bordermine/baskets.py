@@ -5,14 +5,15 @@ from typing import Any
 
 import pandas as pd
 
-from bordermine.cells import check_items, format_code, format_value
-from bordermine.errors import create_input_error
+from bordermine.cells import check_items, format_item, format_value
+from bordermine.errors import convert_errors, create_input_error
 
 Baskets = Iterable[Iterable[Any]]
 
 _MIN_MATRIX_ROW_COUNT = 3
 
 
+@convert_errors()
 def format_items(basket: Iterable[Any]) -> list[str]:
     """Return the distinct items, sorted so that a set has the same encoding in every process."""
     return sorted(set(map(format_value, _check_list(basket))) - {""})
@@ -28,7 +29,7 @@ def read_baskets(
     """Return the sorted items of each list, or of each row of a frame with a column per item."""
     if isinstance(baskets, pd.DataFrame):
         baskets = _decode_matrix(baskets, quantity_matrix)
-    rows = [list(map(format_code, _check_list(basket))) for basket in baskets]
+    rows = [list(map(format_item, _check_list(basket))) for basket in baskets]
     items = set().union(*rows) - {"", null_value}
     check_items(items, null_value, allow_float_codes)
     if (

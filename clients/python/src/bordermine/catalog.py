@@ -5,7 +5,7 @@ from typing import Any
 
 import pandas as pd
 
-from bordermine.cells import check_float_codes, check_not_null, read_text_column
+from bordermine.cells import check_float_codes, check_not_null, normalize_item, read_text_column
 from bordermine.errors import create_input_error
 
 _FIELDS = {"name", "category"}
@@ -15,7 +15,7 @@ def read_catalog_items(
     frame: pd.DataFrame, levels: Collection[str], null_value: str | None, allow_float_codes: bool
 ) -> list[dict[str, Any]]:
     frame = frame.dropna(how="all")
-    codes = read_text_column(frame, "code", is_code=True)
+    codes = list(map(normalize_item, read_text_column(frame, "code", is_code=True)))
     if not codes:
         raise create_input_error("the frame has no items")
     if "" in codes:
@@ -27,7 +27,7 @@ def read_catalog_items(
         check_float_codes(codes)
     items: list[dict[str, Any]] = [{"code": code} for code in codes]
     for name in _FIELDS.intersection(frame.columns).union(levels):
-        cells = read_text_column(frame, name, is_code=False)
+        cells = list(map(normalize_item, read_text_column(frame, name, is_code=False)))
         check_not_null(cells, null_value)
         for item, cell in zip(items, cells, strict=True):
             if cell not in ("", null_value):

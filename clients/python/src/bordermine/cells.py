@@ -19,7 +19,10 @@ _INVISIBLE = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060"))
 _SPACE = re.compile(r"[^\S\x00-\x9f\u2028\u2029]")
 _ZERO_FRACTION = re.compile(r"\d+[.,](00?|0{4,})")
 _EXPONENT = re.compile(r"\d(?:[.,]\d+)?([eE])\+(\d{1,3})")
-_NEGATIVE = re.compile(r"[-\u2212]([\d.,]+)|([\d.,]+)-|\(([\d.,]+)\)")
+_MARKS = "\u034f\u061c\u180e\u202a-\u202e\u2061-\u2064\u2066-\u206f"
+# After Latin text, a joiner or a variation selector changes no glyph either.
+FORMATTING = re.compile(f"(?<![^\x00-\u02ff])[{_MARKS}\u200c\u200d\ufe00-\ufe0f]+|[{_MARKS}]")
+CONTROL_CHARACTERS = "".join(map(chr, range(ord(" ") + 1)))
 
 
 def format_value(value: Any) -> str:
@@ -44,6 +47,16 @@ def normalize_text(text: str) -> str:
     if not text.isascii():
         text = unicodedata.normalize("NFC", _SPACE.sub(" ", text.translate(_INVISIBLE)))
     return text.strip()
+
+
+def normalize_item(text: str) -> str:
+    """Also remove what stored basket ids may have: a receipt whose id changed would count again."""
+    visible = text if text.isascii() else FORMATTING.sub("", text)
+    return normalize_text(visible).strip(CONTROL_CHARACTERS)
+
+
+def format_item(value: Any) -> str:
+    return normalize_item(value) if isinstance(value, str) else format_code(value)
 
 
 def format_code(value: Any) -> str:
@@ -117,19 +130,19 @@ def check_not_null(texts: Collection[str], null_value: str | None) -> None:
 def check_items(items: Collection[str], null_value: str | None, allow_float_codes: bool) -> None:
     """Refuse distinct ``items`` that show that the data was misread or damaged."""
     check_not_null(items, null_value)
+    for item in items:
+        if "\ufeff" in item:
+            raise create_input_error(
+                "an item contains a byte order mark, as in concatenated files; read the files"
+                " separately"
+            )
+        if "\0" in item:
+            raise create_input_error("an item contains a NUL byte, as in misread UTF-16 text")
+        if item[0] in "[{(" and item[1:2] in ("'", '"'):
+            raise create_input_error(
+                f"the item {item} is part of a list; pass a column in which every cell is a list"
+            )
     if not allow_float_codes:
         check_float_codes(items)
     if items and all(item.lower() in ("true", "false") for item in items):
         raise create_input_error("the items are Boolean values, as in a one-hot table")
-
-
-def parse_number(text: str) -> float | None:
-    """Parse a quantity, also with a decimal comma or written as 1- or (1)."""
-    negative = _NEGATIVE.fullmatch(text)
-    digits = "".join(negative.groups("")) if negative else text
-    try:
-        # Of several separators, all but the last group digits.
-        number = float(re.sub(r"[ ']|[.,](?=.*[.,])", "", digits).replace(",", "."))
-    except ValueError:
-        return None
-    return (-number if negative else number) if abs(number) < float("inf") else None

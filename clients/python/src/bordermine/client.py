@@ -7,6 +7,7 @@ import os
 import ssl
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from contextlib import closing
 from functools import partial
 from itertools import repeat
 from pathlib import Path
@@ -20,7 +21,12 @@ from bordermine.answer import Answer, parse_answer, parse_progress
 from bordermine.baskets import Baskets, format_items, read_baskets
 from bordermine.concurrency import run_sequences
 from bordermine.documents import DocumentClient
-from bordermine.errors import InvalidInputError, create_input_error
+from bordermine.errors import (
+    InvalidInputError,
+    PartialInsertError,
+    convert_errors,
+    create_input_error,
+)
 from bordermine.receipts import ReceiptOptions, read_receipts
 from bordermine.records import (
     Change,
@@ -37,6 +43,7 @@ from bordermine.records import (
     encode_options,
     parse_count,
 )
+from bordermine.spellings import has_level, resolve_fields, resolve_item
 from bordermine.transport import KEEPALIVE_OPTIONS, NodeGroup, iter_json_lines
 from bordermine.writes import Insert, encode_batches, plan_date_replacements, plan_inserts
 
@@ -65,6 +72,7 @@ class Client(DocumentClient):
 
     on_progress: Callable[[Progress], None] | None = None
 
+    @convert_errors()
     def __init__(
         self,
         query_urls: str | Sequence[str],
@@ -97,6 +105,7 @@ class Client(DocumentClient):
         }
 
     @classmethod
+    @convert_errors()
     def from_cluster_file(
         cls,
         path: str | Path,
@@ -126,6 +135,7 @@ class Client(DocumentClient):
     def sites(self) -> list[str]:
         return sorted(self._sites)
 
+    @convert_errors()
     def insert_baskets(
         self,
         baskets: Baskets | pd.DataFrame,
@@ -144,6 +154,8 @@ class Client(DocumentClient):
         ``BATCH_ID.1``, ``BATCH_ID.2`` and so on. With ``replace_dates``, the baskets become the
         whole content of the site and ``date``. With ``quantity_matrix``, the frame has quantities.
         """
+        if not isinstance(date, datetime.date | None):
+            raise create_input_error(f"date must be a datetime.date, but is {date!r}")
         rows = read_baskets(
             baskets,
             quantity_matrix=quantity_matrix,
@@ -155,6 +167,7 @@ class Client(DocumentClient):
             return self._send_inserts(plan_date_replacements(bodies, batch_id))
         return self._send_inserts(plan_inserts(bodies, batch_id, dated_ids=False))
 
+    @convert_errors()
     def insert_receipts(
         self,
         frame: pd.DataFrame,
@@ -180,7 +193,7 @@ class Client(DocumentClient):
         if replace_dates and (replace or additional):
             raise create_input_error("replace_dates excludes replace and additional")
         basket_columns = [basket_column] if isinstance(basket_column, str) else basket_column
-        groups = read_receipts(frame, basket_columns, item_column, options)
+        groups = read_receipts(frame, basket_columns, item_column, options, self._sites)
         bodies = {key: encode_batches(receipts) for key, receipts in groups.items()}
         if replace_dates:
             return self._send_inserts(plan_date_replacements(bodies, batch_id))
@@ -188,11 +201,13 @@ class Client(DocumentClient):
             plan_inserts(bodies, batch_id, dated_ids=True, replace=replace, additional=additional)
         )
 
+    @convert_errors()
     def expire_batch(self, site: str, batch_id: str, *, force: bool = False) -> WriteReply:
         """Expire a batch. Without ``force``, none of its receipts may be another batch's too."""
         parameters = {"force": "true"} if force else {}
         return self._write_operation("DELETE", site, batch_id, params=parameters)
 
+    @convert_errors()
     def read_log(self, site: str, from_sequence: int = 1) -> list[LogEntry]:
         body = self._get_site(site).fetch_bytes(
             "GET", f"/v1/sites/{site}/log", params={"from": from_sequence}
@@ -224,19 +239,28 @@ class Client(DocumentClient):
 
     def find_substitutes(self, item: Item, **options: Unpack[SubstituteSearchOptions]) -> Answer:
         """Count each frequent item together with ``item``, for ``fetch_substitutes``."""
-        fields = encode_options(options) | {"item": format_items([item])[0]}
+        if not (items := format_items([item])):
+            raise create_input_error(f"item must not be empty, but is {item!r}")
+        fields = encode_options(options) | {"item": items[0]}
         (answer,) = self._stream_answers("/v1/substitutes", fields)
         return answer
 
+    @convert_errors()
     def count_itemsets(self, itemsets: Baskets, **options: Unpack[CountOptions]) -> ItemsetCounts:
         """Count itemsets, frequent or not, in total and per site."""
         request = {"timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | encode_options(options)
-        request["itemsets"] = [format_items(itemset) for itemset in itemsets]
+        named = [format_items(itemset) for itemset in itemsets]
+        stored = {
+            item: item if has_level(request) else resolve_item(self._coordinators, item)
+            for item in set().union(*named)
+        }
+        request["itemsets"] = [sorted({stored[item] for item in items}) for items in named]
         read_timeout = max(0.0, float(request["timeoutMs"]) / 1000) + _TIMEOUT_MARGIN_SECONDS
         reply = self._coordinators.fetch_json(
             "POST", "/v1/counts", json=request, read_timeout=read_timeout
         )
-        rows = {frozenset(row["items"]): row for row in reply["itemsets"]}
+        stored_rows = {frozenset(row["items"]): row for row in reply["itemsets"]}
+        rows = {frozenset(items): stored_rows[frozenset(map(stored.get, items))] for items in named}
         return ItemsetCounts(
             cut=reply["cut"],
             basket_count=reply["basketCount"],
@@ -255,7 +279,7 @@ class Client(DocumentClient):
 
     def watch_itemsets(self, **options: Unpack[WatchOptions]) -> Generator[Change, None, None]:
         """Yield the frequent itemsets as one change, then every later change, across failures."""
-        request = encode_options(options)
+        request = resolve_fields(self._coordinators, encode_options(options))
         frequent: set[frozenset[str]] = set()
         awaited_sites: list[str] = []
         last_state: tuple[bool, list[str]] | None = None
@@ -293,22 +317,28 @@ class Client(DocumentClient):
         self.close()
 
     def _stream_answers(self, path: str, fields: dict[str, Any]) -> Generator[Answer, None, None]:
+        fields = resolve_fields(self._coordinators, fields)
         request = {"limit": 0, "heartbeats": True, "timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | fields
         start_time: float | None = None
+        has_timed_out = False
 
         def get_arguments() -> dict[str, Any]:
-            nonlocal start_time
+            nonlocal start_time, has_timed_out
             if start_time is None:
                 start_time = time.monotonic()
                 return {"json": request}
             elapsed_ms = int((time.monotonic() - start_time) * 1000)
+            has_timed_out = elapsed_ms >= request["timeoutMs"]
             return {"json": request | {"timeoutMs": max(1, request["timeoutMs"] - elapsed_ms)}}
 
-        def read_answers(response: httpx.Response) -> Iterator[Answer]:
+        def read_answers(response: httpx.Response) -> Iterator[Answer | None]:
             for line in iter_json_lines(response):
                 if self.on_progress and (progress := parse_progress(line)):
                     self.on_progress(progress)
                 if line["status"] == "heartbeat":
+                    # The node is serving, so its failure gets the whole retry time again.
+                    if not has_timed_out:
+                        yield None
                     continue
                 answer = parse_answer(line, self._coordinators)
                 if (
@@ -326,9 +356,11 @@ class Client(DocumentClient):
                 if answer.is_exact or (answer.is_converged and stop_when_converged):
                     return
 
-        return self._coordinators.stream_values(
+        answers = self._coordinators.stream_values(
             "POST", path, get_arguments, read_answers, _HEARTBEAT_TIMEOUT_SECONDS
         )
+        with closing(answers):
+            yield from filter(None, answers)
 
     def _get_site(self, site: str) -> NodeGroup:
         if site not in self._sites:
@@ -339,13 +371,36 @@ class Client(DocumentClient):
         """Send each site's requests in order. A site that fails stops no other."""
         for site in inserts:
             self._get_site(site)
-        return run_sequences(
-            [
-                [partial(self._send_insert, site, insert) for insert in site_inserts]
-                for site, site_inserts in inserts.items()
-            ]
-        )
+        changed_sites: set[str] = set()
 
+        def send_insert(site: str, insert: Insert) -> WriteReply:
+            is_rejected = False
+            try:
+                return self._send_insert(site, insert)
+            except InvalidInputError:
+                is_rejected = True
+                raise
+            finally:
+                # A duplicate may be this call's own retry, and a failed request may have committed.
+                if not is_rejected:
+                    changed_sites.add(site)
+
+        try:
+            return run_sequences(
+                [
+                    [partial(send_insert, site, insert) for insert in site_inserts]
+                    for site, site_inserts in inserts.items()
+                ]
+            )
+        except InvalidInputError as error:
+            if not changed_sites:
+                raise
+            message = (
+                f"{error.message}; other batches were sent to {', '.join(sorted(changed_sites))}"
+            )
+            raise PartialInsertError(error.code, message, error.sites) from error
+
+    @convert_errors()
     def _send_insert(self, site: str, insert: Insert) -> WriteReply:
         return self._write_operation(
             "PUT",
@@ -359,6 +414,8 @@ class Client(DocumentClient):
     def _write_operation(
         self, method: str, site: str, batch_id: str, **arguments: Any
     ) -> WriteReply:
+        if not isinstance(batch_id, str):
+            raise create_input_error(f"batch_id must be a string, but is {batch_id!r}")
         path = f"/v1/sites/{site}/batches/{quote(batch_id, safe='')}"
         reply = self._get_site(site).fetch_json(method, path, **arguments)
         return WriteReply(

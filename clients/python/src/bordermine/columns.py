@@ -2,13 +2,14 @@
 
 import logging
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Iterable, Sequence
 from itertools import pairwise
+from typing import Any
 
-from bordermine.cells import parse_number
 from bordermine.dates import is_date
 from bordermine.errors import InvalidInputError, create_input_error
+from bordermine.quantities import is_negative
 
 NO_COLUMN = "none"
 
@@ -27,7 +28,16 @@ _REVERSAL_WORD = re.compile(
     r"return(?!able|ing)|refund|\bvoid|^isvoid|cancel|revers(al|ed)|storn|retour", re.IGNORECASE
 )
 _SMALL_INTEGER = re.compile(r"(\d{1,3}([.,]0+)?)?")
+_POSITIVE = re.compile(r"[0.,]*[1-9]")
+_QUANTITY_WORD = re.compile(r"quantit|qty|^units$")
+_TRUE_VALUES = {"1", "1.0", "true", "t", "yes", "y", "x"}
+# A value within a list or a mapping, or with the colon a field name.
+_NESTED_TOKEN = re.compile(r"""(?:"([^"]*)"|'([^']*)'|([^\s,:\[\]{}]+))(\s*:)?""")
+# A longer negative integer is a hash or an id.
+_MAX_RETURN_LENGTH = 4
 _MAX_FLAG_VALUE_COUNT = 8
+_MIN_CONTINUED_COUNT = 8
+_MIN_CONTINUED_RATIO = 20
 
 _logger = logging.getLogger("bordermine")
 
@@ -61,9 +71,13 @@ class UnusedColumn:
     def check_not_quantities(self) -> None:
         counts: Counter[str] = Counter()
         for cell, count in self._value_counts.items():
-            if (number := parse_number(cell)) is not None:
-                counts["negative" if number < 0 else "positive" if number else "zero"] += count
-                counts["one"] += count if number == 1 else 0
+            if is_negative(cell):
+                counts["negative"] += count
+            elif _POSITIVE.match(cell):
+                counts["positive"] += count
+                counts["one"] += count if cell in ("1", "1.0") else 0
+            elif cell.startswith("0"):
+                counts["zero"] += count
         if 0 < counts["negative"] <= counts["positive"]:
             evidence = "negative numbers, which may be returns"
         elif (
@@ -83,29 +97,80 @@ class UnusedColumn:
             " only items with a positive sum in their receipt, or quantity_column='none'"
         )
 
-    def check_not_key(self, keys: Sequence[Hashable], basket_columns: Collection[str]) -> None:
-        """A part of the key is constant in runs of rows, and is no attribute of the item."""
-        first_values = {keys[0]: self._cells[0]}
+    def check_nested_values(self, roles: Collection[str]) -> None:
+        """Refuse a list or mapping that has a part of the key, or marks a return."""
+        key_names = [
+            _USUAL_NAMES[role] for role in ("site_column", "date_column") if role not in roles
+        ]
+        key_name = re.compile("|".join([*key_names, _TILL_NAME]))
+        for cell in self._value_counts:
+            name = normalize_name(self._name)
+            for *parts, colon in _NESTED_TOKEN.findall(cell) if cell.startswith(("[", "{")) else ():
+                text = "".join(parts)
+                name = normalize_name(text) if colon else name
+                if (
+                    key_name.fullmatch(name)
+                    if colon
+                    else _is_return(name, text, "quantity_column" not in roles)
+                    or ("date_column" not in roles and cell == self._cells[0] and is_date(text))
+                ):
+                    raise self._create_error(
+                        f"has the nested {'field' if colon else 'value'} {text!r}",
+                        "a frame with a flat column for each site, date, till, quantity and type",
+                    )
+
+    def check_not_key(self, keys: Sequence[Any], basket_columns: Collection[str]) -> None:
+        """A part of the key is constant in runs of rows, and is no attribute of the item.
+
+        ``keys`` order like the receipts of ``ingest``. A run is consecutive rows of one receipt.
+        """
         run_value = self._cells[0]
-        equal_count = different_count = resumption_count = 0
+        values_by_key = defaultdict(list, {keys[0]: [run_value]})
+        equal_count = different_count = equal_boundary_count = 0
+        resumption_count = equal_resumption_count = 0
         # The time of day advances in runs within a receipt.
-        reverts = ":" in run_value
+        reverts = has_times = ":" in run_value
         for (last_key, last_cell), (key, cell) in pairwise(zip(keys, self._cells, strict=True)):
+            values = values_by_key[key]
             if key != last_key:
                 run_value = cell
-                resumption_count += first_values.setdefault(key, cell) != cell
+                equal_boundary_count += cell == last_cell
+                resumption_count += bool(values) and values[0] != cell
+                equal_resumption_count += bool(values) and values[0] == cell
+                values.append(cell)
             elif cell == last_cell:
                 equal_count += 1
             else:
                 different_count += 1
                 reverts |= cell == run_value
+                # A fraction that changes within a run is an amount.
+                if "." not in cell and "," not in cell:
+                    values.append(cell)
+        if not different_count + resumption_count:
+            return
         run_count = len(keys) - equal_count - different_count
+        # Any column that seldom changes agrees with the items; an attribute does where it changes.
+        is_attribute = self._equal_item_count > 10 * self._different_item_count and (
+            not resumption_count or 2 * self._different_item_count < resumption_count
+        )
         ids_restart = min(resumption_count, equal_count) > 10 * different_count
         sorted_by_id = not reverts and equal_count > different_count > run_count / 2
-        is_attribute = self._equal_item_count > 10 * self._different_item_count
-        is_till = re.fullmatch(_TILL_NAME, normalize_name(self._name))
-        if (is_till and different_count + resumption_count) or (
-            not is_attribute and (ids_restart or sorted_by_id)
+        # A column with one dominant value is constant in most receipts by chance.
+        few_ids_shared = (
+            not has_times
+            and resumption_count
+            and equal_resumption_count > 10 * (resumption_count + different_count)
+            and 4 * equal_boundary_count < 3 * run_count
+        )
+        # Unlike a line number, the value of a key repeats within a receipt.
+        most_ids_shared = (
+            not is_attribute
+            and self._different_item_count + resumption_count
+            and (equal_count or any(len(set(row)) < len(row) for row in values_by_key.values()))
+            and _has_id_ranges(values_by_key[key] for key in sorted(values_by_key))
+        )
+        if re.fullmatch(_TILL_NAME, normalize_name(self._name)) or (
+            not is_attribute and (ids_restart or sorted_by_id or few_ids_shared or most_ids_shared)
         ):
             raise self._create_error(
                 "separates rows that have the same basket id",
@@ -139,3 +204,28 @@ class UnusedColumn:
         return create_input_error(
             f"column {self._name!r} {evidence}; pass {advice}, or ignore_columns=[{self._name!r}]"
         )
+
+
+def _has_id_ranges(receipt_values: Iterable[list[str]]) -> bool:
+    """Return whether each value has consecutive receipt ids, as a till that numbers them does."""
+    previous: set[str] = set()
+    continued_count = started_count = 0
+    has_divided_receipt = False
+    for values in map(set, receipt_values):
+        if has_divided_receipt and len(values) > 1:
+            continued_count += len(values & previous)
+            started_count += len(values - previous)
+        has_divided_receipt |= len(values) > 1
+        previous = values
+    return continued_count >= max(_MIN_CONTINUED_COUNT, _MIN_CONTINUED_RATIO * started_count)
+
+
+def _is_return(name: str, value: str, quantity_missing: bool) -> bool:
+    negative = is_negative(value)
+    is_zero = value.startswith("0") and not _POSITIVE.match(value)
+    return bool(
+        (quantity_missing and negative and len(value) <= _MAX_RETURN_LENGTH and "." not in value)
+        or (quantity_missing and (negative or is_zero) and _QUANTITY_WORD.search(name))
+        or (value.lower() in _TRUE_VALUES and _REVERSAL_WORD.search(name))
+        or (re.fullmatch(_TYPE_NAME, name) and _REVERSAL_WORD.search(value))
+    )

@@ -8,6 +8,7 @@ import pandas as pd
 
 from bordermine.answer import Answer, parse_answer
 from bordermine.catalog import read_catalog_items
+from bordermine.errors import convert_errors
 from bordermine.records import Item, decode_names, encode_options
 from bordermine.transport import NodeGroup
 
@@ -21,10 +22,12 @@ class DocumentClient:
 
     _coordinators: NodeGroup
 
+    @convert_errors()
     def get_catalog(self) -> pd.DataFrame:
         """Return the columns ``code``, ``name`` and ``category``, and one for each other level."""
         return _convert_items(self._coordinators.fetch_json("GET", "/v1/catalog")["items"])
 
+    @convert_errors()
     def search_catalog(
         self, text: str = "", *, level: str | None = None, limit: int | None = None
     ) -> pd.DataFrame:
@@ -33,6 +36,7 @@ class DocumentClient:
         reply = self._coordinators.fetch_json("GET", "/v1/catalog/search", params=params)
         return _convert_items(reply["items"])
 
+    @convert_errors()
     def replace_catalog(
         self,
         frame: pd.DataFrame,
@@ -56,17 +60,21 @@ class DocumentClient:
             "PUT", "/v1/catalog", json={"items": items}, read_timeout=_SAVE_TIMEOUT_SECONDS
         )
 
+    @convert_errors()
     def get_site_groups(self) -> dict[str, list[str]]:
         groups = self._coordinators.fetch_json("GET", "/v1/site-groups")["siteGroups"]
         return {group["name"]: group["sites"] for group in groups}
 
+    @convert_errors()
     def set_site_group(self, name: str, sites: Iterable[Item]) -> None:
         self._request_entry("PUT", "site-groups", name, json=encode_options({"sites": sites}))
 
+    @convert_errors()
     def delete_site_group(self, name: str) -> bool:
         """Return whether the group existed."""
         return bool(self._request_entry("DELETE", "site-groups", name)["deleted"])
 
+    @convert_errors()
     def save_result(
         self,
         name: str,
@@ -87,9 +95,11 @@ class DocumentClient:
         )
         return parse_answer(reply, self._coordinators)
 
+    @convert_errors()
     def get_saved_result(self, name: str) -> Answer:
         return parse_answer(self._request_entry("GET", "saved-results", name), self._coordinators)
 
+    @convert_errors()
     def list_saved_results(self) -> pd.DataFrame:
         results = self._coordinators.fetch_json("GET", "/v1/saved-results")["savedResults"]
         return pd.DataFrame(
@@ -110,6 +120,7 @@ class DocumentClient:
             ],
         )
 
+    @convert_errors()
     def delete_saved_result(self, name: str) -> bool:
         """Return whether the result existed."""
         return bool(self._request_entry("DELETE", "saved-results", name)["deleted"])

@@ -1,7 +1,10 @@
 """Exceptions, grouped by what the caller can do about them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
+
+import httpx
 
 
 class BordermineError(Exception):
@@ -19,6 +22,10 @@ class BordermineError(Exception):
 
 class InvalidInputError(BordermineError, ValueError):
     """The request was rejected and changed nothing."""
+
+
+class PartialInsertError(BordermineError):
+    """One batch of an insert was rejected, and others have been or may have been inserted."""
 
 
 class NoExactAnswerError(BordermineError):
@@ -57,3 +64,27 @@ def parse_error(error: Mapping[str, Any]) -> BordermineError:
 
 def create_input_error(message: str) -> InvalidInputError:
     return InvalidInputError("INVALID_ARGUMENT", message)
+
+
+@contextmanager
+def convert_errors() -> Iterator[None]:
+    """Raise a ``BordermineError`` for any exception. Those of wrong arguments precede a request."""
+    try:
+        yield
+    except BordermineError:
+        raise
+    except (TypeError, ValueError, AttributeError, OSError, httpx.InvalidURL) as error:
+        raise create_input_error(f"an argument is invalid: {error}") from error
+    except Exception as error:
+        raise BordermineError("INTERNAL", repr(error)) from error
+
+
+@contextmanager
+def convert_reply_errors() -> Iterator[None]:
+    """Raise a ``BordermineError`` for a malformed reply. The request may have had its effect."""
+    try:
+        yield
+    except BordermineError:
+        raise
+    except (TypeError, ValueError, AttributeError, LookupError) as error:
+        raise BordermineError("INTERNAL", f"the reply is not that of the API: {error!r}") from error

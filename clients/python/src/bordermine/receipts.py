@@ -1,29 +1,34 @@
 """Groups the rows of a frame into receipts, with the result or refusal of ``ingest``."""
 
-import ast
 import datetime
+import json
 import re
 import unicodedata
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
 from typing import Any, TypedDict
 
 import pandas as pd
 
 from bordermine.cells import (
+    CONTROL_CHARACTERS,
+    FORMATTING,
     MISSING_VALUE,
     check_float_codes,
     check_items,
     format_code,
+    format_item,
     format_value,
     get_column,
-    parse_number,
+    normalize_item,
+    normalize_text,
     read_text_column,
 )
 from bordermine.columns import NO_COLUMN, UnusedColumn, find_usual_columns, normalize_name
 from bordermine.dates import read_date_column
 from bordermine.errors import create_input_error
+from bordermine.lists import parse_list
+from bordermine.quantities import QuantityParser
 
 _ID_SEPARATOR = "\x1f"
 _TOTAL_LABEL = re.compile(r"((grand |sub)?totals?|sum):?", re.IGNORECASE)
@@ -53,16 +58,22 @@ class ReceiptOptions(TypedDict, total=False):
 
 
 def read_receipts(
-    frame: pd.DataFrame, basket_columns: Sequence[str], item_column: str, options: ReceiptOptions
+    frame: pd.DataFrame,
+    basket_columns: Sequence[str],
+    item_column: str,
+    options: ReceiptOptions,
+    cluster_sites: Collection[str] = (),
 ) -> Receipts:
     """Return the ids and items of the receipts of each site and date, sorted by id."""
     if unknown := options.keys() - ReceiptOptions.__annotations__.keys():
-        raise TypeError(f"unexpected keyword arguments {sorted(unknown)}")
+        raise create_input_error(f"unexpected keyword arguments {sorted(unknown)}")
     if not basket_columns:
         raise create_input_error("basket_column must name at least one column")
-    frame = _select_rows(frame, basket_columns, options.get("where", {}))
+    index_names = [name for name in frame.index.names if name and name not in frame.columns]
+    frame = frame.reset_index(index_names) if index_names else frame
     roles, unused_names = _assign_roles(frame, [*basket_columns, item_column], options)
-    rows = _read_items(frame, item_column, options)
+    frame = _select_rows(frame, basket_columns, roles.get("date_column"), options.get("where", {}))
+    rows, has_lists = _read_items(frame, item_column, options)
     if len(frame) and not any(rows):
         raise create_input_error(f"column {item_column!r} has no values")
     key_columns = [*basket_columns, *filter(None, map(roles.get, ("site_column", "date_column")))]
@@ -70,26 +81,33 @@ def read_receipts(
     incomplete = _find_incomplete_rows(frame, key_columns, rows)
     frame = frame.loc[[not skipped for skipped in incomplete]]
     rows = [items for items, skipped in zip(rows, incomplete, strict=True) if not skipped]
-    keys = _read_keys(frame, basket_columns, roles, options)
+    sites = _read_sites(frame, roles.get("site_column"), options, cluster_sites)
+    keys = _read_keys(frame, basket_columns, roles.get("date_column"), sites, options)
 
     sales = frame.loc[[bool(items) for items in rows]]
     sale_keys = [key for key, items in zip(keys, rows, strict=True) if items]
     sale_rows = [items for items in rows if items]
+    sort_keys = [(date, site, len(text), text) for site, date, text in sale_keys]
     for name in unused_names if sale_rows else ():
         column = UnusedColumn(name, _read_unused_column(sales, name), sale_rows)
+        column.check_nested_values(roles)
         if "date_column" not in roles:
             column.check_not_dates()
         if "quantity_column" not in roles:
             column.check_not_quantities()
-        column.check_not_key(sale_keys, basket_columns)
+        column.check_not_key(sort_keys, basket_columns)
         if name not in options.get("where", {}):
             column.check_not_flag()
 
-    sums: dict[_Key, dict[str, int]] = {key: defaultdict(int) for key in keys}
-    quantities = _read_quantities(sales, roles.get("quantity_column"))
+    # An item has a sum for each decimal mark.
+    sums: dict[_Key, dict[str, tuple[int, int]]] = {key: {} for key in keys}
+    parser = QuantityParser()
+    quantities = _read_quantities(sales, roles.get("quantity_column"), parser)
     for key, items, quantity in zip(sale_keys, sale_rows, quantities, strict=True):
+        totals = sums[key]
         for item in items:
-            sums[key][item] += quantity
+            total = totals.get(item)
+            totals[item] = (total[0] + quantity[0], total[1] + quantity[1]) if total else quantity
     names = {item for items in sale_rows for item in items}
     for name in names if options.get("null_value") is None else ():
         if name.lower() in ("total", "subtotal"):
@@ -98,21 +116,27 @@ def read_receipts(
                 " null_value='' if it is a product"
             )
     check_items(names, options.get("null_value"), options.get("allow_float_codes", False))
-    if not options.get("item_separator") and all(len(items) == 1 for items in sale_rows):
+    if not options.get("item_separator") and not has_lists:
         _check_not_joined(names, len(sale_keys) if len(set(sale_keys)) == len(sale_keys) else 0)
     receipts: Receipts = defaultdict(list)
     for (site, date, receipt_id), totals in sums.items():
-        receipts[site, date].append((receipt_id, [item for item in totals if totals[item] > 0]))
+        purchases = [item for item, total in totals.items() if parser.is_purchase(*total, item)]
+        receipts[site, date].append((receipt_id, purchases))
     return {key: sorted(group) for key, group in receipts.items()}
 
 
 def _select_rows(
-    frame: pd.DataFrame, basket_columns: Sequence[str], conditions: Mapping[str, Any]
+    frame: pd.DataFrame,
+    basket_columns: Sequence[str],
+    date_column: str | None,
+    conditions: Mapping[str, Any],
 ) -> pd.DataFrame:
     """Drop empty rows, repeated headers, totals and the rows that fail ``conditions``."""
-    index_names = [name for name in frame.index.names if name and name not in frame.columns]
-    frame = frame.reset_index(index_names) if index_names else frame
     frame = frame.dropna(how="all")
+    if date_column is not None:
+        dates = read_text_column(frame, date_column, is_code=False)
+        total_labels = set(filter(_TOTAL_LABEL.fullmatch, set(dates)))
+        frame = frame.loc[[text not in total_labels for text in dates]]
     ids = read_text_column(frame, basket_columns[0], is_code=False)
     header = list(map(normalize_name, frame.columns))
 
@@ -129,7 +153,7 @@ def _select_rows(
     frame = frame.loc[[text not in labels or not is_label_row(i) for i, text in enumerate(ids)]]
     for name, values in conditions.items():
         listed = values if pd.api.types.is_list_like(values) else [values]
-        accepted = {format_value(value).lower() for value in listed}
+        accepted = {normalize_text(format_value(value)).lower() for value in listed}
         cells = read_text_column(frame, name, is_code=False)
         frame = frame.loc[[cell.lower() in accepted for cell in cells]]
         if frame.empty:
@@ -169,28 +193,47 @@ def _assign_roles(
     return roles, unused_names
 
 
-def _read_items(frame: pd.DataFrame, name: str, options: ReceiptOptions) -> list[tuple[str, ...]]:
-    """Return the items of each row. A cell is an item, a list, a printed list or joined items."""
+def _read_items(
+    frame: pd.DataFrame, name: str, options: ReceiptOptions
+) -> tuple[list[tuple[str, ...]], bool]:
+    """Return the items of each row, and whether the cells are lists or printed lists."""
     column = get_column(frame, name)
     separator = options.get("item_separator")
     skipped = ("", options.get("null_value"))
+    has_lists = False
+    # The first text cell decides.
+    has_printed_lists: bool | None = None
+
+    def split_text(cell: str) -> Sequence[str]:
+        nonlocal has_printed_lists
+        items = None if separator == NO_COLUMN else parse_list(cell)
+        if has_printed_lists is None:
+            has_printed_lists = items is not None
+        # Among plain cells, one value in brackets is a code.
+        if items is None if has_printed_lists else items is not None and len(items) != 1:
+            raise create_input_error(
+                f"column {name!r} has both lists and other text, such as {cell[:60]!r}; write every"
+                " cell as a list, or pass item_separator='none' if each is one item"
+            )
+        if has_printed_lists and items is not None:
+            return items
+        return [cell] if separator in (None, NO_COLUMN) else cell.split(separator)
 
     def split_cell(cell: Any) -> tuple[str, ...]:
-        if isinstance(cell, str) and re.fullmatch(r"[\[{].*[\]}]", cell):
-            with suppress(ValueError, SyntaxError):
-                cell = ast.literal_eval(cell)
-        if isinstance(cell, str) and separator not in (None, NO_COLUMN):
-            cell = cell.split(separator)
         if isinstance(cell, Mapping):
             raise create_input_error(f"column {name!r} has a mapping; pass one row for each item")
-        parts = cell if pd.api.types.is_list_like(cell) else [cell]
-        return tuple(item for item in map(format_code, parts) if item not in skipped)
+        if not pd.api.types.is_list_like(cell):
+            text = format_code(cell)
+            cell = () if text in skipped else split_text(text)
+        return tuple(item for item in map(format_item, cell) if item not in skipped)
 
-    if column.dtype == object and any(map(pd.api.types.is_list_like, column.tolist())):
-        return list(map(split_cell, column.tolist()))
+    if column.dtype == object or isinstance(column.dtype, pd.ArrowDtype):
+        has_lists = any(map(pd.api.types.is_list_like, column.tolist()))
+    if has_lists:
+        return list(map(split_cell, column.tolist())), True
     cells = read_text_column(frame, name, is_code=True)
-    items = {cell: split_cell(cell) for cell in set(cells)}
-    return [items[cell] for cell in cells]
+    items = {cell: split_cell(cell) for cell in dict.fromkeys(cells)}
+    return [items[cell] for cell in cells], bool(has_printed_lists)
 
 
 def _find_incomplete_rows(
@@ -213,16 +256,18 @@ def _find_incomplete_rows(
 def _read_keys(
     frame: pd.DataFrame,
     basket_columns: Sequence[str],
-    roles: Mapping[str, str | None],
+    date_column: str | None,
+    sites: list[str],
     options: ReceiptOptions,
 ) -> list[_Key]:
     id_columns = [read_text_column(frame, name, is_code=True) for name in basket_columns]
     if not options.get("allow_float_codes"):
         check_float_codes(set().union(*id_columns))
-    _check_ids(id_columns[0])
+    for column in id_columns:
+        _check_id_spelling(set(column))
+    _check_not_labels(id_columns[0])
     ids = list(map(_ID_SEPARATOR.join, zip(*id_columns, strict=True)))
-    sites = _read_sites(frame, roles.get("site_column"), options)
-    if (date_column := roles.get("date_column")) is None:
+    if date_column is None:
         return list(zip(sites, [None] * len(ids), ids, strict=True))
     times = read_date_column(
         frame, date_column, options.get("time_zone"), options.get("date_order")
@@ -235,18 +280,26 @@ def _read_keys(
     return list(zip(sites, dates, ids, strict=True))
 
 
-def _check_ids(ids: Sequence[str]) -> None:
-    distinct_ids = set(ids)
+def _check_id_spelling(distinct_ids: Collection[str]) -> None:
     for text in distinct_ids:
+        if text != text.strip(CONTROL_CHARACTERS) or FORMATTING.search(text):
+            raise create_input_error(
+                f"the basket id {text!r} has an invisible character, which may divide a receipt;"
+                " remove it, and expire the batches first if the frame has been loaded"
+            )
         if not text.isascii() and any(part.isdecimal() and not part.isascii() for part in text):
             raise create_input_error(f"the basket id {text!r} has non-ASCII digits; use 0 to 9")
     numbers = [text for text in distinct_ids if text.isdigit()]
     padded_length = max((len(text) for text in numbers if text[0] == "0"), default=0)
-    if any(text[0] != "0" and len(text) < padded_length for text in numbers):
+    if any((text[0] != "0" or text == "0") and len(text) < padded_length for text in numbers):
         raise create_input_error(
             "some basket ids have leading zeros that shorter ids lack, which may divide a receipt;"
             " use one spelling"
         )
+
+
+def _check_not_labels(ids: Sequence[str]) -> None:
+    distinct_ids = set(ids)
     labels = {text for text in distinct_ids if not re.search(r"\d", text)}
     # Random ids of letters and digits may lack digits in any row.
     only_numbers = all(text.isdigit() for text in distinct_ids - labels)
@@ -257,16 +310,22 @@ def _check_ids(ids: Sequence[str]) -> None:
         )
 
 
-def _read_sites(frame: pd.DataFrame, name: str | None, options: ReceiptOptions) -> list[str]:
+def _read_sites(
+    frame: pd.DataFrame, name: str | None, options: ReceiptOptions, cluster_sites: Collection[str]
+) -> list[str]:
     site = options.get("site")
+    if site is None and name is None and len(cluster_sites) == 1:
+        (site,) = cluster_sites
     if (site is None and name is None) or (site and name and options.get("site_column")):
         raise create_input_error("pass exactly one of site and site_column")
     if name is None:
         return [site or ""] * len(frame)
     sites = read_text_column(frame, name, is_code=True)
+    if not options.get("allow_float_codes"):
+        check_float_codes(set(sites))
     spellings: dict[str, str] = {}
     for value in sorted(set(sites)):
-        folded = unicodedata.normalize("NFKC", value).lower().removesuffix(".")
+        folded = unicodedata.normalize("NFKC", normalize_item(value)).lower().removesuffix(".")
         if spellings.setdefault(folded, value) != value:
             raise create_input_error(
                 f"column {name!r} has both {spellings[folded]!r} and {value!r}; use one spelling"
@@ -275,6 +334,12 @@ def _read_sites(frame: pd.DataFrame, name: str | None, options: ReceiptOptions) 
         raise create_input_error(
             f"site is {site!r}, but column {name!r} has {len(spellings)} sites; omit site, select"
             " one with where, or pass site_column='none' if the column names no sites"
+        )
+    # One value that names no site, such as the site's store number, does not route.
+    if site is not None and sites and sites[0] != site and sites[0] in cluster_sites:
+        raise create_input_error(
+            f"site is {site!r}, but column {name!r} has the site {sites[0]!r}; omit site, or pass"
+            " site_column='none' to store the rows at site"
         )
     return sites if site is None else [site] * len(frame)
 
@@ -298,24 +363,37 @@ def _check_midnight(lines: Iterable[tuple[str, datetime.datetime, str]]) -> None
 
 def _read_unused_column(frame: pd.DataFrame, name: str) -> list[str]:
     column = get_column(frame, name)
-    if column.dtype == object:
-        return column.fillna("").map(str).tolist()
+    if column.dtype == object or isinstance(column.dtype, pd.ArrowDtype):
+        return [
+            normalize_text(format_value(cell))
+            if pd.api.types.is_scalar(cell) and not isinstance(cell, bytes)
+            else json.dumps(cell, default=_convert_nested, ensure_ascii=False, skipkeys=True)
+            for cell in column.tolist()
+        ]
     return read_text_column(frame, name, is_code=False)
 
 
-def _read_quantities(frame: pd.DataFrame, name: str | None) -> list[int]:
+def _convert_nested(value: Any) -> Any:
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    return list(value) if isinstance(value, set | frozenset) else str(value)
+
+
+def _read_quantities(
+    frame: pd.DataFrame, name: str | None, parser: QuantityParser
+) -> list[tuple[int, int]]:
     """Return the quantities in millionths, so that a return cancels a weighed sale exactly."""
     if name is None:
-        return [1] * len(frame)
+        return [(1, 1)] * len(frame)
     cells = read_text_column(frame, name, is_code=False)
-    quantities: dict[str, int] = {}
+    quantities: dict[str, tuple[int, int]] = {}
     for cell in set(cells):
-        if (number := parse_number(cell)) is None:
+        if (number := parser.parse_quantity(cell)) is None:
             raise create_input_error(
                 f"the quantity {cell!r} at index {frame.index[cells.index(cell)]} is not a number;"
                 " correct it, or pass quantity_column='none' to count every row"
             )
-        quantities[cell] = round(number * 1_000_000)
+        quantities[cell] = number
     return [quantities[cell] for cell in cells]
 
 

@@ -11,6 +11,7 @@ from typing import Any, Literal, TypedDict
 import pandas as pd
 
 from bordermine.baskets import format_items
+from bordermine.errors import convert_errors
 
 Item = str | int
 AllowLag = Literal["none", "slow", "unreachable"]
@@ -121,6 +122,7 @@ _LIST_OPTIONS = frozenset(
 )
 
 
+@convert_errors()
 def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
     """Convert keyword arguments to API fields. The server rejects unknown names."""
     fields: dict[str, Any] = {}

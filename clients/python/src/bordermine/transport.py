@@ -15,7 +15,14 @@ from typing import Any, TypeVar
 
 import httpx
 
-from bordermine.errors import BordermineError, UnavailableError, create_input_error, parse_error
+from bordermine.errors import (
+    BordermineError,
+    UnavailableError,
+    convert_errors,
+    convert_reply_errors,
+    create_input_error,
+    parse_error,
+)
 
 T = TypeVar("T")
 
@@ -33,6 +40,10 @@ KEEPALIVE_OPTIONS = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
     for name in ("TCP_KEEPIDLE", "TCP_KEEPINTVL", "TCP_KEEPCNT")
     if hasattr(socket, name)
 ]
+
+
+class _InterruptedRequestError(httpx.ReadTimeout):
+    """A node failed after it had served the request for a while, which restarts the retry time."""
 
 
 class NodeGroup:
@@ -64,8 +75,7 @@ class NodeGroup:
         return body
 
     def fetch_json(self, method: str, path: str, **arguments: Any) -> dict[str, Any]:
-        reply: dict[str, Any] = json.loads(self.fetch_bytes(method, path, **arguments))
-        return reply
+        return _parse_object(self.fetch_bytes(method, path, **arguments))
 
     def stream_values(
         self,
@@ -92,7 +102,8 @@ class NodeGroup:
             timeout = httpx.Timeout(read_timeout, connect=_CONNECT_TIMEOUT_SECONDS)
             delay = min(0.05 * (failure_count + 1), _MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
             try:
-                arguments = {"timeout": timeout, **get_arguments()}
+                with convert_errors():
+                    arguments = {"timeout": timeout, **get_arguments()}
                 response = self._send_request(method, url, arguments, health_timeout)
                 with closing(response):
                     if not response.is_success:
@@ -107,8 +118,10 @@ class NodeGroup:
                     return
             except UnavailableError as error:
                 failure = error
-            except httpx.TransportError as error:
+            except httpx.RequestError as error:
                 _raise_if_untrusted(url, error)
+                if isinstance(error, _InterruptedRequestError):
+                    failure_count = 0
                 if isinstance(error, httpx.ReadTimeout):
                     read_timeout *= 2
                     health_timeout = health_timeout and 2 * health_timeout
@@ -128,7 +141,10 @@ class NodeGroup:
         for _ in range(_MAX_REDIRECTS + 1):
             if "Authorization" in self._http.headers and not _is_confidential(url):
                 raise create_input_error(f"a token is not sent without TLS; use https for {url}")
-            request = self._http.build_request(method, url, **arguments)
+            if self._http.is_closed:
+                raise create_input_error("the client is closed")
+            with convert_errors():
+                request = self._http.build_request(method, url, **arguments)
             if health_timeout is None:
                 response = self._http.send(request, stream=True)
             else:
@@ -150,12 +166,18 @@ class NodeGroup:
                 result.set_exception(error)
 
         threading.Thread(target=read_response, daemon=True).start()
+        was_healthy = False
         while wait([result], _HEALTH_CHECK_INTERVAL_SECONDS).not_done:
             try:
                 self._http.get(request.url.join("/health/ready"), timeout=timeout)
+                was_healthy = True
             except httpx.TransportError as error:
                 if not result.done():
-                    raise httpx.ReadTimeout(f"the health check failed: {error!r}") from error
+                    error_type = _InterruptedRequestError if was_healthy else httpx.ReadTimeout
+                    raise error_type(f"the health check failed: {error!r}") from error
+        failure = result.exception()
+        if was_healthy and isinstance(failure, httpx.NetworkError | httpx.RemoteProtocolError):
+            raise _InterruptedRequestError(repr(failure)) from failure
         return result.result()
 
 
@@ -167,11 +189,18 @@ def iter_json_lines(response: httpx.Response) -> Iterator[dict[str, Any]]:
         buffer += chunk
         if b"\n" in chunk:
             *lines, buffer = buffer.split(b"\n")
-            for line in map(json.loads, filter(bytearray.strip, lines)):
+            for line in map(_parse_object, filter(bytearray.strip, lines)):
                 if "error" in line:
                     raise parse_error(line["error"])
+                if "status" not in line:
+                    raise BordermineError("INTERNAL", "a line of the reply has no status")
                 yield line
     raise UnavailableError("UNAVAILABLE", f"the stream from {response.url} ended early")
+
+
+@convert_reply_errors()
+def _parse_object(text: bytes | bytearray) -> dict[str, Any]:
+    return {**json.loads(text)}
 
 
 def _parse_error_response(response: httpx.Response) -> BordermineError:

@@ -41,3 +41,5 @@ columns = {
     "list": pa.array([[4 * 10**9]], pa.list_(pa.uint32())),
 }
 pq.write_table(pa.table(columns), "types.parquet")
+nested = {"items": [["egg", "ham"]], "header": [{"store": "east"}], "quantities": [[1, -1]]}
+pq.write_table(pa.table(nested), "nested.parquet")

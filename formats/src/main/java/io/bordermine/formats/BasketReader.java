@@ -22,10 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class BasketReader {
   private static final int MAX_PLAUSIBLE_SINGLE_ROW_COUNT = 5;
 
+  /** The only column of a file that has one basket a line. */
+  private static final String LINE_COLUMN = "items of a line";
+
   private final List<Path> paths;
   private final InputSettings settings;
   private final ScanContext context;
   private final @Nullable OverlapCheck overlapCheck;
+  private final MixedFormatCheck formatCheck;
   private final List<String> report = new ArrayList<>();
   private final boolean oneTable;
   private final Map<List<String>, UnusedColumnCheck> unusedColumnChecks = new LinkedHashMap<>();
@@ -44,7 +48,7 @@ public final class BasketReader {
 
   /** Creates a reader of {@code path}, which is {@code -} for standard input. */
   public BasketReader(Path path, InputSettings settings, ScanContext context) {
-    this(List.of(path), false, settings, context, null);
+    this(List.of(path), false, settings, context, null, new MixedFormatCheck(List.of(path)));
   }
 
   private BasketReader(
@@ -52,7 +56,9 @@ public final class BasketReader {
       boolean oneTable,
       InputSettings settings,
       ScanContext context,
-      @Nullable OverlapCheck overlapCheck) {
+      @Nullable OverlapCheck overlapCheck,
+      MixedFormatCheck formatCheck) {
+    this.formatCheck = formatCheck;
     this.paths = paths;
     this.oneTable = oneTable;
     this.settings = settings;
@@ -63,22 +69,31 @@ public final class BasketReader {
   /** Creates one reader for each table. Each must be read once, and not concurrently. */
   public static List<BasketReader> createReaders(
       List<Path> paths, Grouping grouping, InputSettings settings, ScanContext context) {
+    var formatCheck = new MixedFormatCheck(paths);
     if (grouping == Grouping.SEPARATE_TABLES && paths.size() == 1) {
       return listFiles(paths).stream()
           .collect(
               Collectors.groupingBy(DataSet::getGroup, LinkedHashMap::new, Collectors.toList()))
           .values()
           .stream()
-          .map(files -> new BasketReader(files, true, settings, context, null))
+          .map(files -> new BasketReader(files, true, settings, context, null, formatCheck))
           .toList();
     }
     if (grouping == Grouping.ONE_TABLE || paths.size() == 1) {
       return List.of(
-          new BasketReader(paths, grouping == Grouping.ONE_TABLE, settings, context, null));
+          new BasketReader(
+              paths, grouping == Grouping.ONE_TABLE, settings, context, null, formatCheck));
     }
     OverlapCheck check = grouping == Grouping.UNKNOWN ? new OverlapCheck() : null;
     return paths.stream()
-        .map(path -> new BasketReader(List.of(path), check == null, settings, context, check))
+        .map(path ->
+            new BasketReader(
+                List.of(path),
+                check == null,
+                settings,
+                context,
+                check,
+                new MixedFormatCheck(List.of(path))))
         .toList();
   }
 
@@ -108,6 +123,12 @@ public final class BasketReader {
   /** Returns lines that describe what has been read. */
   public List<String> getReport() {
     return List.copyOf(report);
+  }
+
+  /** Returns the file that was opened last. A table's grouped rows follow its last file. */
+  public @Nullable Path getOpenPath() {
+    InputFile file = openFile;
+    return file == null ? null : file.getPath();
   }
 
   /** Returns the fraction of the current file that has been read, or NaN. Thread-safe. */
@@ -175,6 +196,7 @@ public final class BasketReader {
       }
       new ItemCheck(settings, null).checkItems(grouper.getItemNames());
       grouper.emitBaskets(output, overlapCheck);
+      unusedColumnChecks.values().forEach(UnusedColumnCheck::checkKeyColumns);
       if (hasPlainCells) {
         ItemCheck.checkNotJoined(
             grouper.getItemNames(), grouper::hasItem, grouper.getSingleRowCount());
@@ -210,14 +232,20 @@ public final class BasketReader {
     ItemGrammar grammar = layout.grammar();
     boolean checksLabels = grammar != null && grammar.kind() != ItemGrammar.ItemKind.INTEGER;
     var labelCheck = new InnerLabelCheck(layout.format());
+    boolean hasColumns = hasColumns(file, layout);
+    Consumer<BasketChunk> target =
+        hasColumns ? consumer : new BasketLines(file, grammar, datesUsed, grouper, consumer);
     ChunkBuilder output =
         new ChunkBuilder(chunk -> {
           itemCheck.checkBatch(chunk.baskets());
           if (checksLabels) {
             labelCheck.addBatch(chunk.baskets());
           }
-          consumer.accept(chunk);
+          target.accept(chunk);
         });
+    if (hasColumns) {
+      formatCheck.addTable(file.getPath());
+    }
     output.setNullValue(settings.nullValue());
     output.setItemSeparator(settings.itemSeparator());
     int reportIndex = report.size();
@@ -226,9 +254,11 @@ public final class BasketReader {
             file,
             layout,
             output,
-            header -> createTable(file.getPath(), header, datesUsed, grouper, output));
+            header -> createTable(file.getPath(), header, settings, datesUsed, grouper, output));
     output.flush();
-    if (details.isEmpty() && !settings.rowFilter().isEmpty()) {
+    if (!hasColumns
+        && !settings.rowFilter().isEmpty()
+        && DataSet.parsePartition(file.getPath()).isEmpty()) {
       throw new InputException("--where needs a table with named columns");
     }
     labelCheck.checkLastBatch(settings.footerRows() == null);
@@ -244,9 +274,65 @@ public final class BasketReader {
                 : "; footer rows skipped: " + settings.footerRows()));
   }
 
+  private static boolean hasColumns(InputFile file, FileLayout layout) {
+    return switch (layout.format()) {
+      case FIMI, BASKET_CSV -> false;
+      case RECEIPT_CSV, PARQUET -> true;
+      case JSONL -> !JsonLinesParser.readFieldNames(file.getHead()).isEmpty();
+    };
+  }
+
+  /** Adds the columns of its partition directories to a file that has one basket a line. */
+  private final class BasketLines implements Consumer<BasketChunk> {
+    private final InputFile file;
+    private final @Nullable ItemGrammar grammar;
+    private final boolean datesUsed;
+    private final ReceiptGrouper grouper;
+    private final Consumer<BasketChunk> consumer;
+
+    /** Created by the first chunk, because an empty file fits any table. */
+    private @Nullable TableReader table;
+
+    BasketLines(
+        InputFile file,
+        @Nullable ItemGrammar grammar,
+        boolean datesUsed,
+        ReceiptGrouper grouper,
+        Consumer<BasketChunk> consumer) {
+      this.file = file;
+      this.grammar = grammar;
+      this.datesUsed = datesUsed;
+      this.grouper = grouper;
+      this.consumer = consumer;
+    }
+
+    @Override
+    public void accept(BasketChunk chunk) {
+      if (table == null) {
+        formatCheck.addBasketFile(file, grammar);
+        table =
+            createTable(
+                file.getPath(),
+                List.of(LINE_COLUMN),
+                settings.selectListColumn(LINE_COLUMN),
+                datesUsed,
+                grouper,
+                new ChunkBuilder(consumer));
+      }
+      if (datesUsed && table.isGrouped()) {
+        for (int basket = 0; basket < chunk.baskets().getBasketCount(); basket++) {
+          table.addRow(List.of(Preview.decodeItems(chunk.baskets(), basket)));
+        }
+      } else if (table.checkPartition()) {
+        consumer.accept(chunk);
+      }
+    }
+  }
+
   private TableReader createTable(
       Path file,
       List<String> header,
+      InputSettings tableSettings,
       boolean datesUsed,
       ReceiptGrouper grouper,
       ChunkBuilder output) {
@@ -254,10 +340,11 @@ public final class BasketReader {
         new TableReader(
             header,
             DataSet.parsePartition(file),
-            settings,
+            tableSettings,
             layout ->
                 unusedColumnChecks.computeIfAbsent(
-                    layout.header(), _ -> new UnusedColumnCheck(layout, settings, datesUsed)),
+                    layout.header(),
+                    _ -> new UnusedColumnCheck(layout, tableSettings, datesUsed, grouper)),
             grouper,
             output);
     TableLayout layout = table.getLayout();
@@ -310,7 +397,7 @@ public final class BasketReader {
         TableReader table = tableFactory.apply(layout.header());
         CsvTable rows = new CsvTable(table, layout.separator(), settings);
         CsvRows.readRows(input, layout.separator(), firstLineNumber, rows::addRow);
-        String skippedRows = rows.finishRows();
+        String skippedRows = rows.finishRows(file.endsWithLineBreak());
         yield finishTable(table) + skippedRows;
       }
       case JSONL -> {

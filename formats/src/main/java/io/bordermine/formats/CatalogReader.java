@@ -166,7 +166,7 @@ public final class CatalogReader {
   }
 
   private String readCell(TextRow row, int column) {
-    String cell = row.getCell(column);
+    String cell = CellValues.normalizeItem(row.getCell(column));
     ItemCheck.checkNotNull(cell, settings.nullValue());
     return cell.equals(settings.nullValue()) ? "" : cell;
   }

@@ -1,82 +1,63 @@
 package io.bordermine.formats;
 
-import java.math.BigDecimal;
+import io.bordermine.core.TextNormalization;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.StringTokenizer;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/** Parses the text, lists, quantities and flags in the cells of a table. */
-final class CellValues {
+/** Parses the text, numbers and flags in the cells of a table. */
+public final class CellValues {
   static final Pattern MISSING_VALUE =
       Pattern.compile(
           "|nan|n/?a|null|none|\\\\N|#N/A|#[A-Z/0]+[!?]|\\p{Punct}+", Pattern.CASE_INSENSITIVE);
 
-  private static final Pattern LIST =
-      Pattern.compile("(?s)(?:frozenset\\()?[\\[{](.*)[\\]}]\\)?|c?\\((['\"\\d].*|)\\)");
-  private static final Pattern ELEMENT =
-      Pattern.compile("'((?:[^'\\\\]++|\\\\.)*+)'|\"((?:[^\"\\\\]++|\\\\.)*+)\"|[^,\\s][^,]*");
+  /** Direction marks and invisible operators. */
+  private static final String MARKS =
+      "\\u034F\\u061C\\u180E\\u202A-\\u202E\\u2061-\\u2064\\u2066-\\u206F";
+
+  /** After Latin text, a joiner or a variation selector changes no glyph either. */
+  private static final Pattern FORMATTING =
+      Pattern.compile(
+          "(?<![^\\x00-\\u02FF])[" + MARKS + "\\u200C\\u200D\\uFE00-\\uFE0F]+|[" + MARKS + "]");
+
   private static final Set<String> TRUE_VALUES = Set.of("1", "1.0", "true", "t", "yes", "y", "x");
   private static final Set<String> FALSE_VALUES =
       Set.of("", "0", "0.0", "false", "f", "no", "n", "?");
-  private static final int QUANTITY_SCALE = 1_000_000;
   private static final int MAX_LISTED_COUNT = 8;
   private static final int MAX_QUOTED_LENGTH = 60;
   private static final Pattern QUANTITY = Pattern.compile("(-?\\d+([.,]\\d+)?)?");
 
   private CellValues() {}
 
-  /** Parses a list as JSON, Python, R or PostgreSQL prints it; returns null for other text. */
-  static @Nullable List<String> parseList(String cell) {
-    Matcher list = LIST.matcher(cell);
-    if (!list.matches()) {
-      return null;
-    }
-    String content = Objects.requireNonNullElse(list.group(1), list.group(2));
-    List<String> items = new ArrayList<>();
-    // NumPy separates numbers by spaces.
-    Matcher element =
-        ELEMENT.matcher(
-            CellValues.isNumber(content.replace(" ", "")) ? content.replace(' ', ',') : content);
-    while (element.find()) {
-      String quoted = element.group(1) != null ? element.group(1) : element.group(2);
-      // Python prints a missing element as None or nan, and JSON as null.
-      if (quoted != null || !List.of("None", "nan", "null").contains(element.group().trim())) {
-        items.add(
-            normalizeText(
-                quoted == null
-                    ? element.group()
-                    : quoted.contains("\\")
-                        ? JsonLinesParser.parseString(element.group())
-                        : quoted));
+  /**
+   * Also removes the formatting characters that {@link #normalizeText} keeps. Stored basket ids may
+   * have those, and a receipt whose id changed would count again.
+   */
+  public static String normalizeItem(String text) {
+    return normalizeText(hasFormatting(text) ? FORMATTING.matcher(text).replaceAll("") : text);
+  }
+
+  public static List<String> normalizeItems(List<String> items) {
+    return items.stream().map(CellValues::normalizeItem).toList();
+  }
+
+  static boolean hasFormatting(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) >= '\u034F') {
+        return FORMATTING.matcher(text).find();
       }
     }
-    return items;
+    return false;
   }
 
   /** Removes the differences that a reader of the text cannot see, and the spaces around it. */
   static String normalizeText(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (text.charAt(index) >= '\u00A0') {
-        StringBuilder visible = new StringBuilder(text.length());
-        for (int next = 0; next < text.length(); next++) {
-          char character = text.charAt(next);
-          if ("\u00AD\u200B\u200E\u200F\u2060".indexOf(character) < 0) {
-            visible.append(
-                Character.getType(character) == Character.SPACE_SEPARATOR ? ' ' : character);
-          }
-        }
-        return Normalizer.normalize(visible, Normalizer.Form.NFC).trim();
-      }
-    }
-    return text.trim();
+    return TextNormalization.normalizeText(text);
   }
 
   /**
@@ -93,7 +74,8 @@ final class CellValues {
 
   /** Removes the differences in letter case, character width and a final period. */
   static String foldSpelling(String text) {
-    String folded = Normalizer.normalize(text, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    String folded =
+        Normalizer.normalize(normalizeItem(text), Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
     return folded.endsWith(".") ? folded.substring(0, folded.length() - 1) : folded;
   }
 
@@ -152,26 +134,5 @@ final class CellValues {
         && ("-\u2212(".indexOf(cell.charAt(0)) >= 0 || cell.endsWith("-"))
         && cell.chars().allMatch(character -> "-\u2212().,0123456789".indexOf(character) >= 0)
         && cell.chars().anyMatch(character -> character >= '1' && character <= '9');
-  }
-
-  /** Returns a quantity in millionths, so that sums are exact. */
-  static long parseQuantity(String cell) {
-    if (!cell.isEmpty() && cell.length() < 10 && isNumber(cell)) {
-      return Long.parseLong(cell) * QUANTITY_SCALE;
-    }
-    boolean negative = isNegative(cell);
-    try {
-      String digits = negative ? cell.replaceAll("[^\\d.,]", "") : cell;
-      // Of several separators, all but the last group digits.
-      double quantity =
-          new BigDecimal(digits.replaceAll("[ ']|[.,](?=.*[.,])", "").replace(',', '.'))
-              .doubleValue();
-      return Math.round(Math.min(quantity, 1e9) * QUANTITY_SCALE) * (negative ? -1 : 1);
-    } catch (NumberFormatException e) {
-      throw new InputException(
-          "the quantity "
-              + quoteValue(cell)
-              + " is not a number; correct it, or pass --quantity-column none to count every row");
-    }
   }
 }

@@ -48,9 +48,9 @@ final class ChunkBuilder {
 
   void addCell(String cell) {
     if (itemSeparator == null) {
-      addItem(cell);
+      addItem(CellValues.normalizeItem(cell));
     } else {
-      CellValues.splitCell(cell, itemSeparator).forEach(this::addItem);
+      CellValues.splitCell(CellValues.normalizeItem(cell), itemSeparator).forEach(this::addItem);
     }
   }
 
@@ -92,7 +92,7 @@ final class ChunkBuilder {
   void addBatch(BasketBatch batch) {
     String[] names =
         mayNeedNormalization(batch.packedNames())
-            ? Arrays.stream(batch.itemNames()).map(CellValues::normalizeText).toArray(String[]::new)
+            ? Arrays.stream(batch.itemNames()).map(CellValues::normalizeItem).toArray(String[]::new)
             : null;
     if (nullValue != null
         || itemSeparator != null

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the rows of a CSV table to a {@link TableReader}, except repeated headers and totals. */
 final class CsvTable {
@@ -19,6 +20,12 @@ final class CsvTable {
   private long headerCount;
   private long totalCount;
   private final char separator;
+  private @Nullable TextRow lastRow;
+
+  /** The width of the header, or of the shortest row before {@link #lastRow}. */
+  private int minWidth;
+
+  private boolean hasPadding;
   private final IdShapeCheck idCheck = new IdShapeCheck();
 
   CsvTable(TableReader table, char separator, InputSettings settings) {
@@ -27,6 +34,7 @@ final class CsvTable {
     this.settings = settings;
     layout = table.getLayout();
     normalizedHeader = table.getFileHeader().stream().map(ColumnRole::normalizeName).toList();
+    minWidth = normalizedHeader.size();
     minCellCount =
         IntStream.of(table.getUsedColumns())
                 .filter(index ->
@@ -38,6 +46,11 @@ final class CsvTable {
   }
 
   void addRow(TextRow row) {
+    if (lastRow != null) {
+      minWidth = Math.min(minWidth, lastRow.cells().size());
+      hasPadding |= lastRow.cells().getLast().isEmpty();
+      lastRow = null;
+    }
     List<String> cells = row.cells();
     int[] basketColumns = layout.basketColumns();
     String id = row.getCell(basketColumns.length == 0 ? 0 : basketColumns[0]);
@@ -70,6 +83,7 @@ final class CsvTable {
         table.isOpenEnded()
             ? Math.max(cells.size(), normalizedHeader.size())
             : normalizedHeader.size());
+    lastRow = row;
     try {
       if (table.addRow(cells) && basketColumns.length > 0) {
         idCheck.addId(id, row.lineNumber());
@@ -80,7 +94,17 @@ final class CsvTable {
   }
 
   /** Rejects rows that appear to be no sales, and describes the skipped rows. */
-  String finishRows() {
+  String finishRows(boolean endsWithLineBreak) {
+    // Numbered item columns need no padding.
+    if (lastRow != null
+        && !endsWithLineBreak
+        && settings.footerRows() == null
+        && lastRow.cells().size() < minWidth
+        && (hasPadding || layout.itemColumns().length == 1 || settings.matrix() != null)) {
+      throw new InputException(
+          lastRow.lineNumber(),
+          "the last row has fewer cells than the others and no line end, so the file appears to be truncated; copy it again, or pass --footer-rows 0 if the row is complete");
+    }
     idCheck.checkIds(settings);
     return (headerCount == 0 ? "" : "; repeated headers skipped: " + headerCount)
         + (totalCount == 0 ? "" : "; total rows skipped: " + totalCount);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -16,7 +17,11 @@ import java.util.stream.Stream;
 final class DataSet {
   /** The names that Spark, Dask, DuckDB, pyarrow and Hive give to the files of a table. */
   private static final String GENERATED_NAME =
-      "(part|data|chunk)[-_.]?\\d.*|\\p{XDigit}{32}-\\d+\\..*|\\d{6}_\\d+.*";
+      "(part(-[mr])?-\\d{5}\\b.*|part[-_.]\\d{1,5}|(data|chunk)[-_.](0|[1-9]\\d{0,2})|\\p{XDigit}{32}-\\d+|0\\d{5}_\\d+(_copy_\\d+)?)(\\.\\D.*)?";
+
+  /** What pyarrow, Spark and Hive put in the names to keep the files of an earlier job. */
+  private static final Pattern JOB_ID =
+      Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}|copy_\\d+");
 
   private DataSet() {}
 
@@ -46,11 +51,14 @@ final class DataSet {
 
   /** Returns a path that is equal for the files that one job wrote, whatever their partitions. */
   static Path getGroup(Path file) {
-    boolean generated = Pattern.matches(GENERATED_NAME, String.valueOf(file.getFileName()));
+    String fileName = String.valueOf(file.getFileName());
+    boolean generated = Pattern.matches(GENERATED_NAME, fileName);
     Path group = Path.of("");
     for (Path name : generated ? file.resolveSibling("") : file) {
       group = name.toString().contains("=") ? group : group.resolve(name);
     }
+    Matcher jobId = JOB_ID.matcher(fileName);
+    group = generated && jobId.find() ? group.resolve(jobId.group()) : group;
     return file.isAbsolute() ? file.resolve("/").resolve(group) : group;
   }
 

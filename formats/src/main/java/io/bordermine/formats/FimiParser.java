@@ -142,6 +142,8 @@ public final class FimiParser {
   private int readLines(byte[] chunk, CompletableFuture<Long> lineNumber) throws IOException {
     int size = partialLine.length;
     System.arraycopy(partialLine, 0, chunk, 0, size);
+    // No other thread may read after a failure: a decompressor then throws an unchecked exception.
+    finished = true;
     size += input.readNBytes(chunk, size, chunk.length - size);
     finished = size < chunk.length;
     if (finished) {

@@ -13,6 +13,7 @@ final class FormatDetector {
   private final InputSettings settings;
   private final TextSample sample;
   private final String extension;
+  private final List<String> partitionNames;
 
   /** The plausible separators, the most likely first. */
   private final List<Character> separators;
@@ -21,6 +22,10 @@ final class FormatDetector {
     this.settings = settings;
     sample = new TextSample(file);
     extension = file.getExtension();
+    partitionNames =
+        DataSet.parsePartition(file.getPath()).keySet().stream()
+            .map(ColumnRole::normalizeName)
+            .toList();
     Character stated =
         settings.separator() != null ? settings.separator() : sample.getDeclaredSeparator();
     separators = stated != null ? List.of(stated) : sample.findSeparators();
@@ -73,9 +78,7 @@ final class FormatDetector {
     if (table != null) {
       return table;
     }
-    if (format == InputFormat.RECEIPT_CSV
-        || !settings.columns().isEmpty()
-        || !settings.rowFilter().isEmpty()) {
+    if (format == InputFormat.RECEIPT_CSV || namesFileColumn()) {
       return assumeTableHeader();
     }
     return format == InputFormat.BASKET_CSV || isCsv()
@@ -84,6 +87,22 @@ final class FormatDetector {
             InputFormat.FIMI,
             separators.isEmpty() ? ' ' : '\t',
             sample.splitWords(FimiParser.SEPARATORS));
+  }
+
+  /** Returns whether an option names a column that no directory above the file adds. */
+  private boolean namesFileColumn() {
+    if (partitionNames.isEmpty()) {
+      return !settings.columns().isEmpty() || !settings.rowFilter().isEmpty();
+    }
+    return settings.columns().containsKey(ColumnRole.BASKET)
+        || settings.columns().containsKey(ColumnRole.ITEM)
+        || Stream.concat(
+                settings.columns().values().stream().flatMap(List::stream),
+                settings.rowFilter().stream().map(RowCondition::column))
+            .flatMap(names -> Stream.of(names.split(",")))
+            .map(ColumnRole::normalizeName)
+            .anyMatch(
+                name -> !name.equals(TableLayout.NO_COLUMN) && !partitionNames.contains(name));
   }
 
   private boolean isJson() {

@@ -40,18 +40,21 @@ public final class InputFile implements Closeable {
   private final byte[] head;
   private final boolean compressed;
   private final AtomicLong consumedBytes = new AtomicLong();
+  private int lastByte;
 
   private InputFile(Path path, InputSettings settings) throws IOException {
     this.path = path;
     InputStream source = isStandardInput(path) ? System.in : new FileInputStream(path.toFile());
     try {
       InputStream content = new BufferedInputStream(countBytes(source), HEAD_BYTES);
+      Signatures.checkNotTruncated(
+          peekBytes(content, Signatures.HEAD_BYTES), String.valueOf(path.getFileName()));
       InputStream decompressed =
           Signatures.decompressStream(peekBytes(content, Signatures.HEAD_BYTES), content);
       compressed = !decompressed.equals(content);
       content = compressed ? new BufferedInputStream(decompressed) : content;
       Signatures.checkSupported(peekBytes(content, Signatures.HEAD_BYTES));
-      content = convertToUtf8(content, settings.encoding());
+      content = trackLastByte(convertToUtf8(content, settings.encoding()));
       int footerRowCount = Objects.requireNonNullElse(settings.footerRows(), 0);
       stream =
           footerRowCount == 0 && settings.commentPrefix() == null
@@ -212,6 +215,22 @@ public final class InputFile implements Closeable {
   @Override
   public void close() throws IOException {
     stream.close();
+  }
+
+  /** Returns whether the text, which must have been read to its end, ends with CR or LF. */
+  boolean endsWithLineBreak() {
+    return lastByte == '\n' || lastByte == '\r';
+  }
+
+  private InputStream trackLastByte(InputStream text) {
+    return new FilterInputStream(text) {
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        int count = in.read(buffer, offset, length);
+        lastByte = count > 0 ? buffer[offset + count - 1] : lastByte;
+        return count;
+      }
+    };
   }
 
   private InputStream countBytes(InputStream source) {

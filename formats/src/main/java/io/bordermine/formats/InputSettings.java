@@ -4,6 +4,7 @@ import java.nio.charset.Charset;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,16 @@ public record InputSettings(
         nullValue,
         exponentsAllowed,
         DEFAULT.dates());
+  }
+
+  /** Returns the settings for a table whose rows are checked baskets in {@code itemColumn}. */
+  InputSettings selectListColumn(String itemColumn) {
+    Map<ColumnRole, List<String>> roles = new HashMap<>(columns);
+    roles.put(ColumnRole.ITEM, List.of(itemColumn));
+    roles.put(ColumnRole.BASKET, List.of(TableLayout.NO_COLUMN));
+    roles.put(ColumnRole.QUANTITY, List.of(TableLayout.NO_COLUMN));
+    return new InputSettings(
+        null, null, null, null, null, roles, rowFilter, null, null, null, "", true, dates);
   }
 
   /**

@@ -98,6 +98,10 @@ final class ItemCheck {
           name,
           "an item contains a byte order mark, as in concatenated files; pass the files separately");
     }
+    if (name.indexOf('\0') >= 0) {
+      throw new InputException(
+          "an item contains a NUL byte; if the file is UTF-16 text, pass --encoding UTF-16LE or --encoding UTF-16BE");
+    }
     if (!Character.isLetterOrDigit(name.charAt(0)) && LIST_START.matcher(name).lookingAt()) {
       throw new ItemException(
           name,

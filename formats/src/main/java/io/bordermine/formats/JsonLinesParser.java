@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -37,6 +38,8 @@ public final class JsonLinesParser {
 
   private static final JsonFactory LITERAL_FACTORY =
       JsonFactory.builder().enable(JsonReadFeature.ALLOW_SINGLE_QUOTES).build();
+
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(x)|.)");
 
   private final JsonParser parser;
   private final boolean isFile;
@@ -74,14 +77,17 @@ public final class JsonLinesParser {
         input,
         true,
         line -> {
-          line.readArray(output::addItem);
+          line.readArray(item -> output.addItem(CellValues.normalizeItem(item)));
           output.endBasket();
         });
   }
 
   /** Decodes a string literal with escapes, in single or double quotes. */
   static String parseString(String literal) {
-    try (JsonParser parser = LITERAL_FACTORY.createParser(ObjectReadContext.empty(), literal)) {
+    // Python escapes a no-break space as \xa0.
+    String json =
+        ESCAPE.matcher(literal).replaceAll(match -> match.group(1) == null ? "$0" : "\\\\u00");
+    try (JsonParser parser = LITERAL_FACTORY.createParser(ObjectReadContext.empty(), json)) {
       parser.nextToken();
       return parser.getString();
     } catch (JacksonException e) {
@@ -171,6 +177,8 @@ public final class JsonLinesParser {
           && !missing
           && (column == null || (index != itemColumn && token != JsonToken.VALUE_STRING))) {
         cells.set(index, parser.getString());
+      } else if (column == null && index >= 0 && token.isStructStart()) {
+        cells.set(index, formatNestedValue());
       } else if (column == null || missing) {
         parser.skipChildren();
       } else if (token == JsonToken.START_ARRAY) {
@@ -186,6 +194,21 @@ public final class JsonLinesParser {
           "expected each of the fields " + new TreeSet<>(columns.keySet()) + " once");
     }
     return cells;
+  }
+
+  /** Returns the names and values within an object or array, for {@link UnusedColumnCheck}. */
+  private String formatNestedValue() {
+    StringBuilder text = new StringBuilder(parser.getString());
+    for (int depth = 1; depth > 0; ) {
+      JsonToken token = parser.nextToken();
+      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      text.append(
+          token.isStructStart() || token.isStructEnd()
+              ? parser.getString()
+              : UnusedColumnCheck.quoteNestedText(parser.getString())
+                  + (token == JsonToken.PROPERTY_NAME ? ":" : ","));
+    }
+    return text.toString();
   }
 
   private void readArray(Consumer<String> itemConsumer) {

@@ -9,6 +9,8 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
+import dev.hardwood.row.PqMap;
+import dev.hardwood.row.PqStruct;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import io.bordermine.core.BordermineException;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -81,9 +84,7 @@ final class ParquetTable implements Closeable {
         IntStream.concat(
                 IntStream.of(usedColumns),
                 IntStream.of(table.getLayout().unusedColumns())
-                    .filter(index ->
-                        index < nodes.size()
-                            && nodes.get(index) instanceof SchemaNode.PrimitiveNode))
+                    .filter(index -> index < nodes.size()))
             .distinct()
             .toArray();
     String[] names = IntStream.of(columns).mapToObj(header::get).toArray(String[]::new);
@@ -105,6 +106,10 @@ final class ParquetTable implements Closeable {
                       && primitive.type() == PhysicalType.INT96
                   ? rows.getTimestamp(node.name())
                   : rows.getValue(node.name());
+          if (index >= usedColumns.length && node instanceof SchemaNode.GroupNode) {
+            cells.set(columns[index], value == null ? "" : formatNestedValue(value));
+            continue;
+          }
           cells.set(
               columns[index],
               value instanceof PqList list
@@ -166,6 +171,31 @@ final class ParquetTable implements Closeable {
         ? group.isList() && isUnsigned(group.getListElement())
         : ((SchemaNode.PrimitiveNode) node).logicalType() instanceof LogicalType.IntType type
             && !type.isSigned();
+  }
+
+  /** Returns the names and values within a group, for {@link UnusedColumnCheck}. */
+  private static String formatNestedValue(@Nullable Object value) {
+    StringJoiner parts = new StringJoiner(",", "[", "]");
+    switch (value) {
+      case PqList list -> list.values().forEach(element -> parts.add(formatNestedValue(element)));
+      case PqMap map ->
+          map.getEntries()
+              .forEach(entry -> parts.add(formatField(entry.getKey(), entry.getValue())));
+      case PqStruct struct -> {
+        for (int index = 0; index < struct.getFieldCount(); index++) {
+          parts.add(formatField(struct.getFieldName(index), struct.getValue(index)));
+        }
+      }
+      case null, default -> {
+        return UnusedColumnCheck.quoteNestedText(
+            value instanceof byte[] bytes ? new String(bytes, UTF_8) : String.valueOf(value));
+      }
+    }
+    return parts.toString();
+  }
+
+  private static String formatField(Object name, @Nullable Object value) {
+    return formatNestedValue(name) + ":" + formatNestedValue(value);
   }
 
   /** Takes true for {@code isCode} to reject a value that has no exact text, such as a fraction. */

@@ -59,6 +59,10 @@ final class ReceiptGrouper implements Closeable {
   private final Map<TablePart, Integer> partIndexes = new HashMap<>();
   private int partIndex;
 
+  private final QuantityParser quantityParser = new QuantityParser();
+  private final List<String> unusedColumnNames = new ArrayList<>();
+  private final List<BasketValueStatistics> unusedColumnStatistics = new ArrayList<>();
+
   /** Whether each item code is followed by the two halves of its quantity. */
   private boolean hasQuantities;
 
@@ -74,6 +78,30 @@ final class ReceiptGrouper implements Closeable {
       dateParser = new DateParser(dateSettings, datesUsed);
     }
     return dateParser;
+  }
+
+  QuantityParser getQuantityParser() {
+    return quantityParser;
+  }
+
+  /** Returns the index of an unused column, which is equal in all files of the table. */
+  int registerUnusedColumn(String name) {
+    if (!unusedColumnNames.contains(name)) {
+      unusedColumnNames.add(name);
+      unusedColumnStatistics.add(new BasketValueStatistics());
+    }
+    return unusedColumnNames.indexOf(name);
+  }
+
+  /** Returns statistics that are complete after {@link #emitBaskets}. */
+  BasketValueStatistics getStatistics(int unusedColumn) {
+    return unusedColumnStatistics.get(unusedColumn);
+  }
+
+  /** Adds a value of an unused column to the basket, behind a negative code. */
+  void addUnusedValue(int unusedColumn, int hash, boolean startsRun) {
+    appendValue(~((unusedColumn << 1) | (startsRun ? 1 : 0)));
+    appendValue(hash);
   }
 
   List<String> getItemNames() {
@@ -147,7 +175,7 @@ final class ReceiptGrouper implements Closeable {
     appendValue(code);
   }
 
-  /** Sets the quantity of the last item. Either all items have one, or none. */
+  /** Sets the encoded quantity of the last item. Either all items have one, or none. */
   void addQuantity(long quantity) {
     hasQuantities = true;
     appendValue((int) (quantity >> 32));
@@ -164,35 +192,46 @@ final class ReceiptGrouper implements Closeable {
   void emitBaskets(ChunkBuilder output, @Nullable OverlapCheck overlapCheck) throws IOException {
     Iterator<Basket> buffered = sortBuffer().iterator();
     addRun(buffer.size(), buffered::next);
-    long[] quantities = new long[itemNames.size()];
+    long[] sumsWithPoint = new long[itemNames.size()];
+    long[] sumsWithComma = new long[itemNames.size()];
     boolean[] listed = new boolean[itemNames.size()];
     IntArrayList codes = new IntArrayList();
     List<String> items = new ArrayList<>();
     while (!runs.isEmpty()) {
       SortedRun run = runs.remove();
       Basket basket = run.current;
-      for (int index = 0; index < basket.itemCount; index += hasQuantities ? 3 : 1) {
-        int code = basket.items[index];
+      for (int index = 0; index < basket.itemCount; ) {
+        int code = basket.items[index++];
+        if (code < 0) {
+          getStatistics(~code >> 1).addValue(basket.items[index++], (~code & 1) == 1);
+          continue;
+        }
         if (!listed[code]) {
           listed[code] = true;
           codes.add(code);
         }
-        quantities[code] +=
-            hasQuantities
-                ? ((long) basket.items[index + 1] << 32)
-                    | Integer.toUnsignedLong(basket.items[index + 2])
-                : 1;
+        if (hasQuantities) {
+          long quantity =
+              ((long) basket.items[index] << 32) | Integer.toUnsignedLong(basket.items[index + 1]);
+          index += 2;
+          sumsWithPoint[code] += QuantityParser.decodeQuantity(quantity, '.');
+          sumsWithComma[code] += QuantityParser.decodeQuantity(quantity, ',');
+        }
       }
       addRun(run.remainingCount, run.source);
       if (runs.isEmpty() || compareBaskets(basket, runs.element().current) != 0) {
         for (int index = 0; index < codes.size(); index++) {
           int code = codes.getInt(index);
-          if (quantities[code] > 0) {
-            items.add(itemNames.get(code));
+          String item = itemNames.get(code);
+          if (!hasQuantities
+              || quantityParser.isPurchase(sumsWithPoint[code], sumsWithComma[code], item)) {
+            items.add(item);
           }
-          quantities[code] = 0;
+          sumsWithPoint[code] = 0;
+          sumsWithComma[code] = 0;
           listed[code] = false;
         }
+        unusedColumnStatistics.forEach(BasketValueStatistics::endBasket);
         cancelledItemCount += codes.size() - items.size();
         emittedBasketCount += codes.isEmpty() ? 0 : 1;
         emitBasket(basket.key, items, output, overlapCheck);

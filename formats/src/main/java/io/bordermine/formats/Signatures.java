@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
 
@@ -30,7 +32,32 @@ final class Signatures {
           Map.entry("7z\u00BC\u00AF", "a 7z archive"),
           Map.entry("Rar!", "a RAR archive"));
 
+  /** The proper prefixes of the signature that belongs to each file extension. */
+  private static final Map<String, String> TRUNCATED_SIGNATURES =
+      Map.of(
+          "gz", "\u001F?",
+          "zst", "\\(?|P\\*?|P\\*M",
+          "zstd", "\\(?|P\\*?|P\\*M",
+          "bz2", "B?|BZ",
+          "parquet", "P?|PAR?|PAR1");
+
+  /** The prefixes that are no plausible text under any name. */
+  private static final Pattern TRUNCATED_SIGNATURE =
+      Pattern.compile("\u001F|\\(\u00B5/?|BZh([1-9](1(A(Y(&S?)?)?)?)?)?");
+
   private Signatures() {}
+
+  /** Rejects a file that ends within its signature, and would be read as text. */
+  static void checkNotTruncated(byte[] head, String fileName) {
+    String content = new String(head, ISO_8859_1);
+    String prefixes =
+        TRUNCATED_SIGNATURES.get(
+            fileName.substring(fileName.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT));
+    if (TRUNCATED_SIGNATURE.matcher(content).matches()
+        || (prefixes != null && content.matches(prefixes))) {
+      throw new InputException("the file is truncated after " + head.length + " bytes");
+    }
+  }
 
   /**
    * Returns the decompressed content, or {@code input} if {@code head} shows no supported

@@ -25,7 +25,7 @@ record TableLayout(
     int[] filterColumns,
     int[] unusedColumns) {
   /** The option value that disables the detection of a column. */
-  private static final String NO_COLUMN = "none";
+  static final String NO_COLUMN = "none";
 
   private static final List<String> LIST_NAMES =
       List.of("items", "products", "articles", "skus", "itemlist");

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -106,6 +107,11 @@ final class TableReader {
     return fileHeader;
   }
 
+  /** Returns whether the rows go to the grouper. */
+  boolean isGrouped() {
+    return grouped;
+  }
+
   /** Returns whether the cells beyond the header are items too. */
   boolean isOpenEnded() {
     return openEnded;
@@ -154,14 +160,9 @@ final class TableReader {
   boolean addRow(List<?> fileCells) {
     List<?> cells = partitionValues.isEmpty() ? fileCells : appendPartition(fileCells);
     rowCount++;
-    for (int index = 0; index < layout.filterColumns().length; index++) {
-      if (!settings
-          .rowFilter()
-          .get(index)
-          .acceptsCell(cells.get(layout.filterColumns()[index]).toString())) {
-        filteredRowCount++;
-        return false;
-      }
+    if (!meetsFilter(cells)) {
+      filteredRowCount++;
+      return false;
     }
     int[] itemColumns = layout.itemColumns();
     int extraCount = openEnded ? Math.max(0, cells.size() - fileHeader.size()) : 0;
@@ -176,7 +177,10 @@ final class TableReader {
         if (!started) {
           unusedColumnCheck.addRow(grouped ? selectBasket(cells) : null, cell, cells);
           if (layout.quantityColumn() >= 0) {
-            quantity = CellValues.parseQuantity(cells.get(layout.quantityColumn()).toString());
+            quantity =
+                grouper
+                    .getQuantityParser()
+                    .parseQuantity(cells.get(layout.quantityColumn()).toString());
           }
         }
         started = true;
@@ -188,6 +192,30 @@ final class TableReader {
       output.endBasket();
     } else if (!started && hasCompleteKey(cells)) {
       selectBasket(cells);
+    }
+    return true;
+  }
+
+  /**
+   * Checks the partition columns in place of the rows, and returns whether the filter keeps them.
+   */
+  boolean checkPartition() {
+    List<Object> cells = appendPartition(List.of());
+    boolean accepted = meetsFilter(cells);
+    if (accepted) {
+      unusedColumnCheck.addRow(null, List.of(), cells);
+    }
+    return accepted;
+  }
+
+  private boolean meetsFilter(List<?> cells) {
+    for (int index = 0; index < layout.filterColumns().length; index++) {
+      if (!settings
+          .rowFilter()
+          .get(index)
+          .acceptsCell(cells.get(layout.filterColumns()[index]).toString())) {
+        return false;
+      }
     }
     return true;
   }
@@ -243,7 +271,7 @@ final class TableReader {
             "the column '%s' has %s, which is no quantity; pass --ignore-column '%1$s' if it is no item"
                 .formatted(layout.header().get(column), CellValues.quoteValue(cell.toString())));
       }
-      quantity = CellValues.parseQuantity(cell.toString());
+      quantity = grouper.getQuantityParser().parseQuantity(cell.toString());
       purchaseCounts[column] += quantity > 0 ? 1 : 0;
       if (quantity != 0) {
         addItem(layout.header().get(column));
@@ -270,14 +298,21 @@ final class TableReader {
   }
 
   private void addText(String cell, int column) {
+    List<String> items =
+        layout.itemColumns().length > 1
+                || Objects.equals(settings.itemSeparator(), InputSettings.NO_SEPARATOR)
+            ? null
+            : PrintedList.parseList(cell);
     if (printedLists == null) {
-      printedLists = layout.itemColumns().length == 1 && CellValues.parseList(cell) != null;
+      printedLists = items != null;
     }
-    if (printedLists) {
-      List<String> items = CellValues.parseList(cell);
-      if (items == null) {
-        throw new InputException("expected a list of items, as in the first row");
-      }
+    // Among plain cells, one value in brackets is a code.
+    if (printedLists ? items == null : items != null && items.size() != 1) {
+      throw new InputException(
+          "the item column has both lists and other text, such as %s; write every cell as a list, or pass --item-separator none if each is one item"
+              .formatted(CellValues.quoteValue(cell)));
+    }
+    if (printedLists && items != null) {
       items.forEach(this::addItem);
     } else if (settings.itemSeparator() != null) {
       CellValues.splitCell(cell, settings.itemSeparator()).forEach(this::addItem);
@@ -293,7 +328,8 @@ final class TableReader {
     }
   }
 
-  private void addItem(String item) {
+  private void addItem(String text) {
+    String item = CellValues.normalizeItem(text);
     if (item.isEmpty() || item.equals(settings.nullValue())) {
       return;
     }
@@ -379,6 +415,11 @@ final class TableReader {
         throw new InputException(
             "the site column has both '%s' and '%s'; use one spelling".formatted(other, value));
       }
+    }
+    if (role == ColumnRole.BASKET && CellValues.hasFormatting(value)) {
+      throw new InputException(
+          "the basket id %s has an invisible character, which may divide a receipt; remove it, and expire the source first if the file has been loaded"
+              .formatted(CellValues.quoteValue(value)));
     }
     for (int index = 0; role == ColumnRole.BASKET && index < value.length(); index++) {
       if (value.charAt(index) > '9' && Character.isDigit(value.charAt(index))) {

@@ -6,13 +6,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects a table in which a column without a role appears to change the meaning of the rows. */
 final class UnusedColumnCheck {
-  /** Bounds the memory for the values of earlier baskets and items. */
+  /** Bounds the memory for the values of earlier items. */
   private static final int MAX_RETAINED_CELL_COUNT = 1 << 18;
 
   private static final Pattern TILL_NAME =
@@ -27,14 +28,24 @@ final class UnusedColumnCheck {
 
   private static final Pattern SMALL_INTEGER = Pattern.compile("(\\d{1,3}([.,]0+)?)?");
 
+  private static final Pattern QUANTITY_WORD = Pattern.compile("quantit|qty|^units$");
+
+  /** A value within a list or an object, or with the colon a field name. */
+  private static final Pattern NESTED_TOKEN =
+      Pattern.compile("(?:\"([^\"]*)\"|'([^']*)'|([^\\s,:\\[\\]{}]+))(\\s*:)?");
+
+  /** A longer negative integer is a hash or an id. */
+  private static final int MAX_RETURN_LENGTH = 4;
+
   /** A column with more distinct values is no flag. */
   private static final int MAX_FLAG_VALUE_COUNT = 8;
 
   private final List<Column> columns = new ArrayList<>();
-  private final Map<Object, int[]> valuesByBasket = new HashMap<>();
+  private final ReceiptGrouper grouper;
   private final Map<Object, int[]> valuesByItem = new HashMap<>();
   private final TableLayout layout;
   private long rowCount;
+  private final boolean siteMissing;
   private final boolean dateMissing;
   private final boolean datesUsed;
   private final boolean quantityMissing;
@@ -47,15 +58,17 @@ final class UnusedColumnCheck {
   private static final class Column {
     final int index;
     final String name;
+    final int grouperIndex;
     boolean hasDates;
+    boolean hasTimes;
     long equalPairCount;
     long differentPairCount;
 
     /** Pairs that return to the value of the basket's first row. */
     long revertingPairCount;
 
-    /** Baskets that continue with another value after the rows of other baskets. */
-    long differentResumptionCount;
+    /** Consecutive rows of two baskets that have one value. */
+    long equalBoundaryCount;
 
     long equalItemCount;
     long differentItemCount;
@@ -72,7 +85,8 @@ final class UnusedColumnCheck {
     /** Whether a value is not an integer below 1,000. */
     boolean hasOtherValues;
 
-    Column(int index, String name) {
+    Column(int index, String name, int grouperIndex) {
+      this.grouperIndex = grouperIndex;
       this.index = index;
       this.name = name;
     }
@@ -91,10 +105,16 @@ final class UnusedColumnCheck {
     }
   }
 
-  UnusedColumnCheck(TableLayout layout, InputSettings settings, boolean datesUsed) {
+  UnusedColumnCheck(
+      TableLayout layout, InputSettings settings, boolean datesUsed, ReceiptGrouper grouper) {
     for (int index : layout.unusedColumns()) {
-      columns.add(new Column(index, layout.header().get(index)));
+      String name = layout.header().get(index);
+      boolean unique = Collections.frequency(layout.header(), name) == 1;
+      columns.add(
+          new Column(index, name, grouper.registerUnusedColumn(unique ? name : name + index)));
     }
+    this.grouper = grouper;
+    siteMissing = layout.siteColumn() < 0 && !settings.columns().containsKey(ColumnRole.SITE);
     this.layout = layout;
     this.datesUsed = datesUsed;
     dateMissing = layout.dateColumn() < 0 && !settings.columns().containsKey(ColumnRole.DATE);
@@ -110,14 +130,22 @@ final class UnusedColumnCheck {
     int[] values = new int[columns.size()];
     rowCount++;
     boolean sameBasket = basketKey != null && basketKey.equals(currentKey);
-    int[] resumedValues =
-        sameBasket || basketKey == null ? null : retainValues(valuesByBasket, basketKey, values);
-    int[] itemValues = item instanceof String ? retainValues(valuesByItem, item, values) : null;
+    int[] itemValues = item instanceof String ? retainValues(item, values) : null;
     for (int index = 0; index < values.length; index++) {
       Column column = columns.get(index);
       String cell = column.index < cells.size() ? cells.get(column.index).toString() : "";
       int value = cell.hashCode();
       values[index] = value;
+      if (cell.startsWith("[") || cell.startsWith("{")) {
+        checkNestedValues(column, cell);
+      }
+      // A fraction that changes within a run is an amount, and would only enlarge the basket.
+      if (basketKey != null
+          && layout.basketColumns().length > 0
+          && (!sameBasket
+              || (value != previousValues[index] && !cell.contains(".") && !cell.contains(",")))) {
+        grouper.addUnusedValue(column.grouperIndex, value, !sameBasket);
+      }
       column.hasDates |=
           basketCount == 0 && dateMissing && cell.length() >= 6 && DateParser.isDate(cell);
       if (quantityMissing) {
@@ -131,16 +159,15 @@ final class UnusedColumnCheck {
       } else if (sameBasket) {
         column.differentPairCount++;
         column.revertingPairCount += value == firstValues[index] ? 1 : 0;
-      } else if (resumedValues != null && value != resumedValues[index]) {
-        column.differentResumptionCount++;
+      } else if (basketCount > 0 && value == previousValues[index]) {
+        column.equalBoundaryCount++;
       }
       if (itemValues != null && value == itemValues[index]) {
         column.equalItemCount++;
       } else if (itemValues != null) {
         column.differentItemCount++;
       }
-      // The time of day advances in runs within a receipt.
-      column.revertingPairCount += basketCount == 0 && cell.contains(":") ? 1 : 0;
+      column.hasTimes |= basketCount == 0 && cell.contains(":");
     }
     if (!sameBasket) {
       basketCount++;
@@ -150,13 +177,73 @@ final class UnusedColumnCheck {
     previousValues = values;
   }
 
+  /** Returns {@code text} as one token of a nested value. */
+  static String quoteNestedText(String text) {
+    return '"' + text.replace('"', ' ') + '"';
+  }
+
+  /** Rejects a list or an object that has a part of the key, or marks a return. */
+  private void checkNestedValues(Column column, String cell) {
+    String name = ColumnRole.normalizeName(column.name);
+    for (Matcher token = NESTED_TOKEN.matcher(cell); token.find(); ) {
+      String text = token.group(token.start(1) >= 0 ? 1 : token.start(2) >= 0 ? 2 : 3);
+      boolean isName = token.start(4) >= 0;
+      name = isName ? ColumnRole.normalizeName(text) : name;
+      if (isName ? isKeyName(name) : isDateOrReturn(name, text)) {
+        throw createError(
+            column,
+            "has the nested " + (isName ? "field " : "value ") + CellValues.quoteValue(text),
+            "the table with a flat column for each site, date, till, quantity and type");
+      }
+    }
+  }
+
+  private boolean isKeyName(String name) {
+    return (siteMissing && ColumnRole.SITE.isUsualName(name))
+        || (dateMissing && ColumnRole.DATE.isUsualName(name))
+        || (layout.basketColumns().length > 0 && TILL_NAME.matcher(name).matches());
+  }
+
+  private boolean isDateOrReturn(String name, String value) {
+    boolean negative = CellValues.isNegative(value);
+    return (dateMissing && datesUsed && basketCount == 0 && DateParser.isDate(value))
+        || (quantityMissing
+            && negative
+            && value.length() <= MAX_RETURN_LENGTH
+            && !value.contains("."))
+        || (quantityMissing
+            && (negative || (value.startsWith("0") && !isPositive(value)))
+            && QUANTITY_WORD.matcher(name).find())
+        || (CellValues.isTrue(value) && REVERSAL_WORD.matcher(name).find())
+        || (TYPE_NAME.matcher(name).matches() && REVERSAL_WORD.matcher(value).find());
+  }
+
+  /** Rejects a column that divides the rows of a basket. The baskets must have been emitted. */
+  void checkKeyColumns() {
+    for (Column column : columns) {
+      BasketValueStatistics statistics = grouper.getStatistics(column.grouperIndex);
+      if (column.differentPairCount + statistics.getDifferentResumptionCount() == 0) {
+        continue;
+      }
+      if (column.hasDates) {
+        throw createDateError(column);
+      }
+      if (TILL_NAME.matcher(ColumnRole.normalizeName(column.name)).matches()
+          || isKey(column, statistics)) {
+        throw createError(
+            column,
+            "separates rows that have the same basket id",
+            "--basket-column '%s,%s' if they are different baskets"
+                .formatted(column.name, layout.formatBasketColumns()));
+      }
+    }
+  }
+
   void checkColumns(Consumer<String> warningConsumer) {
-    String basketColumnNames = layout.formatBasketColumns();
     for (Column column : columns) {
       String name = ColumnRole.normalizeName(column.name);
-      boolean varies = column.differentPairCount + column.differentResumptionCount > 0;
-      if (column.hasDates && (datesUsed || varies)) {
-        throw createError(column, "has dates", "--date-column '" + column.name + "'");
+      if (column.hasDates && datesUsed) {
+        throw createDateError(column);
       }
       boolean hasReturns = column.negativeCount > 0 && column.positiveCount >= column.negativeCount;
       // Weights have fractions too, but unlike prices they stand among many ones.
@@ -174,16 +261,6 @@ final class UnusedColumnCheck {
                     hasReturns
                         ? "negative numbers, which may be returns"
                         : "zeros among what may be quantities"));
-      }
-      if (varies && (TILL_NAME.matcher(name).matches() || isKey(column))) {
-        throw createError(
-            column,
-            "separates rows that have the same basket id",
-            "--basket-column '"
-                + column.name
-                + ","
-                + basketColumnNames
-                + "' if they are different baskets");
       }
       if (column.valueCounts.size() <= MAX_FLAG_VALUE_COUNT
           && !column.valueCounts.isEmpty()
@@ -225,24 +302,42 @@ final class UnusedColumnCheck {
   }
 
   /** A part of the key is constant in runs of rows, and is no attribute of the item. */
-  private boolean isKey(Column column) {
-    if (column.equalItemCount > 10 * column.differentItemCount) {
+  private boolean isKey(Column column, BasketValueStatistics statistics) {
+    long resumptionCount = statistics.getDifferentResumptionCount();
+    // Any column that seldom changes agrees with the items, but an attribute does so where it
+    // changes.
+    if (column.equalItemCount > 10 * column.differentItemCount
+        && (resumptionCount == 0 || 2 * column.differentItemCount < resumptionCount)) {
       return false;
     }
     boolean idsRestart =
-        column.differentResumptionCount > 10 * column.differentPairCount
+        resumptionCount > 10 * column.differentPairCount
             && column.equalPairCount > 10 * column.differentPairCount;
+    // The time of day advances in runs within a receipt.
     boolean sortedById =
-        column.revertingPairCount == 0
+        !column.hasTimes
+            && column.revertingPairCount == 0
             && column.equalPairCount > column.differentPairCount
             && 2 * column.differentPairCount > basketCount;
-    return idsRestart || sortedById;
+    // Unlike a line number, the value of a key repeats within a basket.
+    boolean mostIdsShared =
+        statistics.hasIdRanges()
+            && (statistics.hasRepeatedValue() || column.equalPairCount > 0)
+            && column.differentItemCount + resumptionCount > 0;
+    // A column with one dominant value is constant in most baskets by chance.
+    boolean fewIdsShared =
+        !column.hasTimes
+            && resumptionCount > 0
+            && statistics.getEqualResumptionCount()
+                > 10 * (resumptionCount + column.differentPairCount)
+            && 4 * column.equalBoundaryCount < 3 * basketCount;
+    return idsRestart || sortedById || mostIdsShared || fewIdsShared;
   }
 
-  private int @Nullable [] retainValues(Map<Object, int[]> retained, Object key, int[] values) {
-    return retained.size() < MAX_RETAINED_CELL_COUNT / (values.length + 3)
-        ? retained.putIfAbsent(key, values)
-        : retained.get(key);
+  private int @Nullable [] retainValues(Object item, int[] values) {
+    return valuesByItem.size() < MAX_RETAINED_CELL_COUNT / (values.length + 3)
+        ? valuesByItem.putIfAbsent(item, values)
+        : valuesByItem.get(item);
   }
 
   private static boolean isPositive(String cell) {
@@ -252,6 +347,10 @@ final class UnusedColumnCheck {
       }
     }
     return false;
+  }
+
+  private static InputException createDateError(Column column) {
+    return createError(column, "has dates", "--date-column '" + column.name + "'");
   }
 
   private static InputException createError(Column column, String evidence, String option) {

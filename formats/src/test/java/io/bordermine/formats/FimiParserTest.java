@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.ScanContext;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -122,6 +125,31 @@ class FimiParserTest {
             Arrays.stream(line.split("[ \t]")).filter(item -> !item.isEmpty()).distinct().toList())
         .filter(basket -> !basket.isEmpty())
         .toList();
+  }
+
+  @Test
+  void readsNoMoreAfterFailure() {
+    InputStream input =
+        new InputStream() {
+          private int readCount;
+
+          @Override
+          public int read() throws IOException {
+            return read(new byte[1], 0, 1);
+          }
+
+          @Override
+          public int read(byte[] target, int offset, int length) throws IOException {
+            assertTrue(++readCount <= 2, "read after a failure");
+            if (readCount == 2) {
+              throw new EOFException();
+            }
+            Arrays.fill(target, offset, offset + length, (byte) '1');
+            return length;
+          }
+        };
+    var context = new ScanContext(ForkJoinPool.commonPool(), 3, () -> false);
+    assertThrows(EOFException.class, () -> FimiParser.parse(input, context, _ -> {}));
   }
 
   private static void assertError(String expectedMessage, Executable action) {

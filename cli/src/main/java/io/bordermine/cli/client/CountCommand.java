@@ -45,6 +45,7 @@ public final class CountCommand implements Runnable {
     fields.put("itemsets", List.of(items));
     fields.put("scope", scope.toFields());
     fields.put("allowLag", allowLag);
+    ItemSpellings.resolveItems(connection, fields);
     JsonNode reply = connection.callCoordinator(ApiRequest.createPost("/v1/counts", fields));
     OutputOptions.printText(json ? reply + "\n" : formatTable(reply));
   }

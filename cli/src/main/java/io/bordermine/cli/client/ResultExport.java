@@ -131,6 +131,8 @@ final class ResultExport {
     downloadFields.put("names", selection.hasNames());
     Map<String, Object> fields = new HashMap<>(search);
     (savedName == null ? fields : downloadFields).putAll(selection.toFilterFields());
+    ItemSpellings.resolveItems(connection, fields);
+    ItemSpellings.resolveItems(connection, downloadFields);
     fields.put("limit", 0);
     fields.put("heartbeats", true);
 

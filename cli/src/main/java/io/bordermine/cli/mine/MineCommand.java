@@ -25,6 +25,7 @@ import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.formats.CatalogReader;
+import io.bordermine.formats.CellValues;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,6 +112,7 @@ public final class MineCommand implements Runnable {
                 && topK == null
                 && Set.of("maxPValue").containsAll(ruleOptions.listChangedFields())),
         "--substitutes takes neither --top-k nor a rule option other than --max-p-value");
+    target = target == null ? null : CellValues.normalizeItem(target);
     rules |= target == null && !ruleOptions.listChangedFields().isEmpty();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       mineFiles(

@@ -2,6 +2,7 @@ package io.bordermine.cli.options;
 
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
+import io.bordermine.formats.CellValues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,9 +63,17 @@ public final class FilterOptions {
     include = Stream.concat(include.stream(), items.stream()).distinct().toList();
   }
 
+  /** Returns the filter for files, whose items are normalized. */
   public ItemsetFilter toFilter() {
     return new ItemsetFilter(
-        kind, minLength, maxLength, include, exclude, includeCategories, excludeCategories, search);
+        kind,
+        minLength,
+        maxLength,
+        CellValues.normalizeItems(include),
+        CellValues.normalizeItems(exclude),
+        CellValues.normalizeItems(includeCategories),
+        CellValues.normalizeItems(excludeCategories),
+        search);
   }
 
   /** Returns a mutable map of the API fields that differ from their defaults. */

@@ -167,6 +167,10 @@ public final class InputOptions {
     return BasketReader.createReaders(paths, grouping, toSettings(), context);
   }
 
+  public boolean hasSeparateTables() {
+    return separateTables;
+  }
+
   public BasketReader createReader(Path path, ScanContext context) {
     return new BasketReader(path, toSettings(), context);
   }

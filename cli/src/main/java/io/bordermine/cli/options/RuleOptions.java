@@ -4,6 +4,7 @@ import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.SortOrder;
+import io.bordermine.formats.CellValues;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -118,8 +119,8 @@ public final class RuleOptions {
         minimums,
         maxLift == null ? null : parseLimit("--max-lift", maxLift),
         getMaxPValue(),
-        antecedent,
-        consequent,
+        CellValues.normalizeItems(antecedent),
+        CellValues.normalizeItems(consequent),
         Objects.requireNonNullElse(maxAntecedentLength, Integer.MAX_VALUE),
         Objects.requireNonNullElse(maxConsequentLength, Integer.MAX_VALUE),
         sort,

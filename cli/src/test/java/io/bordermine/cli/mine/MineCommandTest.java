@@ -42,6 +42,7 @@ class MineCommandTest {
           7x tea jam/93x rye | 0.07 | jam:7,rye:93,tea:7,jam tea:7
           51x tea jam/299949x rye | 0.00017 | jam:51,rye:299949,tea:51,jam tea:51
           2x tea/8x rye | 0.25 | rye:8
+          2x cafe\u0301/2x rye | 0.25 --include=cafe\u0301 | caf\u00E9:2
           3x tea jam/4x ale/tea oil | 0.25 --substitutes=tea | ale:0,jam:3
           3x tea jam/4x ale/tea oil | 0.25 --substitutes=tea --max-p-value=0.05 | ale:0
           2x bag tea/bag jam/bag | 0.5 | bag:4,tea:2,bag tea:2

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -153,6 +154,120 @@ final class InputOptionsTest {
     writeFile(second + "/part-0.csv", "Bill,SKU~1,fig~1,nut");
     assertRefused(options.split(" ", -1)[0], directory);
     assertEquals(expected, readBaskets(options, directory));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0123456789abcdef0123456789abcdef-0.csv,fedcba9876543210fedcba9876543210-0.csv",
+    "part-00000-0a1b2c3d-0000-4000-8000-0123456789ab-c000.csv,part-00000-9a1b2c3d-0000-4000-8000-0123456789ab-c000.csv",
+    "000000_0,000000_0_copy_1",
+    "data_20250601.csv,data_20250602.csv",
+    "part-2025-06-01.csv,part-2025-06-02.csv"
+  })
+  void basketIdInFilesOfTwoJobsNeedsAnOption(String first, String second) throws IOException {
+    writeFile(first, "Bill,SKU~1,egg~1,ham");
+    writeFile(second, "Bill,SKU~1,fig~1,nut");
+    assertRefused("--separate-tables", directory);
+    assertEquals(BASKETS, readBaskets("--separate-tables", directory));
+    assertEquals("egg fig ham nut", readBaskets("--one-table", directory));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          part-0.dat | egg ham | fig nut
+          part-0.csv | egg,ham | fig,nut
+          part-0.jsonl | ["egg","ham"] | ["fig","nut"]
+          """)
+  void partitionsAddColumnsToFileWithoutColumns(String name, String first, String second)
+      throws IOException {
+    String dated = "2025-06-01 egg ham + 2025-06-02 fig nut";
+    writeFile("a/store=west/date=2025-06-01/" + name, first);
+    writeFile("a/store=east/date=2025-06-02/" + name, second);
+    assertEquals(dated, readBaskets(null, directory.resolve("a")));
+    assertTrue(report.toString().contains("west 2025-06-01 ['egg', 'ham']"), report.toString());
+    assertEquals("2025-06-02 fig nut", readBaskets("--where store=east", directory.resolve("a")));
+    assertEquals("fig nut + egg ham", readBaskets("--date-column none", directory.resolve("a")));
+    writeFile("a/" + name, first);
+    assertRefused("columns differ", directory.resolve("a"));
+
+    writeFile("b/dt=2025-06-01/cart=open/" + name, first);
+    writeFile("b/dt=2025-06-02/cart=open/" + name, second);
+    assertRefused("--date-column 'dt'", directory.resolve("b"));
+    assertEquals(dated, readBaskets("--date-column dt", directory.resolve("b")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.csv | Bill,SKU~1,egg | notes.csv
+          a.dat | egg ham | notes.txt
+          a.txt | 1 2~2~1 2 3~3 | notes.txt
+          a.txt | egg ham | README.txt
+          """)
+  void rejectsDirectoryWithFileOfAnotherFormat(String name, String lines, String otherName)
+      throws IOException {
+    writeFile(name, lines);
+    writeFile("empty.log", "");
+    String baskets = readBaskets(null, directory);
+    Path other = writeFile(otherName, "nightly~nightly");
+    assertRefused(otherName, directory);
+    assertRefused("--separate-tables", otherName, directory);
+    Files.move(other, directory.resolve("_" + otherName));
+    assertEquals(baskets, readBaskets(null, directory));
+  }
+
+  @Test
+  void rejectsTruncatedLastRow() throws IOException {
+    String table = "Bill,SKU,Price~1,egg,1.20~1,ham,2.50~2,fi";
+    assertRefused("line 4: the last row", writeFile("a", table));
+    assertRefused("--comment-prefix #", "line 4: the last row", writeFile("a", table));
+    assertEquals("egg ham", readBaskets("--footer-rows 1", writeFile("a", table)));
+    assertEquals("egg ham + fi", readBaskets(null, writeFile("a", table + "~")));
+    assertEquals("egg ham + fi", readBaskets(null, writeFile("a", table.replace(",2.50", ""))));
+    assertRefused("the last row", writeFile("a", "Item1,Item2,Item3~egg,ham,~fig,nu"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.gz,''", "a.gz,1F", "a,1F", "a.zst,28", "a.bz2,42", "a,425A68", "a.parquet,504152"})
+  void rejectsFileTruncatedWithinItsSignature(String name, String bytes) throws IOException {
+    Path file = Files.write(directory.resolve(name), HexFormat.of().parseHex(bytes));
+    assertRefused("truncated", file);
+    assertRefused("--input-format fimi", "truncated", file);
+  }
+
+  @Test
+  void statedFormatDoesNotReadUtf16AsItems() throws IOException {
+    Path file = Files.writeString(directory.resolve("a"), "egg ham\n", UTF_16LE);
+    assertRefused("--input-format fimi", "--encoding", file);
+  }
+
+  @Test
+  void rejectsNestedKeyOrQuantity() throws IOException {
+    for (String field :
+        List.of("{\"store\":\"a\"}", "{\"a\":{\"Date\":1}}", "[1,-1]", "[{\"qty\":0}]")) {
+      Path file = writeFile("a", "{\"bill\":1,\"meta\":" + field + ",\"items\":[\"egg\"]}");
+      assertRefused("--ignore-column 'meta'", file);
+      assertEquals("egg", readBaskets("--ignore-column meta", file));
+    }
+    Path parquet = FIXTURES.resolve("nested.parquet");
+    assertRefused("--ignore-column quantities", "--ignore-column 'header'", parquet);
+    assertRefused("--ignore-column header", "--ignore-column 'quantities'", parquet);
+    assertEquals("egg ham", readBaskets("--ignore-column header,quantities", parquet));
+  }
+
+  @Test
+  void findsBasketIdThatFirstRepeatsLate() throws IOException {
+    StringBuilder lines = new StringBuilder("Ort,Bill,SKU");
+    for (int id = 1; id <= 100_000; id++) {
+      lines.append("~a,").append(id).append(",egg~a,").append(id).append(",ham");
+    }
+    assertRefused("--basket-column 'Ort,Bill'", writeFile("a", lines + "~b,99999,ham"));
   }
 
   @Test

@@ -1,0 +1,62 @@
+package io.bordermine.formats;
+
+import io.bordermine.formats.ItemGrammar.ItemKind;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rejects a file that is unlike the others of its directory or table. A table's header shows that
+ * it holds sales, but any text fits the grammar of one basket a line.
+ */
+final class MixedFormatCheck {
+  private static final Pattern DOCUMENT_NAME =
+      Pattern.compile("(?i)(readme|licen[cs]e|manifest|changelog)\\b.*|.*\\.md");
+  private static final String ADVICE =
+      "; start the name of a file without baskets with _, or pass the files one by one";
+
+  private final Set<Path> namedPaths;
+  private final Map<String, Property> firstProperties = new HashMap<>();
+
+  private record Property(Path file, String value) {}
+
+  /** Takes the files and directories that the user named. */
+  MixedFormatCheck(List<Path> namedPaths) {
+    this.namedPaths = Set.copyOf(namedPaths);
+  }
+
+  void addTable(Path file) {
+    checkEqual("layout", file, "named columns");
+  }
+
+  /** Adds a file that has at least one basket, and no column names. */
+  void addBasketFile(InputFile file, @Nullable ItemGrammar grammar) {
+    Path path = file.getPath();
+    checkEqual("layout", path, "one basket a line");
+    if (namedPaths.contains(path)) {
+      return;
+    }
+    if (DOCUMENT_NAME.matcher(String.valueOf(path.getFileName())).matches()) {
+      throw new InputException("the file is named like a document" + ADVICE);
+    }
+    // Rotated and split files end with a number.
+    if (!file.getExtension().matches("\\d+")) {
+      checkEqual("extension", path, "the extension '" + file.getExtension() + "'");
+    }
+    if (grammar != null && grammar.kind() != ItemKind.CODE) {
+      checkEqual("items", path, grammar.kind() == ItemKind.INTEGER ? "integer items" : "words");
+    }
+  }
+
+  private void checkEqual(String name, Path file, String value) {
+    Property first = firstProperties.computeIfAbsent(name, _ -> new Property(file, value));
+    if (!first.value.equals(value)) {
+      throw new InputException(
+          "the file has " + value + ", but " + first.file + " has " + first.value + ADVICE);
+    }
+  }
+}
