@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One directory that outlives processes, with its faults. It also works without a simulation. */
 public final class SimulatedDisk {
+  private final Map<SimulatedFile, Long> unreadableOffsets = new HashMap<>();
   private final RandomGenerator random;
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
@@ -81,6 +83,15 @@ public final class SimulatedDisk {
   /** Flips one bit of the byte at {@code offset}. */
   public void corruptFile(String name, int offset) {
     Objects.requireNonNull(files.get(name), name).flipBit(offset, random.nextInt(Byte.SIZE));
+  }
+
+  /** Fails each read of the byte at {@code offset}, until it is written or its file is replaced. */
+  public void setUnreadable(String name, int offset) {
+    unreadableOffsets.put(Objects.requireNonNull(files.get(name), name), (long) offset);
+  }
+
+  public void clearReadErrors() {
+    unreadableOffsets.clear();
   }
 
   /** Flips one random bit of one random non-empty file, if there is one. */
@@ -237,6 +248,9 @@ public final class SimulatedDisk {
 
     @Override
     public void read(long offset, ByteBuffer target) throws IOException {
+      if (isUnreadable(offset, target.remaining())) {
+        throw new IOException("Input/output error");
+      }
       getOpenFile().read(offset, target);
     }
 
@@ -248,6 +262,9 @@ public final class SimulatedDisk {
       byte[] bytes = new byte[fails ? random.nextInt(length) : length];
       source.get(bytes);
       getOpenFile().write(offset, bytes);
+      if (isUnreadable(offset, bytes.length)) {
+        unreadableOffsets.remove(file);
+      }
       writtenBytes += bytes.length;
       if (fails) {
         throw new IOException("No space left on device");
@@ -270,6 +287,11 @@ public final class SimulatedDisk {
     @Override
     public void close() {
       closed = true;
+    }
+
+    private boolean isUnreadable(long offset, int length) {
+      long unreadableOffset = unreadableOffsets.getOrDefault(file, -1L);
+      return unreadableOffset >= offset && unreadableOffset < offset + length;
     }
 
     private SimulatedFile getOpenFile() throws IOException {

@@ -171,7 +171,7 @@ final class Compactor {
     Map.Entry<Long, Usage> next = usages.higherEntry(lastScrubbedSegment);
     Usage usage = (next == null ? usages.firstEntry() : next).getValue();
     lastScrubbedSegment = usage.segment;
-    SegmentFormat.Content content = files.scanSegment(usage.segment);
+    SegmentFormat.Content content = files.scanSegment(usage.segment, true);
     int validSize =
         content.frames().stream()
             .filter(frame -> frame.payload() != SegmentFormat.Payload.CORRUPT)
@@ -225,10 +225,23 @@ final class Compactor {
       }
     }
     List<LogRecord> records = new ArrayList<>();
+    UnreadableException failure = null;
     for (IndexEntry entry : entries) {
       long sequence = entry.getSequence();
-      boolean reclaimed = index.isExpiredAt(sequence, reclaimSequence);
-      records.add(new LogRecord(entry.header(), reclaimed ? null : files.readPayload(sequence)));
+      byte[] payload = null;
+      try {
+        payload =
+            index.isExpiredAt(sequence, reclaimSequence)
+                ? null
+                : files.readPayloadOrThrow(sequence);
+      } catch (UnreadableException e) {
+        failure = index.isExpiredAt(sequence, index.getCommitted().sequence()) ? failure : e;
+      }
+      records.add(new LogRecord(entry.header(), payload));
+    }
+    if (failure != null) {
+      // The frame may be the last intact one. It stays until the repair has superseded it.
+      throw failure;
     }
     files.replaceSegments(usages.stream().map(usage -> usage.segment).toList(), entries, records);
   }

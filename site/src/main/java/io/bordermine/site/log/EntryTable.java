@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An off-heap map from sequence to {@link IndexEntry} and expiry sequence. Not thread-safe. */
 final class EntryTable {
@@ -86,8 +87,24 @@ final class EntryTable {
     int row = getRow(sequence);
     byte[] header = new byte[buffer.getInt(row + HEADER_SIZE)];
     buffer.get(buffer.getInt(row + HEADER_OFFSET), header);
+    return createEntry(
+        RecordHeader.parseVerified(ByteBuffer.wrap(header), buffer.getLong(row + CHAIN_HASH)));
+  }
+
+  /** Returns where the record was last stored, even if its entry has been removed. */
+  @Nullable IndexEntry findLastLocation(RecordHeader header) {
+    long sequence = header.getSequence();
+    return pages.containsKey(sequence / PAGE_ROWS)
+            && getChainHash(sequence) == header.getId().chainHash()
+        ? createEntry(header)
+        : null;
+  }
+
+  private IndexEntry createEntry(RecordHeader header) {
+    ByteBuffer buffer = getBuffer(header.getSequence());
+    int row = getRow(header.getSequence());
     return new IndexEntry(
-        RecordHeader.parseVerified(ByteBuffer.wrap(header), buffer.getLong(row + CHAIN_HASH)),
+        header,
         buffer.getLong(row + SEGMENT),
         buffer.getInt(row + FRAME_OFFSET),
         buffer.getInt(row + FRAME_SIZE),

@@ -3,6 +3,8 @@ package io.bordermine.site.log;
 import io.bordermine.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -10,6 +12,8 @@ import java.util.List;
  * the other intact, and a full disk does not prevent a reconciliation.
  */
 final class GenerationFiles {
+  static final List<String> NAMES = List.of("generation-1", "generation-2");
+
   private final List<StateFile> files;
 
   /** One reconciliation, and the record at which both logs ended. */
@@ -17,26 +21,45 @@ final class GenerationFiles {
     static final Generation NONE = new Generation(0, RecordId.ORIGIN);
   }
 
+  private record Stored(StateFile file, Generation generation, boolean readable) {}
+
   GenerationFiles(Disk disk) {
-    files = List.of(new StateFile(disk, "generation-1"), new StateFile(disk, "generation-2"));
+    files = NAMES.stream().map(name -> new StateFile(disk, name)).toList();
   }
 
   Generation readGeneration() throws IOException {
-    return readFile(listOldestFirst().getLast());
+    return readOldestFirst().getLast().generation;
   }
 
   void writeGeneration(Generation generation) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES).putLong(generation.number);
     content.putLong(generation.committed.sequence()).putLong(generation.committed.chainHash());
-    for (StateFile file : listOldestFirst()) {
-      file.overwriteContent(content.array());
+    for (Stored stored : readOldestFirst()) {
+      if (!stored.readable) {
+        // Overwriting part of an unreadable sector fails too.
+        stored.file.disk().delete(stored.file.name());
+      }
+      stored.file.overwriteContent(content.array());
     }
   }
 
-  private List<StateFile> listOldestFirst() throws IOException {
-    return readFile(files.getFirst()).number <= readFile(files.getLast()).number
-        ? files
-        : files.reversed();
+  /** Takes an unreadable file for a torn one, provided that the other has a generation. */
+  private List<Stored> readOldestFirst() throws IOException {
+    List<Stored> contents = new ArrayList<>();
+    UnreadableException failure = null;
+    for (StateFile file : files) {
+      try {
+        contents.add(new Stored(file, readFile(file), true));
+      } catch (UnreadableException e) {
+        contents.add(new Stored(file, Generation.NONE, false));
+        failure = e;
+      }
+    }
+    contents.sort(Comparator.comparingLong(stored -> stored.generation.number));
+    if (failure != null && contents.getLast().generation.number == 0) {
+      throw failure;
+    }
+    return contents;
   }
 
   private static Generation readFile(StateFile file) throws IOException {

@@ -7,6 +7,15 @@ record IndexEntry(RecordHeader header, long segment, int offset, int size, boole
     return new IndexEntry(frame.header(), segment, frame.offset(), frame.size(), hasPayload);
   }
 
+  /** Returns whether the frame was written with a payload, even if that is not intact. */
+  boolean storesPayload() {
+    return hasPayload || size > SegmentFormat.computeSizeWithoutPayload(header);
+  }
+
+  IndexEntry withPayload() {
+    return new IndexEntry(header, segment, offset, size, true);
+  }
+
   IndexEntry withoutPayload() {
     return new IndexEntry(header, segment, offset, size, false);
   }

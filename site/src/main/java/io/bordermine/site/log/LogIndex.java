@@ -1,19 +1,15 @@
 package io.bordermine.site.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.runtime.Disk;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -34,8 +30,7 @@ public final class LogIndex {
   private NativeHashTable insertsByBatchId;
   private LiveBatches liveBatches = new LiveBatches();
 
-  /** For each revised batch, its revisions by the sequence that made each. */
-  private final Map<Long, NavigableMap<Long, Revision>> revisions = new HashMap<>();
+  private RevisionTable revisions;
 
   private final NavigableSet<Long> missingPayloads = new TreeSet<>();
   private long liveBytes;
@@ -47,6 +42,7 @@ public final class LogIndex {
   LogIndex(Disk disk) {
     this.disk = disk;
     entries = new EntryTable(disk);
+    revisions = new RevisionTable(disk);
     insertsByBatchId = new NativeHashTable(1, disk);
   }
 
@@ -170,8 +166,7 @@ public final class LogIndex {
 
   /** Returns the number of revisions of a batch before {@code sequence}. */
   public synchronized int countRevisionsBefore(long insertSequence, long sequence) {
-    NavigableMap<Long, Revision> all = getRevisionMap(insertSequence);
-    return all.size() - all.tailMap(sequence).size();
+    return revisions.countRevisionsBefore(insertSequence, sequence);
   }
 
   /** Returns the number of baskets that {@code insert} has in the window until it expires. */
@@ -286,7 +281,7 @@ public final class LogIndex {
   }
 
   private NavigableMap<Long, Revision> getRevisionMap(long insertSequence) {
-    return revisions.getOrDefault(insertSequence, Collections.emptyNavigableMap());
+    return revisions.getRevisions(insertSequence);
   }
 
   /** Returns the size of the tables that are not mapped from files. */
@@ -317,7 +312,8 @@ public final class LogIndex {
   }
 
   private Stream<NativeBlock> streamBlocks() {
-    return Stream.concat(entries.streamBlocks(), Stream.of(insertsByBatchId.getBlock()));
+    return Stream.concat(
+        entries.streamBlocks(), Stream.of(insertsByBatchId.getBlock(), revisions.getBlock()));
   }
 
   /** Returns the sequences of the unexpired inserts that have no intact payload. */
@@ -343,11 +339,12 @@ public final class LogIndex {
         removeInsert(header);
         setLive(entry, false);
         for (Revision revision : getRevisionsBy(header)) {
-          requireNonNull(revisions.get(revision.insertSequence())).remove(header.getSequence());
+          revisions.removeRevision(header.getSequence(), revision);
         }
       }
       if (isInChain(header.getEndedSequence())) {
         entries.setExpirySequence(header.getEndedSequence(), 0);
+        revisions.markUnexpired(header.getEndedSequence());
         setLive(getEntry(header.getEndedSequence()), true);
       }
       entries.removeEntry(tail.sequence());
@@ -362,6 +359,11 @@ public final class LogIndex {
   /** Returns the entry of {@code sequence}, or null if the chain lacks it. */
   synchronized @Nullable IndexEntry findEntry(long sequence) {
     return isInChain(sequence) ? entries.getEntry(sequence) : null;
+  }
+
+  /** Also finds a record beyond a gap, or a truncated one, whose frame may no longer exist. */
+  synchronized @Nullable IndexEntry findLastLocation(RecordHeader header) {
+    return entries.findLastLocation(header);
   }
 
   /** Replaces the content with the result of a recovery. */
@@ -395,7 +397,8 @@ public final class LogIndex {
     insertsByBatchId.release();
     insertsByBatchId = new NativeHashTable(1, disk);
     liveBatches = new LiveBatches();
-    revisions.clear();
+    revisions.release();
+    revisions = new RevisionTable(disk);
     missingPayloads.clear();
     liveBytes = 0;
     base = newBase;
@@ -457,13 +460,12 @@ public final class LogIndex {
       insertsByBatchId.setValue(slot, 0, header.getSequence());
       setLive(entry, true);
       for (Revision revision : getRevisionsBy(header)) {
-        revisions
-            .computeIfAbsent(revision.insertSequence(), _ -> new TreeMap<>())
-            .put(header.getSequence(), revision);
+        revisions.addRevision(header.getSequence(), revision);
       }
     }
     if (isInChain(header.getEndedSequence())) {
       entries.setExpirySequence(header.getEndedSequence(), header.getSequence());
+      revisions.markExpired(header.getEndedSequence());
       setLive(getEntry(header.getEndedSequence()), false);
     }
   }
@@ -475,7 +477,7 @@ public final class LogIndex {
       slot = insertsByBatchId.findNextSlot(hash, slot);
     }
     insertsByBatchId.removeSlot(slot);
-    revisions.remove(insert.getSequence());
+    revisions.removeBatch(insert.getSequence());
   }
 
   private void setLive(IndexEntry insert, boolean live) {

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,21 @@ import org.jspecify.annotations.Nullable;
  * deletion and closing; reads and compaction may run concurrently with them.
  */
 public final class LogStore implements Closeable {
+  /** A read error may pass, so it fails this many recoveries before it counts as corruption. */
+  private static final int STRICT_RECOVERY_COUNT = 5;
+
   private final Disk disk;
   private final LogIndex index;
   private final SegmentFiles files;
   private final SegmentWriter writer;
   private final Compactor compactor;
   private final GenerationFiles generationFiles;
+  private final CommitFile commitFile;
   private volatile long generation;
+  private int recoveryCount;
+
+  /** The committed sequence that a recovery after the end of this process would find. */
+  private volatile long storedCommittedSequence;
 
   public LogStore(Disk disk, String site, LogSettings settings) {
     this.disk = disk;
@@ -35,25 +44,32 @@ public final class LogStore implements Closeable {
     writer = new SegmentWriter(disk, files, settings.segmentBytes());
     compactor = new Compactor(files, index, settings);
     generationFiles = new GenerationFiles(disk);
+    commitFile = new CommitFile(disk);
   }
 
   /** Syncs and verifies every segment, and builds the index. It needs no free disk space. */
   public void recoverIndex() throws IOException {
     disk.syncDirectory();
+    boolean skipUnreadable = ++recoveryCount > STRICT_RECOVERY_COUNT;
     EntryTable entries = new EntryTable(disk);
     LongSet corruptSequences = new LongOpenHashSet();
     Generation stored = generationFiles.readGeneration();
     generation = stored.number();
     RecordId committed = stored.committed();
+    try {
+      committed = RecordId.selectLater(committed, commitFile.readRecord());
+    } catch (UnreadableException e) {
+      if (!skipUnreadable) {
+        throw e;
+      }
+    }
     LogBase base = LogBase.ORIGIN;
     for (long segment : files.listSegments()) {
-      SegmentFormat.Content content = files.scanSegment(segment);
+      SegmentFormat.Content content = files.scanSegment(segment, skipUnreadable);
       base = content.base().getSequence() > base.getSequence() ? content.base() : base;
       for (Frame frame : content.frames()) {
         recoverFrame(segment, frame, entries, corruptSequences);
-        if (frame.committed().sequence() > committed.sequence()) {
-          committed = frame.committed();
-        }
+        committed = RecordId.selectLater(committed, frame.committed());
       }
     }
     // A committed record awaits repair. Any other may be torn, and must not count as durable.
@@ -63,6 +79,7 @@ public final class LogStore implements Closeable {
       }
     }
     index.resetEntries(entries, committed, base);
+    storedCommittedSequence = committed.sequence();
     index.unloadMappedBlocks();
   }
 
@@ -98,8 +115,33 @@ public final class LogStore implements Closeable {
 
   /** Durably records that reconciliation {@code number} ended at the committed record. */
   public void startGeneration(long number) throws IOException {
-    generationFiles.writeGeneration(new Generation(number, index.getCommitted()));
+    RecordId committed = index.getCommitted();
+    generationFiles.writeGeneration(new Generation(number, committed));
     generation = number;
+    storedCommittedSequence = committed.sequence();
+  }
+
+  /** Returns whether {@link #storeCommitted} has work to do. Any thread may call it. */
+  public boolean hasUnstoredCommit() {
+    return index.getCommitted().sequence() > storedCommittedSequence;
+  }
+
+  /** Stores the committed record without a sync, so that it is never taken for a torn one. */
+  public void storeCommitted() {
+    RecordId committed = index.getCommitted();
+    if (committed.sequence() > storedCommittedSequence && commitFile.writeRecord(committed)) {
+      storedCommittedSequence = committed.sequence();
+    }
+  }
+
+  /** Returns whether {@link #syncCommitted} has work to do. Any thread may call it. */
+  public boolean hasUnsyncedCommit() {
+    return commitFile.isUnsynced();
+  }
+
+  /** Makes the last {@link #storeCommitted} durable. It may run concurrently with appends. */
+  public void syncCommitted() throws IOException {
+    commitFile.syncFile();
   }
 
   /**
@@ -108,8 +150,16 @@ public final class LogStore implements Closeable {
    * replaces the log from its sequence on.
    */
   public void appendRecords(List<LogRecord> records) throws IOException {
-    if (!records.isEmpty()) {
-      index.addEntries(writer.writeRecords(records, index.getCommitted(), index.getBase()));
+    List<LogRecord> completed = new ArrayList<>();
+    for (LogRecord record : records) {
+      RecordHeader header = record.header();
+      // The frame that this one supersedes may have the only intact payload.
+      boolean lacksPayload = header.isInsert() && record.payload() == null;
+      completed.add(
+          lacksPayload ? new LogRecord(header, files.readDetachedPayload(header)) : record);
+    }
+    if (!completed.isEmpty()) {
+      index.addEntries(writer.writeRecords(completed, index.getCommitted(), index.getBase()));
     }
   }
 
@@ -145,15 +195,17 @@ public final class LogStore implements Closeable {
     if (entry == null) {
       return null;
     }
-    if (selected.isEmpty()) {
-      return new BasketBatch(new String[0], new int[1], new int[0]);
-    }
     selected.flip(0, entry.header().summary().getStoredCount());
     return decodeBaskets(insertSequence, selected);
   }
 
   private @Nullable BasketBatch decodeBaskets(long insertSequence, BitSet absentBaskets)
       throws IOException {
+    IndexEntry entry = index.findEntry(insertSequence);
+    if (entry != null && absentBaskets.cardinality() == entry.header().summary().getStoredCount()) {
+      // The payload may be corrupt, and no count depends on it.
+      return new BasketBatch(new String[0], new int[1], new int[0]);
+    }
     byte[] payload = files.readPayload(insertSequence);
     return payload == null
         ? null
@@ -217,6 +269,10 @@ public final class LogStore implements Closeable {
   public void scrubNextSegment() throws IOException {
     synchronized (compactor) {
       if (index.isComplete()) {
+        for (long sequence : index.getMissingPayloads()) {
+          // A read error may have passed.
+          files.readPayload(sequence);
+        }
         compactor.scrubNextSegment();
         index.unloadMappedBlocks();
       }
@@ -227,9 +283,11 @@ public final class LogStore implements Closeable {
   public void archiveRecords() throws IOException {
     synchronized (compactor) {
       writer.sealSegment();
+      commitFile.deleteFile();
       files.archiveSegments();
       generationFiles.writeGeneration(Generation.NONE);
       generation = 0;
+      storedCommittedSequence = 0;
       index.resetEntries(new EntryTable(disk), RecordId.ORIGIN, LogBase.ORIGIN);
     }
   }

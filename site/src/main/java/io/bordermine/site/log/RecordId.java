@@ -9,4 +9,9 @@ public record RecordId(long sequence, long chainHash) {
   public static RecordId of(SitePosition position) {
     return new RecordId(position.sequence(), position.chainHash());
   }
+
+  /** Returns the id with the higher sequence, or {@code first} if they have the same. */
+  static RecordId selectLater(RecordId first, RecordId second) {
+    return second.sequence > first.sequence ? second : first;
+  }
 }

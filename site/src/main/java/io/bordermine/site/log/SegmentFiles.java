@@ -19,6 +19,7 @@ final class SegmentFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   private static final Pattern NAME = Pattern.compile("[0-9]{12}\\.log");
   private static final String TEMPORARY_NAME = "compaction.tmp";
+  private static final int PAGE_BYTES = 4096;
 
   private final Disk disk;
   private final String site;
@@ -62,43 +63,111 @@ final class SegmentFiles {
     return sealedSizes;
   }
 
-  /** Syncs, seals and reads a segment: after a crash it may exist only in the page cache. */
-  SegmentFormat.Content scanSegment(long segment) throws IOException {
-    try (Disk.File file = disk.open(formatName(segment))) {
+  /**
+   * Syncs, seals and reads a segment: after a crash it may exist only in the page cache.
+   *
+   * @param skipUnreadable whether a page that the disk cannot read counts as corrupt
+   */
+  SegmentFormat.Content scanSegment(long segment, boolean skipUnreadable) throws IOException {
+    String name = formatName(segment);
+    try (Disk.File file = disk.open(name)) {
       file.sync();
       byte[] bytes = new byte[Math.toIntExact(file.size())];
-      file.read(0, ByteBuffer.wrap(bytes));
+      try {
+        file.read(0, ByteBuffer.wrap(bytes));
+      } catch (IOException e) {
+        if (!skipUnreadable) {
+          throw new UnreadableException(name, e);
+        }
+        LOGGER.warn("{}: skipping the unreadable pages of {}: {}", site, name, e.toString());
+        readPages(file, bytes);
+      }
       sealedSizes.put(segment, bytes.length);
-      return format.scanFile(formatName(segment), bytes);
+      return format.scanFile(name, bytes);
+    }
+  }
+
+  private static void readPages(Disk.File file, byte[] bytes) {
+    for (int offset = 0; offset < bytes.length; offset += PAGE_BYTES) {
+      int length = Math.min(PAGE_BYTES, bytes.length - offset);
+      try {
+        file.read(offset, ByteBuffer.wrap(bytes, offset, length));
+      } catch (IOException e) {
+        Arrays.fill(bytes, offset, offset + length, (byte) 0);
+      }
     }
   }
 
   /** Returns the verified payload, or null after recording in the index that there is none. */
   byte @Nullable [] readPayload(long sequence) throws IOException {
+    try {
+      return readPayloadOrThrow(sequence);
+    } catch (UnreadableException e) {
+      return null;
+    }
+  }
+
+  /**
+   * Like {@link #readPayload}, but throws {@link UnreadableException} if the payload may still be
+   * intact. A payload that failed an earlier read is tried again.
+   */
+  byte @Nullable [] readPayloadOrThrow(long sequence) throws IOException {
     IndexEntry entry;
     Disk.File file;
     synchronized (locationLock) {
-      synchronized (index) {
-        if (!index.hasPayload(sequence)) {
-          return null;
-        }
-        entry = index.getEntry(sequence);
+      entry = index.findEntry(sequence);
+      if (entry == null || !entry.storesPayload()) {
+        return null;
       }
       file = disk.open(formatName(entry.segment()));
     }
-    byte[] bytes = new byte[entry.size()];
-    SegmentFormat.Frame frame;
+    byte[] payload = null;
     try (file) {
-      file.read(entry.offset(), ByteBuffer.wrap(bytes));
-      frame = SegmentFormat.parseFrame(bytes, 0);
-    } catch (EOFException e) {
-      frame = null;
+      payload = readFrame(file, entry);
+      return payload;
+    } finally {
+      if (payload == null && entry.hasPayload()) {
+        LOGGER.warn("{}: record {} in {} is corrupt", site, sequence, formatName(entry.segment()));
+        index.replaceEntry(entry, entry.withoutPayload());
+      } else if (payload != null && !entry.hasPayload()) {
+        index.replaceEntry(entry, entry.withPayload());
+      }
     }
+  }
+
+  /**
+   * Returns the payload of a record that is on this disk but outside the chain, if it is intact.
+   */
+  byte @Nullable [] readDetachedPayload(RecordHeader header) throws IOException {
+    IndexEntry entry;
+    Disk.File file;
+    synchronized (locationLock) {
+      entry = index.findLastLocation(header);
+      if (entry == null || !entry.storesPayload() || !listSegments().contains(entry.segment())) {
+        return null;
+      }
+      file = disk.open(formatName(entry.segment()));
+    }
+    try (file) {
+      return readFrame(file, entry);
+    } catch (UnreadableException e) {
+      return null;
+    }
+  }
+
+  private static byte @Nullable [] readFrame(Disk.File file, IndexEntry entry) throws IOException {
+    byte[] bytes = new byte[entry.size()];
+    try {
+      file.read(entry.offset(), ByteBuffer.wrap(bytes));
+    } catch (EOFException e) {
+      return null;
+    } catch (IOException e) {
+      throw new UnreadableException(formatName(entry.segment()), e);
+    }
+    SegmentFormat.Frame frame = SegmentFormat.parseFrame(bytes, 0);
     if (frame == null
         || frame.payload() != SegmentFormat.Payload.INTACT
         || !frame.header().equals(entry.header())) {
-      LOGGER.warn("{}: record {} in {} is corrupt", site, sequence, formatName(entry.segment()));
-      index.replaceEntry(entry, entry.withoutPayload());
       return null;
     }
     int payloadSize = entry.header().summary().payloadSize();

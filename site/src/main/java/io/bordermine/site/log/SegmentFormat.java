@@ -155,6 +155,10 @@ final class SegmentFormat {
     return new Frame(header, committed, offset, size + payloadSize, state);
   }
 
+  static int computeSizeWithoutPayload(RecordHeader header) {
+    return PREFIX_SIZE + header.toBytes().length;
+  }
+
   private static int computeFrameCrc(byte[] bytes, int offset, int headerSize) {
     int length = PREFIX_SIZE - CHECKED_OFFSET + headerSize;
     return Checksums.computeCrc(bytes, offset + CHECKED_OFFSET, length);

@@ -27,7 +27,11 @@ public record StateFile(Disk disk, String name) {
       file.sync();
       byte[] bytes = new byte[Math.toIntExact(file.size())];
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
-      file.read(0, buffer);
+      try {
+        file.read(0, buffer);
+      } catch (IOException e) {
+        throw new UnreadableException(name, e);
+      }
       if (bytes.length < PREFIX_SIZE || buffer.getInt(0) != computeCrc(bytes)) {
         return null;
       }
@@ -41,25 +45,39 @@ public record StateFile(Disk disk, String name) {
 
   /** Replaces the file atomically. */
   public void writeContent(byte[] content) throws IOException {
-    writeFile(name + ".tmp", content);
+    writeFile(name + ".tmp", content, true);
     disk.rename(name + ".tmp", name);
     disk.syncDirectory();
   }
 
   /** Needs no free space if the size is unchanged, but a power loss may corrupt the file. */
   public void overwriteContent(byte[] content) throws IOException {
-    writeFile(name, content);
+    writeFile(name, content, true);
     disk.syncDirectory();
   }
 
-  private void writeFile(String fileName, byte[] content) throws IOException {
+  /** Until {@link #syncContent}, the content survives the process but not a power loss. */
+  void overwriteWithoutSync(byte[] content) throws IOException {
+    writeFile(name, content, false);
+  }
+
+  void syncContent() throws IOException {
+    try (Disk.File file = disk.open(name)) {
+      file.sync();
+    }
+    disk.syncDirectory();
+  }
+
+  private void writeFile(String fileName, byte[] content, boolean sync) throws IOException {
     byte[] bytes = new byte[PREFIX_SIZE + content.length];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(0).putInt(VERSION).put(content);
     buffer.putInt(0, computeCrc(bytes)).flip();
     try (Disk.File file = disk.open(fileName)) {
       file.write(0, buffer);
       file.truncate(bytes.length);
-      file.sync();
+      if (sync) {
+        file.sync();
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.bordermine.site.replication;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.StateFile;
+import io.bordermine.site.log.UnreadableException;
 import java.io.IOException;
 
 /** The stored assignment of one node. */
@@ -16,9 +17,14 @@ final class AssignmentFile {
     file = new StateFile(disk, "assignment");
   }
 
-  /** Returns {@code initial} if the file is absent, and {@link #UNKNOWN} if it is corrupt. */
+  /** Returns {@code initial} if the file is absent, and {@link #UNKNOWN} if it is damaged. */
   SiteAssignment readAssignment(SiteAssignment initial) throws IOException {
-    byte[] content = file.readContent();
+    byte[] content;
+    try {
+      content = file.readContent();
+    } catch (UnreadableException e) {
+      return UNKNOWN;
+    }
     if (content == null) {
       return file.exists() ? UNKNOWN : initial;
     }

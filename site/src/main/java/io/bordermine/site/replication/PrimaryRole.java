@@ -140,6 +140,9 @@ final class PrimaryRole implements Cancellable {
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
         copy.getIndex().advanceCommitted(replicaTail);
+        if (copy.store().hasUnstoredCommit() && !needsDisk(reply)) {
+          copy.queue().submitAction(copy.store()::storeCommitted, () -> {}, _ -> {});
+        }
         copy.state().publishState();
         writes.acknowledgeWrites(replicaTail.sequence());
       }

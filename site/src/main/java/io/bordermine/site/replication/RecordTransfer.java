@@ -123,6 +123,7 @@ final class RecordTransfer {
     if (last != null) {
       index.advanceCommitted(last);
     }
+    store.storeCommitted();
     return true;
   }
 

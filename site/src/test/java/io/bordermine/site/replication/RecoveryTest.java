@@ -13,8 +13,12 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
+import io.bordermine.site.TestBatches;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.log.RecordHeader;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -150,11 +154,95 @@ class RecoveryTest {
   }
 
   @Test
+  void recordWithoutPayloadNeverSupersedesAnIntactOne() throws IOException {
+    List<String> batchIds = insertBatches(2);
+    primary.disk.corruptFile(FIRST_SEGMENT, (int) primary.getLog().getDiskBytes() - 1);
+    replica.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_HEADER_OFFSET));
+    assertBothLogs(batchIds);
+  }
+
+  @Test
+  void lastRecordThatIsCorruptOnBothCopiesKeepsItsSequence() {
+    insertBatches(2);
+    int lastOffset = (int) primary.getLog().getDiskBytes() - 1;
+    for (Node node : List.of(primary, replica)) {
+      node.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, lastOffset));
+    }
+    site.runSeconds(10);
+    assertEquals(3, site.insertBatch("next").sequence());
+    assertThrows(IOException.class, () -> primary.getLog().readBatch(2));
+  }
+
+  @Test
+  void lastRecordThatBothCopiesLostStopsTheSite() {
+    insertBatches(1);
+    site.runSeconds(5);
+    primary.machine.losePower();
+    primary.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_HEADER_OFFSET));
+    replica.restartWith(SimulatedDisk::wipe);
+    site.waitUntil(() -> primary.getProblem().contains("neither copy is intact beyond sequence 0"));
+  }
+
+  @Test
+  void corruptBatchWithoutBasketsInTheWindowIsNotRead() throws IOException {
+    var options = new InsertOptions(InsertOptions.Mode.STAGE, false, 0);
+    EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch("a"));
+    site.waitFor(primary.getService().insertBatch("a", null, batch, options));
+    primary.disk.corruptFile(FIRST_SEGMENT, (int) primary.getLog().getDiskBytes() - 1);
+    assertEquals(0, requireNonNull(primary.getLog().readBatch(1)).getBasketCount());
+  }
+
+  @Test
+  void unreadableSectorIsRepaired() throws IOException {
+    List<String> batchIds = insertBatches(30);
+    for (Node node : List.of(primary, replica)) {
+      node.restartWith(disk -> {
+        disk.setUnreadable(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET);
+        disk.setUnreadable("generation-1", 0);
+      });
+      assertBothLogs(batchIds);
+      node.disk.setUnreadable("000000000002.log", FIRST_PAYLOAD_OFFSET);
+      site.simulation.runFor(LogMaintenance.SCRUB_INTERVAL.multipliedBy(12));
+      assertBothLogs(batchIds);
+    }
+  }
+
+  @Test
+  void passingReadErrorOnBothCopiesLosesNothing() throws IOException {
+    List<String> batchIds = insertBatches(30);
+    for (Node node : List.of(primary, replica)) {
+      node.disk.setUnreadable(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET);
+    }
+    site.simulation.runFor(LogMaintenance.SCRUB_INTERVAL.multipliedBy(12));
+    primary.disk.clearReadErrors();
+    site.simulation.runFor(LogMaintenance.SCRUB_INTERVAL);
+    assertBothLogs(batchIds);
+  }
+
+  @Test
+  void passingReadErrorAtRecoveryDropsNoRecord() throws IOException {
+    List<String> batchIds = insertBatches(1);
+    for (Node node : List.of(primary, replica)) {
+      node.restartWith(disk -> disk.setUnreadable(FIRST_SEGMENT, FIRST_HEADER_OFFSET));
+    }
+    site.runSeconds(30);
+    assertFalse(primary.isServing() || replica.isServing());
+    primary.restartWith(SimulatedDisk::clearReadErrors);
+    assertBothLogs(batchIds);
+  }
+
+  @Test
   void tornFrameThatCorruptionExposesIsSupersededAgain() throws IOException {
     site.runSeconds(1);
     site.simulation.getNetwork().cutLink("replica", "primary");
     site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("torn"));
-    replica.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET));
+    replica.restartWith(disk -> {
+      // A write that is torn has not reached the file of the committed record.
+      var files = new HashMap<>(disk.takeSnapshot().files());
+      files.remove("committed");
+      disk.restoreSnapshot(new SimulatedDisk.Snapshot(files));
+      disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET);
+    });
     primary.restartWith(SimulatedDisk::wipe);
     site.simulation.getNetwork().clearFaults();
     site.waitUntilWritable();
