@@ -102,6 +102,33 @@ class BackupTest {
   }
 
   @Test
+  void backupOfAnOldDiskFailsWhileNoCopyServes(@TempDir Path directory) throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
+        BordermineClient client = cluster.createClient()) {
+      client.insertBatch(SITE, "first", null, TWO_BASKETS);
+      Path oldDisk = cluster.snapshotRunningDisk(REPLICA);
+      client.insertBatch(SITE, "second", null, TWO_BASKETS);
+      client.insertBatch(SITE, "third", null, TWO_BASKETS);
+      for (String processId : List.of("coordinator-0", PRIMARY, REPLICA)) {
+        cluster.killProcess(processId);
+      }
+      cluster.restoreDisk(REPLICA, oldDisk);
+      int logLength = cluster.readLog(PRIMARY).length();
+      cluster.launchProcess(PRIMARY);
+      ClusterFixture.waitUntil(
+          "the primary has read its log",
+          () -> cluster.readLog(PRIMARY).indexOf("confirm the epoch", logLength) >= 0);
+      Commands.runBordermine(
+              "backup",
+              "--cluster=" + cluster.getClusterFile(),
+              "--id",
+              REPLICA,
+              directory.resolve("backup"))
+          .assertFailure(1, "lacks committed sequence");
+    }
+  }
+
+  @Test
   void documentsReturnAfterEveryCoordinatorLosesItsDisk(@TempDir Path directory) throws Exception {
     try (var cluster =
             ClusterFixture.startCluster(

@@ -44,7 +44,7 @@ public final class BackupCommand implements Callable<Integer> {
       spec.commandLine()
           .getErr()
           .println(
-              "warning: some nodes of the site do not answer; if one has replaced this node, it holds later operations");
+              "warning: the running nodes of the site cannot confirm that this log is current; another node may hold later operations");
     }
     return 0;
   }

@@ -1,7 +1,5 @@
 package io.bordermine.cli.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
@@ -10,7 +8,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.StrictJson;
-import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.runtime.system.PartialDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,7 +20,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.ratis.util.FileUtils;
 import tools.jackson.databind.JsonNode;
 
 /** A directory with the coordinators' catalog, site groups and saved results, one file each. */
@@ -44,10 +41,8 @@ record DocumentBackup(BordermineClient client, Path directory) {
             .valueStream()
             .map(JsonNode::asString)
             .toList();
-    Path parent = requireNonNull(directory.toAbsolutePath().getParent());
-    FileDisk.createDirectories(parent);
-    Path temporary = Files.createTempDirectory(parent, directory.getFileName() + ".tmp");
-    try {
+    try (var partial = new PartialDirectory(directory)) {
+      Path temporary = partial.getPath();
       List<String> names = new ArrayList<>();
       for (String name : listed) {
         if (downloadDocument(name, resolveFile(temporary, names.size()))) {
@@ -55,11 +50,8 @@ record DocumentBackup(BordermineClient client, Path directory) {
         }
       }
       StrictJson.writeFile(temporary.resolve(MANIFEST_FILE), new Manifest(FORMAT_VERSION, names));
-      Files.move(temporary, directory);
-      new FileDisk(parent).syncDirectory();
+      partial.moveToTarget();
       return names;
-    } finally {
-      FileUtils.deleteFully(temporary);
     }
   }
 

@@ -41,8 +41,16 @@ public final class RestoreCommand implements Callable<Integer> {
     Validation.checkArgument(
         !replace, "--replace needs a coordinator; a site's log is never replaced");
     Path target = selection.resolveLogDirectory();
-    selection.printTail(
-        LogBackup.copyLog(selection.resolveSite(), backupDirectory, target), target);
+    LogBackup.Restored restored =
+        LogBackup.restoreLog(selection.resolveSite(), backupDirectory, target);
+    selection.printTail(restored.tail(), target);
+    if (!restored.endVerified()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "warning: the backup does not record its last sequence, like those of releases before 0.4.0; repeat every write after sequence %d%n",
+              restored.tail().sequence());
+    }
     return 0;
   }
 

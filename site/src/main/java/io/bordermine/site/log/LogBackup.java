@@ -6,58 +6,109 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.Validation;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.runtime.system.PartialDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Copies a log between directories. A backup has the format of the log, so this also restores. */
 public final class LogBackup {
+  /** The files that know of a committed record which the segments may have lost. */
+  private static final List<String> STATE_FILES =
+      Stream.concat(GenerationFiles.NAMES.stream(), Stream.of(CommitFile.NAME)).toList();
+
+  /**
+   * A restored log.
+   *
+   * @param endVerified false if the backup does not record its end, so it may lack its last
+   *     segments
+   */
+  public record Restored(SitePosition tail, boolean endVerified) {}
+
+  /** The last step before a verified copy takes its name. */
+  private interface Finisher<T> {
+    T finishCopy(LogIndex index, BackupEnd end) throws IOException;
+  }
+
   private LogBackup() {}
 
   /**
    * Copies and verifies the log in {@code source}, whose node may be running, and returns its last
-   * position. {@code target} must not exist, and appears only when the copy is complete and
-   * durable.
+   * position. {@code target} must not exist. It appears only when the copy is complete and durable,
+   * and unless {@code check} throws for the copy's index.
    */
-  public static SitePosition copyLog(String site, Path source, Path target) throws IOException {
-    return copyLog(site, source, target, _ -> {});
-  }
-
-  /** Copies a log, unless {@code check} throws for the index of the verified copy. */
   public static SitePosition copyLog(
       String site, Path source, Path target, Consumer<LogIndex> check) throws IOException {
-    checkDirectories(source, target);
-    Path parent = target.toAbsolutePath().resolveSibling("");
-    Disk parentDisk = new FileDisk(parent);
-    Path temporary = Files.createTempDirectory(parent, ".partial-");
-    Disk disk = new FileDisk(temporary);
-    try {
-      copySegments(source, temporary);
-      SitePosition tail = verifyLog(site, disk, source, check);
-      Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
-      parentDisk.syncDirectory();
-      return tail;
-    } finally {
-      if (Files.exists(temporary)) {
-        for (String name : disk.listFiles()) {
-          disk.delete(name);
-        }
-        Files.delete(temporary);
-      }
-    }
+    return copyDirectory(
+        site,
+        source,
+        target,
+        (index, end) -> {
+          check.accept(index);
+          end.writeEnd();
+          return index.getTail();
+        });
   }
 
-  /** Throws unless {@code source} holds a log and {@code target} does not exist. */
+  /** Like {@link #copyLog}, but refuses a {@code backup} that has lost its last records. */
+  public static Restored restoreLog(String site, Path backup, Path target) throws IOException {
+    if (Files.isDirectory(backup) && listSegmentsAfter(backup, "").isEmpty()) {
+      throw createNoLogError(backup);
+    }
+    return copyDirectory(
+        site,
+        backup,
+        target,
+        (index, end) -> {
+          boolean recorded = end.isRecorded();
+          if (!recorded) {
+            end.checkTrailingBytes();
+          }
+          return new Restored(index.getTail(), recorded);
+        });
+  }
+
+  /** Throws unless {@code source} is the directory of a log and {@code target} does not exist. */
   public static void checkDirectories(Path source, Path target) throws IOException {
-    if (!Files.isDirectory(source) || listSegmentsAfter(source, "").isEmpty()) {
-      throw new BordermineException(ErrorCode.NOT_FOUND, source + " holds no log");
+    // A copy that has reconciled but has had no write holds only state files.
+    if (!Files.isDirectory(source)
+        || new FileDisk(source)
+            .listFiles().stream()
+                .noneMatch(
+                    name -> SegmentFiles.isSegmentName(name) || STATE_FILES.contains(name))) {
+      throw createNoLogError(source);
     }
     if (Files.exists(target)) {
       throw Validation.createError(target + " already exists");
+    }
+  }
+
+  private static BordermineException createNoLogError(Path directory) {
+    return new BordermineException(ErrorCode.NOT_FOUND, directory + " holds no log");
+  }
+
+  private static <T> T copyDirectory(String site, Path source, Path target, Finisher<T> finisher)
+      throws IOException {
+    checkDirectories(source, target);
+    try (var partial = new PartialDirectory(target)) {
+      Disk disk = new FileDisk(partial.getPath());
+      // Before the segments, so that these hold every record that the state files name.
+      for (String name : STATE_FILES) {
+        copyIfPresent(source.resolve(name), partial.getPath().resolve(name));
+      }
+      copySegments(source, partial.getPath());
+      LogIndex index = verifyLog(site, disk, source);
+      T result = finisher.finishCopy(index, new BackupEnd(disk, site, index));
+      for (String name : STATE_FILES) {
+        disk.delete(name);
+      }
+      disk.syncDirectory();
+      partial.moveToTarget();
+      return result;
     }
   }
 
@@ -91,18 +142,17 @@ public final class LogBackup {
             .toList();
   }
 
-  private static SitePosition verifyLog(
-      String site, Disk disk, Path source, Consumer<LogIndex> check) throws IOException {
+  private static LogIndex verifyLog(String site, Disk disk, Path source) throws IOException {
     try (LogStore store = new LogStore(disk, site, LogSettings.DEFAULT)) {
       store.recoverIndex();
       LogIndex index = store.getIndex();
       List<Long> missing = index.getMissingPayloads();
       if (!index.isComplete() || !missing.isEmpty()) {
         long sequence = index.isComplete() ? missing.getFirst() : index.getTail().sequence() + 1;
-        throw new IOException("record " + sequence + " of the log in " + source + " is corrupt");
+        throw new IOException(
+            "record " + sequence + " of the log in " + source + " is corrupt or missing");
       }
-      check.accept(index);
-      return index.getTail();
+      return index;
     }
   }
 }

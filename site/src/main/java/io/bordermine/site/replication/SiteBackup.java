@@ -11,6 +11,7 @@ import io.bordermine.runtime.Network;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.LogBackup;
+import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.wire.NodeReport;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Backs up one node's log, and refuses an outdated one. A disk does not show that its node has been
@@ -59,33 +61,53 @@ public final class SiteBackup {
                 stored, (first, second) -> second.getEpoch() > first.getEpoch() ? second : first);
     Optional<NodeReport> servingCopy =
         reports.stream()
-            .filter(report ->
-                report.getServing() && report.getAssignment().getEpoch() == latest.getEpoch())
+            .filter(report -> isServingCopy(report, latest))
             .max(Comparator.comparingLong(NodeReport::getCommittedSequence));
-    if (servingCopy.isEmpty()) {
-      if (settings.isSpareIn(latest)) {
-        throw createOutdatedError("is a spare, and no running copy confirms its log", latest);
-      }
-      return new Result(LogBackup.copyLog(settings.getSite(), source, target), false);
+    if (servingCopy.isEmpty() && settings.isSpareIn(latest)) {
+      throw createOutdatedError("is a spare, and no running copy confirms its log", latest);
     }
-    NodeReport copy = servingCopy.get();
-    var required = new RecordId(copy.getCommittedSequence(), copy.getCommittedHash());
-    waitUntilCommitted(required.sequence());
+    List<RecordId> required = listCommittedRecords(reports, latest);
+    if (servingCopy.isPresent()) {
+      waitUntilCommitted(required.getFirst().sequence());
+    }
     SitePosition tail =
         LogBackup.copyLog(
-            settings.getSite(),
-            source,
-            target,
-            index -> {
-              if (!index.containsRecord(required)) {
-                throw createOutdatedError(
-                    "lacks committed sequence %d; its log ends at sequence %d"
-                        .formatted(required.sequence(), index.getTail().sequence()),
-                    latest);
-              }
-            });
+            settings.getSite(), source, target, index -> requireRecords(index, required, latest));
     boolean allAnswered = reports.size() == settings.listConfiguredNodes().size();
-    return new Result(tail, allAnswered || copy.getHealth() == CopyHealth.REPLICATING);
+    return new Result(
+        tail,
+        servingCopy
+            .filter(copy -> allAnswered || copy.getHealth() == CopyHealth.REPLICATING)
+            .isPresent());
+  }
+
+  /** Returns the records that any node knows to be committed, serving or not, the latest first. */
+  private static List<RecordId> listCommittedRecords(
+      List<NodeReport> reports, SiteAssignment assignment) {
+    Stream<RecordId> reported =
+        reports.stream()
+            .filter(report ->
+                isServingCopy(report, assignment)
+                    || !SpareRecords.isAbandoned(report.getHistoryEpoch(), assignment))
+            .map(report -> new RecordId(report.getCommittedSequence(), report.getCommittedHash()));
+    return Stream.concat(reported, Stream.of(Reconciler.getMinRecord(assignment)))
+        .sorted(Comparator.comparingLong(RecordId::sequence).reversed())
+        .toList();
+  }
+
+  private static boolean isServingCopy(NodeReport report, SiteAssignment assignment) {
+    return report.getServing() && report.getAssignment().getEpoch() == assignment.getEpoch();
+  }
+
+  private void requireRecords(LogIndex index, List<RecordId> required, SiteAssignment assignment) {
+    for (RecordId record : required) {
+      if (!index.containsRecord(record)) {
+        throw createOutdatedError(
+            "lacks committed sequence %d; its log ends at sequence %d"
+                .formatted(record.sequence(), index.getTail().sequence()),
+            assignment);
+      }
+    }
   }
 
   /** Gives a running node, such as a spare, time to copy the log up to {@code sequence}. */

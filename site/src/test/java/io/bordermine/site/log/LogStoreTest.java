@@ -13,16 +13,20 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.runtime.system.PartialDirectory;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.TestBatches;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -144,17 +148,118 @@ class LogStoreTest {
       Thread.ofPlatform().start(writer);
       for (int backup = 0; backup == 0 || !writer.isDone(); backup++) {
         long startSequence = store.getIndex().getTail().sequence();
-        SitePosition tail = LogBackup.copyLog(SITE, source, directory.resolve("backup-" + backup));
+        SitePosition tail =
+            LogBackup.copyLog(SITE, source, directory.resolve("backup-" + backup), _ -> {});
         assertTrue(tail.sequence() >= startSequence);
       }
       assertTrue(writer.get() > 0);
     }
     Path backup = directory.resolve("backup-0");
-    assertThrows(BordermineException.class, () -> LogBackup.copyLog(SITE, backup, source));
+    assertThrows(BordermineException.class, () -> LogBackup.restoreLog(SITE, backup, source));
     Files.delete(backup.resolve(FIRST_SEGMENT));
     Path restored = directory.resolve("restored");
-    assertThrows(IOException.class, () -> LogBackup.copyLog(SITE, backup, restored));
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored));
     assertFalse(Files.exists(restored));
+  }
+
+  @Test
+  void restoreRefusesABackupThatLacksItsLastRecord(@TempDir Path directory) throws IOException {
+    Path backup = createBackup(directory);
+    Path lastSegment = backup.resolve(SegmentFiles.formatName(2));
+    Path restored = directory.resolve("restored");
+    byte[] bytes = Files.readAllBytes(lastSegment);
+    assertCorruptFrameIsRefused(backup, restored);
+    Files.write(lastSegment, Arrays.copyOf(bytes, bytes.length - 1));
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored));
+    Files.delete(lastSegment);
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored));
+
+    Files.write(lastSegment, bytes);
+    assertTrue(LogBackup.restoreLog(SITE, backup, restored).endVerified());
+    try (LogStore store = openStore(new FileDisk(restored))) {
+      appendInsert(store, "c");
+    }
+    Path later = directory.resolve("later");
+    LogBackup.copyLog(SITE, restored, later, _ -> {});
+    LogBackup.Restored result = LogBackup.restoreLog(SITE, later, directory.resolve("again"));
+    assertTrue(result.endVerified());
+    assertEquals(3, result.tail().sequence());
+  }
+
+  @Test
+  void backupOfAnEarlierReleaseIsRestoredUnlessItsEndIsCorrupt(@TempDir Path directory)
+      throws IOException {
+    Path backup = createBackup(directory);
+    Files.delete(backup.resolve(SegmentFiles.formatName(0)));
+    assertCorruptFrameIsRefused(backup, directory.resolve("restored"));
+    LogBackup.Restored result = LogBackup.restoreLog(SITE, backup, directory.resolve("restored"));
+    assertFalse(result.endVerified());
+    assertEquals(2, result.tail().sequence());
+
+    Path lastSegment = backup.resolve(SegmentFiles.formatName(2));
+    Files.write(
+        lastSegment,
+        Arrays.copyOf(Files.readAllBytes(lastSegment), (int) Files.size(lastSegment) - 1));
+    assertEquals(
+        1, LogBackup.restoreLog(SITE, backup, directory.resolve("cut-off")).tail().sequence());
+  }
+
+  @Test
+  void backupRefusesAStoppedLogThatLacksItsCommittedRecord(@TempDir Path directory)
+      throws IOException {
+    createBackup(directory);
+    Path source = directory.resolve("log");
+    Files.delete(source.resolve(SegmentFiles.formatName(2)));
+    assertThrows(
+        IOException.class,
+        () -> LogBackup.copyLog(SITE, source, directory.resolve("short"), _ -> {}));
+  }
+
+  @Test
+  void siteWithoutWritesHasABackup(@TempDir Path directory) throws IOException {
+    Path backup = directory.resolve("backup");
+    openStore(new FileDisk(directory.resolve("log"))).startGeneration(1);
+    LogBackup.copyLog(SITE, directory.resolve("log"), backup, _ -> {});
+    assertEquals(
+        new LogBackup.Restored(SitePosition.ORIGIN, true),
+        LogBackup.restoreLog(SITE, backup, directory.resolve("restored")));
+  }
+
+  @Test
+  void backupDeletesWhatAKilledOneHasLeft(@TempDir Path directory) throws IOException {
+    Path abandoned = Files.createDirectory(directory.resolve(".partial-1"));
+    Files.createFile(abandoned.resolve("partial.lock"));
+    Files.createFile(abandoned.resolve(FIRST_SEGMENT));
+    try (var running = new PartialDirectory(directory.resolve("other"))) {
+      createBackup(directory);
+      assertTrue(Files.exists(running.getPath()));
+    }
+    assertFalse(Files.exists(abandoned));
+  }
+
+  /** Returns the backup of a log that has one record in each of two segments. */
+  private static Path createBackup(Path directory) throws IOException {
+    Path source = directory.resolve("log");
+    for (String batchId : List.of("a", "b")) {
+      try (LogStore store = openStore(new FileDisk(source))) {
+        appendInsert(store, batchId);
+        store.storeCommitted();
+      }
+    }
+    LogBackup.copyLog(SITE, source, directory.resolve("backup"), _ -> {});
+    return directory.resolve("backup");
+  }
+
+  private static void assertCorruptFrameIsRefused(Path backup, Path target) throws IOException {
+    Path segment = backup.resolve(SegmentFiles.formatName(2));
+    byte[] bytes = Files.readAllBytes(segment);
+    for (int offset = SegmentFormat.FILE_HEADER_SIZE; offset < bytes.length; offset += 17) {
+      byte[] corrupt = bytes.clone();
+      corrupt[offset] ^= 1;
+      Files.write(segment, corrupt);
+      assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, target));
+    }
+    Files.write(segment, bytes);
   }
 
   private byte[] readFirstSegment() {
@@ -219,6 +324,34 @@ class LogStoreTest {
       }
     }
     assertTrue(new FileDisk(directory).listFiles().stream().allMatch(SegmentFiles::isSegmentName));
+  }
+
+  @Test
+  void revisionsOfAnExpiredBatchLeaveTheHeap() throws IOException {
+    LogStore store = openStore(disk.mount());
+    LogIndex index = store.getIndex();
+    appendInsert(store, "a");
+    EncodedBatch batch = EncodedBatch.of(TestBatches.addIds(TestBatches.createBatch("b"), "r"));
+    List<WeakReference<Revision>> references = new ArrayList<>();
+    for (int basket = 0; basket < 100; basket++) {
+      var outcome = new InsertOutcome(batch);
+      outcome.revisions.add(Revision.createRemoval(1, IntList.of(basket)));
+      references.add(new WeakReference<>(outcome.revisions.getFirst()));
+      BatchSummary summary = batch.applyOutcome(outcome, false).summary();
+      var header = RecordHeader.createInsert(index.getTail(), STAMP, "fix-" + basket, 0, summary);
+      commitRecord(store, new LogRecord(header, batch.payload()));
+    }
+    String expected = index.getRevisions(1).toString();
+    store.appendRecords(
+        List.of(new LogRecord(index.getHeader(1).createExpiry(index.getTail(), STAMP, 0), null)));
+    System.gc();
+    assertTrue(references.getFirst().refersTo(null));
+    assertEquals(expected, index.getRevisions(1).toString());
+    for (int sequence = 2; sequence <= 102; sequence++) {
+      assertEquals(sequence - 2, index.countRevisionsBefore(1, sequence));
+    }
+    index.truncateChain(100);
+    assertEquals(99, index.getRevisions(1).size());
   }
 
   private static void appendInsert(LogStore store, String batchId) throws IOException {
