@@ -55,7 +55,7 @@ public final class Aggregator {
 
   public Aggregator(NodeRuntime runtime, Uplink.Parents coordinators) {
     this.runtime = runtime;
-    this.children = new ChildRegistry(runtime, _ -> Optional.empty());
+    this.children = new ChildRegistry(runtime, _ -> Optional.empty(), _ -> Optional.empty());
     this.uplink = new Uplink(runtime, coordinators, new ParentListener());
   }
 

@@ -13,6 +13,7 @@ import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,7 +67,10 @@ final class Relay {
           children.getCopies(range.getSite()).stream()
               .filter(candidate ->
                   candidate.isConnected() && candidate.getNode().equals(range.getNode()))
-              .findFirst();
+              // The former host of a moved node has the same id.
+              .max(
+                  Comparator.comparing((SiteCopy candidate) -> candidate.status().hasCommitted())
+                      .thenComparingLong(candidate -> candidate.status().getEpoch()));
       if (copy.isEmpty()) {
         parent.sendUnavailable(
             request.getId(),

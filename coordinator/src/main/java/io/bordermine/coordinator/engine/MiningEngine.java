@@ -64,7 +64,7 @@ public final class MiningEngine implements QueryEngine {
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
     this.metrics = EngineMetrics.register(registry);
-    this.children = new ChildRegistry(runtime, this::findAnnouncement);
+    this.children = new ChildRegistry(runtime, this::findAnnouncement, store::findAssignment);
     this.epochs = new EpochVerifier(runtime.random(), children::getCopies);
   }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Describes the leader's state for operators. */
 final class StatusReport {
@@ -44,12 +45,12 @@ final class StatusReport {
 
   private static EngineStatus.SiteStatus describeSite(QuerySources sources, Site site) {
     List<EngineStatus.NodeStatus> copies =
-        site.getCopies().stream()
+        Stream.concat(site.getCopies().stream(), site.listDisplacedCopies().stream())
             .map(copy ->
                 new EngineStatus.NodeStatus(
                     copy.status(),
                     copy.isConnected(),
-                    site.isServing(copy),
+                    site.getCopies().contains(copy) && site.isServing(copy),
                     TimeUnit.NANOSECONDS.toMillis(
                         sources.context().nanoTime() - copy.heardNanos())))
             .toList();

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.routing;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
@@ -15,6 +16,7 @@ import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,7 +37,14 @@ public final class ChildRegistry {
 
   private final NodeRuntime runtime;
   private final Set<ChildLink> links = new LinkedHashSet<>();
-  private final Map<String, SortedMap<String, SiteCopy>> copiesBySite = new LinkedHashMap<>();
+
+  /** The last heartbeat from each address of each node, by site. */
+  private final Map<String, SortedMap<String, SiteCopy>> reportsBySite = new HashMap<>();
+
+  /** Those reports that are not {@linkplain #isDisplaced displaced}. */
+  private final Map<String, List<SiteCopy>> copiesBySite = new LinkedHashMap<>();
+
+  private final Function<String, Optional<SiteAssignment>> memberships;
   private final Function<String, Optional<SiteAssignment>> assignments;
   private final CommittedReports committedReports = new CommittedReports();
   private @Nullable Listener listener;
@@ -53,9 +62,15 @@ public final class ChildRegistry {
     void onMissingPlan(ChildLink link, long version, List<Long> knownVersions);
   }
 
-  /** {@code assignments} returns a site's assignment on the leader, and nothing elsewhere. */
+  /**
+   * @param assignments returns what the nodes of a site may be told; nothing except on the leader
+   * @param memberships returns the stored assignment of a site; nothing on an aggregator
+   */
   public ChildRegistry(
-      NodeRuntime runtime, Function<String, Optional<SiteAssignment>> assignments) {
+      NodeRuntime runtime,
+      Function<String, Optional<SiteAssignment>> assignments,
+      Function<String, Optional<SiteAssignment>> memberships) {
+    this.memberships = memberships;
     this.runtime = runtime;
     this.assignments = assignments;
   }
@@ -96,7 +111,22 @@ public final class ChildRegistry {
 
   /** Returns the copies of {@code site} that have ever connected, ordered by node id. */
   public Collection<SiteCopy> getCopies(String site) {
-    return copiesBySite.getOrDefault(site, Collections.emptySortedMap()).values();
+    return copiesBySite.getOrDefault(site, List.of());
+  }
+
+  /** Returns the connected nodes of {@code site} that the membership has at another address. */
+  public List<SiteCopy> listDisplacedCopies(String site) {
+    Collection<SiteCopy> copies = getCopies(site);
+    return reportsBySite.getOrDefault(site, Collections.emptySortedMap()).values().stream()
+        .filter(copy -> copy.isConnected() && !copies.contains(copy))
+        .toList();
+  }
+
+  /** A higher epoch shows that the membership, and not the address, is outdated. */
+  private static boolean isDisplaced(CopyStatus status, SiteAssignment membership) {
+    return status.getEpoch() <= membership.getEpoch()
+        && membership.getMemberNodesList().stream()
+            .anyMatch(node -> NodeAddresses.isFromOtherAddress(status, node));
   }
 
   /** Returns the highest committed position in the heartbeats since the last accepted loss. */
@@ -106,7 +136,7 @@ public final class ChildRegistry {
   }
 
   public Stream<SiteCopy> streamCopies() {
-    return copiesBySite.values().stream().flatMap(copies -> copies.values().stream());
+    return copiesBySite.values().stream().flatMap(List::stream);
   }
 
   public void broadcast(DownstreamMessage message) {
@@ -164,8 +194,9 @@ public final class ChildRegistry {
         return;
       }
       Map<String, SiteCopy> copies =
-          copiesBySite.computeIfAbsent(status.getSite(), _ -> new TreeMap<>());
-      SiteCopy previous = copies.get(status.getNode());
+          reportsBySite.computeIfAbsent(status.getSite(), _ -> new TreeMap<>());
+      String key = status.getNode() + " " + status.getAddress();
+      SiteCopy previous = copies.get(key);
       boolean sameLink = previous != null && previous.link() == link;
       if (status.getDisconnected() && !sameLink) {
         // The copy has already moved to another aggregator.
@@ -180,13 +211,21 @@ public final class ChildRegistry {
               previous != null && sameLink && previous.status().hasCommitted()
                   ? previous.servingSinceNanos()
                   : now);
-      copies.put(status.getNode(), copy);
       committedReports.recordStatus(status);
+      copies.put(key, copy);
+      SiteAssignment membership =
+          memberships.apply(status.getSite()).orElse(SiteAssignment.getDefaultInstance());
+      copiesBySite.put(
+          status.getSite(),
+          copies.values().stream()
+              .filter(other -> !isDisplaced(other.status(), membership))
+              .toList());
       nodesBySite.put(status.getSite(), status.getNode());
       // The answer to an inquiry may release the assignment for all nodes of the site.
       (status.getInquiryId() == 0 ? List.of(copy) : copies.values())
           .forEach(ChildRegistry.this::sendAssignmentIfNeeded);
       if (listener != null
+          && !isDisplaced(status, membership)
           && (previous == null || !sameLink || !previous.status().equals(status))) {
         listener.onCopyChanged(copy);
       }

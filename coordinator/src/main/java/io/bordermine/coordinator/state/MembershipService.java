@@ -141,8 +141,7 @@ public final class MembershipService {
   public CompletableFuture<Snapshot> restoreSite(String site) {
     return observeSite(site)
         .thenCompose(observation -> {
-          observation.requireConfirmedEpoch(observation.listCopies());
-          observation.requireNoLongerLog();
+          observation.requireRestorable();
           return changeMembership(editor -> editor.restoreSite(observation.record()));
         });
   }
@@ -158,7 +157,7 @@ public final class MembershipService {
             return retryLater.get();
           }
           return observation
-              .planReplacement(nodeId, replacement)
+              .planReplacement(nodeId, replacement, store.getState().getEvents())
               .map(change ->
                   change.next().hasPending()
                       ? reassignSite(change).thenCompose(_ -> retryLater.get())

@@ -22,6 +22,7 @@ final class CopyState {
 
   /** The sources of problems, most severe first. */
   enum Source {
+    MEMBERSHIP,
     /** The log lacks a published position. The copy neither serves nor replicates. */
     PUBLISHED_POSITION,
     REPLICATION,

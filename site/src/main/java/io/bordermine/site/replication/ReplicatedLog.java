@@ -101,9 +101,9 @@ public final class ReplicatedLog implements CommittedLog {
     return copy.settings().isLocal(getAssignment().getPrimary());
   }
 
-  /** Returns whether the current assignment gives this node no copy. */
+  /** Returns whether this node is a spare of the site. */
   public boolean isSpare() {
-    return copy.settings().isSpareIn(getAssignment());
+    return roles.isSpare();
   }
 
   /** Returns whether this copy has a reconciled connection to the other, which writes need. */

@@ -1,5 +1,6 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
@@ -37,6 +38,9 @@ final class RoleController {
 
   /** The highest published position that came with the epoch of {@link #announced}. */
   private volatile RecordId publishedRecord = RecordId.ORIGIN;
+
+  /** The nodes that came with the epoch of {@link #announced}; empty if they are unknown. */
+  private volatile List<NodeEndpoint> memberNodes = List.of();
 
   private long coordinatorEpoch = Long.MAX_VALUE;
   private long inquiryId;
@@ -129,7 +133,18 @@ final class RoleController {
             .clearRememberLeadership()
             .clearCoordinatorMachineId()
             .clearFormerDisksFenced()
+            .clearMemberNodes()
             .build();
+    boolean wasMoved = isMoved();
+    if (message.getEpoch() >= announced.getEpoch()) {
+      memberNodes = message.getMemberNodesList();
+      copy.state()
+          .setProblem(
+              CopyState.Source.MEMBERSHIP,
+              isMember()
+                  ? ""
+                  : "the membership does not have this node; add-site adds it as a spare");
+    }
     if (supersedesAssignment(assignment, announced)) {
       announced = assignment;
       if (settings.isSpareIn(getAssignment())) {
@@ -139,7 +154,24 @@ final class RoleController {
           || (phase == Phase.RUNNING && supersedesAssignment(assignment, stored))) {
         selectRole();
       }
+    } else if (phase == Phase.RUNNING && wasMoved != isMoved()) {
+      selectRole();
     }
+  }
+
+  /** Returns whether this node has no copy, and may take one over. Any thread may call it. */
+  boolean isSpare() {
+    return settings.isSpareIn(getAssignment()) && isMember() && !isMoved();
+  }
+
+  private boolean isMember() {
+    List<NodeEndpoint> nodes = memberNodes;
+    return nodes.isEmpty()
+        || nodes.stream().anyMatch(node -> node.getId().equals(settings.node().getId()));
+  }
+
+  private boolean isMoved() {
+    return findMovedEndpoint(getConfirmedAssignment()).isPresent();
   }
 
   private RecordId getPublishedRecord() {
@@ -157,11 +189,15 @@ final class RoleController {
       return Optional.of(NodeReport.newBuilder().setRecoveringNode(settings.node().getId()).build())
           .filter(_ -> copy.state().getHealth() != CopyHealth.DISK_FAILED);
     }
+    if (isMoved()) {
+      // The other nodes would take the report for that of the node's current host.
+      return Optional.empty();
+    }
     RecordId committed = copy.getIndex().getCommitted();
     return Optional.of(
         NodeReport.newBuilder()
             .setNode(settings.node().getId())
-            .setAssignment(getConfirmedAssignment())
+            .setAssignment(getConfirmedAssignment().toBuilder().addAllMemberNodes(memberNodes))
             .setServing(phase == Phase.RUNNING && copy.isServing())
             .setHealth(copy.state().getHealth())
             .setCommittedSequence(committed.sequence())
@@ -175,6 +211,7 @@ final class RoleController {
   }
 
   void describeAssignment(CopyStatus.Builder status) {
+    status.setAddress(NodeAddresses.formatAddress(settings.node()));
     status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
     status.setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
     leadership.describeLeadership(status);
@@ -215,7 +252,7 @@ final class RoleController {
 
   private void selectRole() {
     stopRole();
-    if (supersedesAssignment(announced, stored)) {
+    if (supersedesAssignment(announced, stored) || contradictsConfiguredRoles()) {
       persistAssignment(announced);
     } else if (announced.getEpoch() < 0) {
       // An old disk could otherwise pair with a node that has since been replaced.
@@ -225,6 +262,14 @@ final class RoleController {
       phase = Phase.RUNNING;
       startRole();
     }
+  }
+
+  /** A changed {@code cluster.json} must not give a copy to another node without a new epoch. */
+  private boolean contradictsConfiguredRoles() {
+    return announced.getEpoch() == 0
+        && stored.getEpoch() == 0
+        && !(announced.getPrimary().getId().equals(stored.getPrimary().getId())
+            && announced.getReplica().getId().equals(stored.getReplica().getId()));
   }
 
   private void startRole() {
@@ -265,9 +310,11 @@ final class RoleController {
     return () -> List.of(spares, primary).forEach(Cancellable::cancel);
   }
 
-  /** Returns the copy that has this node's id and another address. */
+  /** Returns the copy or spare that has this node's id and another address. */
   private Optional<NodeEndpoint> findMovedEndpoint(SiteAssignment assignment) {
-    return Stream.of(assignment.getPrimary(), assignment.getReplica())
+    return (settings.isSpareIn(assignment)
+            ? memberNodes.stream()
+            : Stream.of(assignment.getPrimary(), assignment.getReplica()))
         .filter(node -> node.getId().equals(settings.node().getId()) && !settings.isLocal(node))
         .findAny();
   }

@@ -191,6 +191,11 @@ public final class Site {
     return children.getCopies(getName());
   }
 
+  /** Returns the former hosts of moved nodes, and new hosts that await {@code replace-node}. */
+  public List<SiteCopy> listDisplacedCopies() {
+    return children.listDisplacedCopies(getName());
+  }
+
   /** Returns the reads of this site since the last call. */
   public long takeVisitCount() {
     long count = visitCount;

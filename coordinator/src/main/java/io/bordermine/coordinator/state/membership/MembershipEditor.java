@@ -84,10 +84,16 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
         Set.copyOf(ids).size() == ids.size(), "the node ids " + ids + " are not distinct");
     Optional<SiteNodes> existing = state.findSite(site).map(SiteNodes::fromRecord);
     if (existing.isPresent()) {
+      List<String> missingNodes =
+          existing.get().listNodes().stream()
+              .filter(node -> !nodes.listNodes().contains(node))
+              .map(node -> node.getId() + " at " + node.getUrl())
+              .toList();
       checkArgument(
-          Set.copyOf(existing.get().listNodes()).equals(Set.copyOf(nodes.listNodes())),
-          "site " + site + " is already a member, with other nodes");
-      return StateChange.newBuilder();
+          missingNodes.isEmpty(),
+          "site %s is already a member, with other nodes: %s; replace-node moves or removes a node"
+              .formatted(site, missingNodes));
+      return findSiteChange(nodes).orElseGet(StateChange::newBuilder);
     }
     Optional<MembershipEvent> retirement = state.findRetirement(site);
     if (retirement.isEmpty()) {

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.state.membership;
 
 import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -14,6 +15,8 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +56,13 @@ public record SiteObservation(
     return isReplacementInProgress() || createDetector().suspectsFailure();
   }
 
-  /** Plans an operator's replacement of {@code nodeId}; empty if it has already been made. */
-  public Optional<Reassignment> planReplacement(String nodeId, @Nullable NodeEndpoint requested) {
+  /**
+   * Plans an operator's replacement of {@code nodeId}; empty if it has already been made.
+   *
+   * @param events the membership log, which tells a repeated command from a new one
+   */
+  public Optional<Reassignment> planReplacement(
+      String nodeId, @Nullable NodeEndpoint requested, List<MembershipEvent> events) {
     SiteNodes nodes = getNodes();
     Optional<NodeEndpoint> peer = nodes.findPeer(nodeId);
     boolean known = requested != null && nodes.listNodes().contains(requested);
@@ -62,10 +70,14 @@ public record SiteObservation(
     if (known && (sameId || (peer.isEmpty() && !nodes.spares().contains(requested)))) {
       return Optional.empty();
     }
+    boolean replaced = wasReplaced(nodeId, events);
+    if (replaced && (known || requested == null) && nodes.findNode(nodeId).isEmpty()) {
+      return Optional.empty();
+    }
     Validation.checkArgument(
         nodes.findNode(nodeId).isPresent(), "site " + nodes.site() + " has no node " + nodeId);
     if (requested == null && peer.isEmpty()) {
-      return Optional.empty();
+      return planSpareRemoval(nodes.findNode(nodeId).orElseThrow(), replaced);
     }
     NodeEndpoint replacement =
         requested != null
@@ -81,10 +93,18 @@ public record SiteObservation(
         sameId || isSpare || nodes.findNode(replacement.getId()).isEmpty(),
         "site " + nodes.site() + " already has a node " + replacement.getId());
     SiteNodes changed = isSpare ? nodes : nodes.substituteNode(nodeId, replacement);
-    if (sameId || peer.isEmpty()) {
-      requireConfirmedEpoch(peer.map(List::of).orElse(listCopies()));
+    if (sameId && peer.isPresent()) {
+      return planMove(changed, replacement, peer.get(), "replaced " + summary);
+    }
+    if (peer.isEmpty()) {
+      requireConfirmedEpoch(listCopies(), _ -> false);
       // No role changes, so the node recovers as after any restart.
       return createReassignment(createNextEpoch(changed), "replaced " + summary);
+    }
+    if (isSpare && !reports.isLive(replacement)) {
+      throw createRefusal(
+          "spare %s is not running, and writes would pause until it is"
+              .formatted(replacement.getId()));
     }
     SiteNodes target = changed.assignCopies(peer.get(), replacement);
     if (reports.isIntact(peer.get())) {
@@ -104,6 +124,84 @@ public record SiteObservation(
     }
     next.getAssignmentBuilder().setAcceptedLossEpoch(getEpoch() + 1);
     return createReassignment(next, "replaced lost " + summary);
+  }
+
+  /** Matches the log lines of this class and of {@link FailureDetector}, except those of a move. */
+  private boolean wasReplaced(String nodeId, List<MembershipEvent> events) {
+    var mention = Pattern.compile(" node %1$s(,| (?!by %1$s ))".formatted(Pattern.quote(nodeId)));
+    return events.stream()
+        .filter(event -> event.getSite().equals(record.getAssignment().getSite()))
+        .anyMatch(event -> mention.matcher(event.getDescription()).find());
+  }
+
+  /** No role changes, so {@code moved} recovers as after any restart: some node needs a log. */
+  private Optional<Reassignment> planMove(
+      SiteNodes changed, NodeEndpoint moved, NodeEndpoint peer, String reason) {
+    CopyStatus peerReport = requireConfirmedEpoch(List.of(peer), _ -> true).getFirst();
+    SiteRecord.Builder next = createNextEpoch(changed);
+    if (!hasLog(peerReport)
+        && Stream.concat(Stream.of(moved), changed.spares().stream())
+            .noneMatch(node -> reports.hasCurrentReport(node, SiteObservation::hasLog))) {
+      boolean lossAccepted =
+          getEpoch() > 0
+              && record.getAssignment().getAcceptedLossEpoch() == getEpoch()
+              && latest.sequence() == 0;
+      if (!lossAccepted) {
+        throw createRefusal(
+            ("the former host of node %s may hold the only copy, because node %s has an empty disk."
+                    + " Start one of them with that data directory or a restored backup; to accept"
+                    + " an empty site, start both and run restore-site first")
+                .formatted(moved.getId(), peer.getId()));
+      }
+      // The other copy may have to move too.
+      next.getAssignmentBuilder().setAcceptedLossEpoch(getEpoch() + 1);
+    }
+    return createReassignment(next, reason);
+  }
+
+  private static boolean hasLog(CopyStatus report) {
+    return report.hasCommitted() || report.hasStoredSequence() || report.getLoggedSequence() > 0;
+  }
+
+  /**
+   * Plans the removal of a spare that an operator declares lost. For a {@code replaced} copy, the
+   * command is a repeat, unless the site waits for that node.
+   */
+  private Optional<Reassignment> planSpareRemoval(NodeEndpoint spare, boolean replaced) {
+    boolean silent = reports.getSilenceMillis(spare) >= SiteReports.LIVE_SILENCE_MILLIS;
+    boolean needsRestore =
+        listCopies().stream()
+            .allMatch(node ->
+                reports.hasCurrentReport(
+                    node,
+                    report ->
+                        report.getIncomplete() || report.getLoggedSequence() < latest.sequence()));
+    if (replaced && !(silent && (needsRestore || !epochVerified))) {
+      return Optional.empty();
+    }
+    if (!silent) {
+      throw createRefusal(
+          "spare %s was heard in the last 5 s; stop it to remove it, or name a replacement"
+              .formatted(spare.getId()));
+    }
+    List<CopyStatus> copies = requireConfirmedEpoch(listCopies(), _ -> false);
+    if (!epochVerified && !copies.stream().allMatch(SiteObservation::hasLog)) {
+      throw createRefusal(
+          ("spare %s may hold the only copy of a later epoch, because a copy has an empty disk."
+                  + " Start it, with an empty data directory if its disk is lost")
+              .formatted(spare.getId()));
+    }
+    return createReassignment(
+        record.toBuilder()
+            .clearSpares()
+            .addAllSpares(
+                record.getSparesList().stream().filter(node -> !node.equals(spare)).toList()),
+        "removed lost node " + spare.getId() + " from the spares");
+  }
+
+  private BordermineException createRefusal(String message) {
+    return new BordermineException(
+        ErrorCode.REPLICA_UNAVAILABLE, message, List.of(getNodes().site()));
   }
 
   /**
@@ -137,42 +235,46 @@ public record SiteObservation(
     } else {
       return;
     }
-    throw new BordermineException(
-        ErrorCode.REPLICA_UNAVAILABLE,
+    throw createRefusal(
         ("node %s may hold the only complete copy, because node %s %s. Start both nodes,"
                 + " with an empty data directory where a disk is lost")
-            .formatted(lost.getId(), survivor.getId(), cause),
-        List.of(getNodes().site()));
-  }
-
-  /** An epoch that continued an outdated record could let a former copy overwrite the log. */
-  public void requireConfirmedEpoch(List<NodeEndpoint> nodes) {
-    if (isRecordOutdated()
-        || !nodes.stream().allMatch(node -> reports.hasCurrentReport(node, _ -> true))) {
-      throw new BordermineException(
-          ErrorCode.REPLICA_UNAVAILABLE,
-          "nodes %s must be running at epoch %d"
-              .formatted(nodes.stream().map(NodeEndpoint::getId).toList(), getEpoch()),
-          List.of(getNodes().site()));
-    }
+            .formatted(lost.getId(), survivor.getId(), cause));
   }
 
   /**
-   * Throws unless each spare's last report shows that it holds no more than the copies. A silent
-   * spare may be paused, so its last report counts.
+   * Returns the current reports of {@code nodes}, or throws. An epoch that continued an outdated
+   * record could let a former copy overwrite the log.
    */
-  public void requireNoLongerLog() {
+  private List<CopyStatus> requireConfirmedEpoch(
+      List<NodeEndpoint> nodes, Predicate<CopyStatus> acceptOtherAddress) {
+    List<CopyStatus> found =
+        nodes.stream()
+            .flatMap(node -> reports.findRunningHost(node, acceptOtherAddress).stream())
+            .toList();
+    if (isRecordOutdated() || found.size() < nodes.size()) {
+      throw createRefusal(
+          "nodes %s must be running at epoch %d"
+              .formatted(nodes.stream().map(NodeEndpoint::getId).toList(), getEpoch()));
+    }
+    return found;
+  }
+
+  /**
+   * Throws unless both copies run, and each spare's last report shows that it holds no more than
+   * they do. A silent spare may be paused, so its last report counts.
+   */
+  public void requireRestorable() {
+    // At another address, a node with a log may be a former host, and an empty one is a new host.
     long sequence =
-        listCopies().stream()
-            .mapToLong(node -> reports.findReport(node).orElseThrow().getLoggedSequence())
+        requireConfirmedEpoch(listCopies(), report -> !hasLog(report)).stream()
+            .mapToLong(CopyStatus::getLoggedSequence)
             .min()
             .orElseThrow();
     for (NodeEndpoint spare : record.getSparesList()) {
       Optional<CopyStatus> report =
           reports.findReport(spare).filter(status -> status.getHealth() != CopyHealth.STARTING);
       if (report.isEmpty() || report.get().getStoredSequence() > sequence) {
-        throw new BordermineException(
-            ErrorCode.REPLICA_UNAVAILABLE,
+        throw createRefusal(
             ("the copies end at sequence %d, but spare %s %s. Start it, so that they fetch its"
                     + " records; to give those up, start it with an empty data directory or replace it")
                 .formatted(
@@ -180,8 +282,7 @@ public record SiteObservation(
                     spare.getId(),
                     report
                         .map(status -> "holds sequence " + status.getStoredSequence())
-                        .orElse("has not reported its log")),
-            List.of(getNodes().site()));
+                        .orElse("has not reported its log")));
       }
     }
   }
@@ -300,7 +401,7 @@ public record SiteObservation(
     return SiteNodes.fromRecord(record);
   }
 
-  public List<NodeEndpoint> listCopies() {
+  private List<NodeEndpoint> listCopies() {
     return List.of(record.getAssignment().getPrimary(), record.getAssignment().getReplica());
   }
 

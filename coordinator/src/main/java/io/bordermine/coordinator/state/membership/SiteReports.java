@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.state.membership;
 
 import io.bordermine.coordinator.EngineStatus.NodeStatus;
+import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
@@ -44,11 +45,31 @@ public record SiteReports(long epoch, List<NodeStatus> nodes, long leadershipMil
             .isPresent();
   }
 
+  /**
+   * Returns the current report of {@code node}. Without one, a host that runs it at another address
+   * stands in if {@code acceptOtherAddress} holds, because both copies may move at once.
+   */
+  Optional<CopyStatus> findRunningHost(
+      NodeEndpoint node, Predicate<CopyStatus> acceptOtherAddress) {
+    if (hasCurrentReport(node, _ -> true)) {
+      return findReport(node);
+    }
+    return nodes.stream()
+        .filter(status -> status.epoch() == epoch && status.silenceMillis() < LIVE_SILENCE_MILLIS)
+        .map(NodeStatus::report)
+        .filter(report -> NodeAddresses.isFromOtherAddress(report, node))
+        .filter(acceptOtherAddress)
+        .findFirst();
+  }
+
   Optional<CopyStatus> findReport(NodeEndpoint node) {
     return findStatus(node).map(NodeStatus::report);
   }
 
   private Optional<NodeStatus> findStatus(NodeEndpoint node) {
-    return nodes.stream().filter(status -> status.node().equals(node.getId())).findFirst();
+    return nodes.stream()
+        .filter(status -> status.node().equals(node.getId()))
+        .filter(status -> !NodeAddresses.isFromOtherAddress(status.report(), node))
+        .findFirst();
   }
 }

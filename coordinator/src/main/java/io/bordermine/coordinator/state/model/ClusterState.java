@@ -79,6 +79,7 @@ public final class ClusterState {
         .map(index ->
             members.sites.get(index).getAssignment().toBuilder()
                 .setPublished(Positions.encode(positions[index]))
+                .addAllMemberNodes(SiteNodes.fromRecord(members.sites.get(index)).listNodes())
                 .build());
   }
 

@@ -1,0 +1,262 @@
+package io.bordermine.systemtests.simulation;
+
+import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.node.NodeContext;
+import io.bordermine.node.SiteNode;
+import io.bordermine.node.SiteServices;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that move to other hosts, and spares that join or leave a site. */
+class NodeMoveTest {
+  private static final String SITE = "site-000";
+  private static final String PRIMARY = SITE + "-primary";
+  private static final String REPLICA = SITE + "-replica";
+  private static final String SPARE = SITE + "-spare";
+  private static final Shape FLAT = Shape.createFlat(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void formerHostOfASpareCopiesNothing(boolean coordinatorReachable) throws IOException {
+    var test = new Fixture(FLAT, true);
+    test.getMachine(SPARE).crash();
+    SiteNode newHost = test.startNode(SPARE, "new-host");
+    test.replaceNode(SPARE, SPARE);
+    if (!coordinatorReachable) {
+      test.simulation.getNetwork().cutLink("coordinator-0", SPARE);
+    }
+    test.cluster.startIfStopped(test.getMachine(SPARE));
+    test.client.insertBatch(0, "jam");
+    test.runForSeconds(30);
+    assertEquals(2, newHost.getIngestion().getLog().getState().loggedSequence());
+    var formerLog = test.site.nodes().getLast().getIngestion().getLog();
+    assertEquals(1, formerLog.getState().loggedSequence());
+    assertTrue(!coordinatorReachable || !formerLog.isSpare());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void formerHostDoesNotHideTheDeathOfTheNewHost(int aggregatorCount) throws IOException {
+    var test = new Fixture(FLAT.withAggregators(aggregatorCount), true);
+    test.startNode(REPLICA, "new-host");
+    test.replaceNode(REPLICA, REPLICA);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    test.getMachine("new-host").crash();
+    test.runForSeconds(30);
+    assertEquals(SPARE, test.readNodes().replica().getId());
+    test.client.insertBatch(0, "tea");
+    assertEquals(Map.of("tea", 2L), test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void bothCopiesMoveToEmptyDisksOnlyAfterTheLossIsAccepted() throws IOException {
+    var test = new Fixture(FLAT, false);
+    test.site.nodes().forEach(node -> node.machine.crash());
+    test.configureNode(REPLICA, "second-host");
+    SiteNode primary = test.startNode(PRIMARY, "first-host");
+    test.startNode(REPLICA, "second-host");
+    assertRefused("has an empty disk", () -> test.replaceNode(PRIMARY, PRIMARY));
+
+    test.waitFor(test.getService().restoreSite(SITE));
+    test.replaceNode(PRIMARY, PRIMARY);
+    test.replaceNode(REPLICA, REPLICA);
+    assertTrue(primary.getIngestion().getLog().isReplicating());
+  }
+
+  @Test
+  void changedConfigurationGivesNoCopyToAnotherNode() throws IOException {
+    var test = new Fixture(FLAT, false);
+    test.site.nodes().forEach(node -> node.machine.crash());
+    test.configureNode("other", "other-host");
+    test.configureSite(PRIMARY, "other");
+    SiteNode primary = test.startNode(PRIMARY, test.getMachine(PRIMARY));
+    test.startNode("other", "other-host");
+    assertFalse(primary.getIngestion().getLog().isReplicating());
+    test.replaceNode(REPLICA, "other");
+    assertTrue(primary.getIngestion().getLog().isReplicating());
+  }
+
+  @Test
+  void addedSpareIsReadyOnceItCanReplaceACopy() throws IOException {
+    var test = new Fixture(FLAT.withThreeCoordinators(), false);
+    test.configureNode(SPARE, "new-host");
+    test.configureSite(PRIMARY, REPLICA, SPARE);
+    SiteNode spare = test.startNode(SPARE, "new-host");
+    assertTrue(spare.getNotReadyReason().contains("add-site"), spare::getNotReadyReason);
+    SiteNodes nodes = test.configuration.createSiteNodes(test.configuration.sites().getFirst());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(2, test.waitFor(test.getService().addSite(nodes)).version());
+    }
+    assertEquals("", spare.getNotReadyReason());
+    test.getMachine(REPLICA).crash();
+    test.runForSeconds(30);
+    assertEquals(SPARE, test.readNodes().replica().getId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostSpareIsRemovedAfterAPowerCut(boolean formerCopy) {
+    var test = new Fixture(FLAT, true);
+    String lost = formerCopy ? PRIMARY : SPARE;
+    test.getMachine(lost).crash();
+    test.runForSeconds(30);
+    if (formerCopy) {
+      test.replaceNode(lost, null);
+      assertEquals(1, test.readNodes().spares().size());
+    }
+    for (SimulatedNode machine : test.simulation.getNodes()) {
+      if (machine.isRunning()) {
+        machine.losePower();
+        test.cluster.startIfStopped(machine);
+      }
+    }
+    test.runForSeconds(30);
+    assertEquals(test.replaceNode(lost, null), test.replaceNode(lost, null));
+    test.client.insertBatch(0, "tea");
+    assertEquals(Map.of("tea", 2L), test.client.queryCounts("0.1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void siteIsRestoredWithoutItsLostSpare(boolean formerCopy) {
+    var test = new Fixture(FLAT, true);
+    if (formerCopy) {
+      test.replaceNode(PRIMARY, null);
+    }
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    String lost = formerCopy ? PRIMARY : SPARE;
+    test.getMachine(lost).crash();
+    test.runForSeconds(6);
+    for (var copy : test.site.getCopies()) {
+      copy.machine.losePower();
+      copy.machine.getDisk().wipe();
+      test.cluster.startIfStopped(copy.machine);
+    }
+    test.runForSeconds(10);
+    assertRefused(lost, () -> test.waitFor(test.getService().restoreSite(SITE)));
+    test.replaceNode(lost, null);
+    test.waitFor(test.getService().restoreSite(SITE));
+    test.client.insertBatch(0, "jam");
+    assertEquals(Map.of("jam", 1L), test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void replacementOfASpareCanBeRepeated() {
+    var test = new Fixture(FLAT, true);
+    test.configureNode("other", "other-host");
+    assertEquals(test.replaceNode(SPARE, "other"), test.replaceNode(SPARE, "other"));
+    assertRefused("has no node", () -> test.replaceNode("unknown", "other"));
+    assertRefused("is not running", () -> test.replaceNode(PRIMARY, "other"));
+  }
+
+  private static void assertRefused(String expectedMessagePart, Runnable command) {
+    String message = assertThrows(CompletionException.class, command::run).toString();
+    assertTrue(message.contains(expectedMessagePart), message);
+  }
+
+  /** One site with one batch. Only the nodes that the test starts get the new configuration. */
+  private static final class Fixture {
+    final SimulatedCluster cluster;
+    final Simulation simulation;
+    final RecordingClient client;
+    final SimulatedCluster.Site site;
+    ClusterConfiguration configuration;
+
+    Fixture(Shape shape, boolean spares) {
+      cluster = new SimulatedCluster(1, shape, spares);
+      simulation = cluster.simulation;
+      client = new RecordingClient(cluster);
+      site = cluster.sites.getFirst();
+      configuration = site.cluster().get();
+      client.insertBatch(0, "tea");
+      runForSeconds(5);
+    }
+
+    void runForSeconds(int seconds) {
+      simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    SimulatedNode getMachine(String host) {
+      return simulation.getNodes().stream()
+          .filter(machine -> machine.getHost().equals(host))
+          .findFirst()
+          .orElseThrow();
+    }
+
+    void configureNode(String id, String host) {
+      List<ProcessConfiguration> processes = new ArrayList<>(configuration.processes());
+      processes.removeIf(process -> process.id().equals(id));
+      URI url = URI.create("https://" + host + ":1");
+      processes.add(new ProcessConfiguration(id, Role.SITE, url, 2, null, id, id + ".pid"));
+      configuration = configuration.withTopology(processes, configuration.sites());
+    }
+
+    void configureSite(String... ids) {
+      configuration =
+          configuration.withTopology(
+              configuration.processes(),
+              List.of(SiteConfiguration.fromProcessIds(SITE, List.of(ids), null)));
+    }
+
+    SiteNode startNode(String id, String host) throws IOException {
+      configureNode(id, host);
+      return startNode(id, simulation.addNode(host));
+    }
+
+    SiteNode startNode(String id, SimulatedNode machine) throws IOException {
+      var platform = new SimulatedPlatform(machine, machine.start(), null);
+      var context =
+          new NodeContext(configuration, id, platform, FLAT.tuning(), new SimpleMeterRegistry());
+      SiteNode node = SiteServices.start(context).nodes().getFirst();
+      runForSeconds(10);
+      return node;
+    }
+
+    /** Returns the membership version after the command. */
+    long replaceNode(String id, @Nullable String replacementId) {
+      NodeEndpoint replacement =
+          replacementId == null ? null : configuration.createEndpoint(replacementId);
+      return waitFor(getService().replaceNode(SITE, id, replacement)).version();
+    }
+
+    SiteNodes readNodes() {
+      return SiteNodes.fromRecord(waitFor(getService().readMembership()).sites().getFirst());
+    }
+
+    MembershipService getService() {
+      return cluster.getLeader().getMembership();
+    }
+
+    MembershipService.Snapshot waitFor(CompletableFuture<MembershipService.Snapshot> command) {
+      MembershipService.Snapshot snapshot = simulation.waitFor(command, TIMEOUT);
+      runForSeconds(10);
+      return snapshot;
+    }
+  }
+}
