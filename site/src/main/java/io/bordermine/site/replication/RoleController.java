@@ -161,7 +161,11 @@ final class RoleController {
 
   /** Returns whether this node has no copy, and may take one over. Any thread may call it. */
   boolean isSpare() {
-    return settings.isSpareIn(getAssignment()) && isMember() && !isMoved();
+    // An empty or old disk may not know that this node has been given a copy.
+    return announced.getEpoch() >= 0
+        && settings.isSpareIn(getAssignment())
+        && isMember()
+        && !isMoved();
   }
 
   private boolean isMember() {

@@ -175,6 +175,30 @@ class NodeMoveTest {
     assertRefused("is not running", () -> test.replaceNode(PRIMARY, "other"));
   }
 
+  @Test
+  void copyIsNotDeclaredLostUntilTheSpareHasReportedOrIsRemoved() {
+    var test = new Fixture(FLAT, true);
+    test.site.nodes().forEach(node -> node.machine.losePower());
+    test.cluster.startIfStopped(test.getMachine(REPLICA));
+    test.runForSeconds(15);
+    test.configureNode("other", "other-host");
+    assertRefused("may be behind a spare", () -> test.replaceNode(PRIMARY, "other"));
+    test.replaceNode(SPARE, null);
+    test.replaceNode(PRIMARY, "other");
+    assertEquals(List.of(REPLICA, "other"), test.readNodes().listNodeIds());
+  }
+
+  @Test
+  void formerSpareWithAnEmptyDiskIsNotReadyWithoutItsAssignment() throws IOException {
+    var test = new Fixture(FLAT, true);
+    test.getMachine(PRIMARY).crash();
+    test.runForSeconds(30);
+    test.cluster.getLeader().machine.crash();
+    test.getMachine(SPARE).crash();
+    test.getMachine(SPARE).getDisk().wipe();
+    assertFalse(test.startNode(SPARE, test.getMachine(SPARE)).getNotReadyReason().isEmpty());
+  }
+
   private static void assertRefused(String expectedMessagePart, Runnable command) {
     String message = assertThrows(CompletionException.class, command::run).toString();
     assertTrue(message.contains(expectedMessagePart), message);

@@ -176,7 +176,10 @@ public record SiteObservation(
                     node,
                     report ->
                         report.getIncomplete() || report.getLoggedSequence() < latest.sequence()));
-    if (replaced && !(silent && (needsRestore || !epochVerified))) {
+    boolean needsDeclaration =
+        listCopies().stream().noneMatch(reports::isIntact)
+            && !listCopies().stream().allMatch(reports::isLive);
+    if (replaced && !(silent && (needsRestore || needsDeclaration || !epochVerified))) {
       return Optional.empty();
     }
     if (!silent) {
@@ -184,8 +187,9 @@ public record SiteObservation(
           "spare %s was heard in the last 5 s; stop it to remove it, or name a replacement"
               .formatted(spare.getId()));
     }
-    List<CopyStatus> copies = requireConfirmedEpoch(listCopies(), _ -> false);
-    if (!epochVerified && !copies.stream().allMatch(SiteObservation::hasLog)) {
+    if (!epochVerified
+        && !requireConfirmedEpoch(listCopies(), _ -> false).stream()
+            .allMatch(SiteObservation::hasLog)) {
       throw createRefusal(
           ("spare %s may hold the only copy of a later epoch, because a copy has an empty disk."
                   + " Start it, with an empty data directory if its disk is lost")
@@ -222,6 +226,9 @@ public record SiteObservation(
       cause = "has corrupt batches";
     } else if (!epochVerified && !record.getSparesList().stream().allMatch(reports::isLive)) {
       cause = "cannot rule out a later epoch unless all spares run";
+    } else if (!record.getSparesList().stream().allMatch(this::hasReportedLog)) {
+      cause =
+          "may be behind a spare that has not reported its log (replace-node removes a lost one)";
     } else if (!reports.hasCurrentReport(
         survivor,
         report ->
@@ -239,6 +246,16 @@ public record SiteObservation(
         ("node %s may hold the only complete copy, because node %s %s. Start both nodes,"
                 + " with an empty data directory where a disk is lost")
             .formatted(lost.getId(), survivor.getId(), cause));
+  }
+
+  /** A node answers an inquiry, or leaves {@code STARTING}, only after it has read its log. */
+  private boolean hasReportedLog(NodeEndpoint node) {
+    return reports.isLive(node)
+        && reports
+            .findReport(node)
+            .filter(
+                report -> report.getHealth() != CopyHealth.STARTING || report.getInquiryId() != 0)
+            .isPresent();
   }
 
   /**
