@@ -6,21 +6,21 @@ import io.bordermine.core.Validation;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.formats.Gzip;
+import io.bordermine.site.ingestion.BodyBudget.Buffer;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.ndjson.NdjsonParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Reads, parses and encodes request bodies within the memory budget of one process. */
 final class BatchReader {
   static final int MAX_BODY_BYTES = 64 << 20;
-  private static final int MIN_BUFFER_BYTES = 64 << 10;
   private static final int MAX_SMALL_BODY_BYTES = 256 << 10;
   private static final int PARSE_TIMEOUT_SECONDS = 10;
 
@@ -30,7 +30,7 @@ final class BatchReader {
   private static final int MIN_BODY_BYTES_PER_DISTINCT_ITEM = 4;
 
   private final int maxBodyBytes;
-  private final Semaphore bufferedBytes;
+  private final BodyBudget bodies;
   private final Semaphore parserKibibytes;
   private final BatchLimits limits;
 
@@ -50,12 +50,16 @@ final class BatchReader {
 
   /** Gives an eighth of the heap to bodies and half to parsers, which any accepted body fits. */
   BatchReader(long heapBytes) {
+    this(heapBytes, System::nanoTime);
+  }
+
+  BatchReader(long heapBytes, LongSupplier nanoTime) {
     maxBodyBytes = (int) Math.min(heapBytes / 32, MAX_BODY_BYTES);
     BatchLimits stated = BatchLimits.INGESTION;
     int maxDistinctItems =
         (int) Math.min(heapBytes / 8 / HEAP_PER_DISTINCT_ITEM, stated.maxDistinctItems());
     limits = new BatchLimits(stated.maxItemBytes(), stated.maxBasketItems(), maxDistinctItems);
-    bufferedBytes = new Semaphore((int) Math.min(heapBytes / 8, Integer.MAX_VALUE));
+    bodies = new BodyBudget(heapBytes / 8, nanoTime);
     parserKibibytes = new Semaphore((int) (heapBytes / 2 / 1024));
   }
 
@@ -67,11 +71,11 @@ final class BatchReader {
 
   EncodedBatch readBatch(Body body) throws InterruptedException {
     checkSize(body.contentLength);
-    try (Buffer buffer = new Buffer()) {
+    try (Buffer buffer = bodies.openBuffer()) {
       byte[] content = readContent(body, buffer);
       int kibibytes = estimateParserKibibytes(content.length);
       if (!parserKibibytes.tryAcquire(kibibytes, PARSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        throw createOverloadedError();
+        throw BodyBudget.createOverloadedError();
       }
       try {
         return encodeContent(content, body.contentType);
@@ -95,10 +99,10 @@ final class BatchReader {
   private byte[] readContent(Body body, Buffer buffer) {
     try {
       return switch (body.encoding.toLowerCase(Locale.ROOT)) {
-        case "", "identity" -> buffer.readAll(body.stream, body.contentLength);
+        case "", "identity" -> readBody(buffer, body.stream, body.contentLength);
         case "gzip", "x-gzip" -> {
-          try (Buffer compressed = new Buffer()) {
-            yield decompressContent(compressed.readAll(body.stream, body.contentLength), buffer);
+          try (Buffer compressed = bodies.openBuffer()) {
+            yield decompressContent(readBody(compressed, body.stream, body.contentLength), buffer);
           }
         }
         default ->
@@ -111,9 +115,9 @@ final class BatchReader {
     }
   }
 
-  private static byte[] decompressContent(byte[] compressed, Buffer buffer) {
+  private byte[] decompressContent(byte[] compressed, Buffer buffer) {
     try (InputStream content = Gzip.openStream(new ByteArrayInputStream(compressed))) {
-      return buffer.readAll(content, -1);
+      return readBody(buffer, content, -1);
     } catch (IOException e) {
       throw Validation.createError("the body is not complete, valid gzip");
     }
@@ -146,36 +150,12 @@ final class BatchReader {
     }
   }
 
-  private static BordermineException createOverloadedError() {
-    return new BordermineException(
-        ErrorCode.OVERLOADED, "other batches use the memory budget for request bodies");
-  }
-
-  /** Reserves memory as bytes arrive, so that a stalled upload holds little. */
-  private final class Buffer implements AutoCloseable {
-    private int reservedBytes;
-
-    byte[] readAll(InputStream stream, long contentLength) throws IOException {
-      // One spare byte tells the end of the stream from an excess.
-      long maxCapacity = contentLength < 0 ? maxBodyBytes + 1L : contentLength;
-      byte[] bytes = new byte[0];
-      int size = 0;
-      while (size == bytes.length && size < maxCapacity) {
-        int capacity = (int) Math.min(maxCapacity, Math.max(MIN_BUFFER_BYTES, 16L * size));
-        if (!bufferedBytes.tryAcquire(capacity - reservedBytes)) {
-          throw createOverloadedError();
-        }
-        reservedBytes = capacity;
-        bytes = Arrays.copyOf(bytes, capacity);
-        size += stream.readNBytes(bytes, size, capacity - size);
-      }
-      checkSize(size);
-      return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
-    }
-
-    @Override
-    public void close() {
-      bufferedBytes.release(reservedBytes);
-    }
+  private byte[] readBody(Buffer buffer, InputStream stream, long contentLength)
+      throws IOException {
+    // One spare byte tells the end of the stream from an excess.
+    byte[] bytes =
+        buffer.readBytes(stream, contentLength < 0 ? maxBodyBytes + 1 : (int) contentLength);
+    checkSize(bytes.length);
+    return bytes;
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -26,7 +27,8 @@ class BatchReaderTest {
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final byte[] LARGEST_BODY = "1\n".repeat(MAX_BODY_BYTES / 2).getBytes(UTF_8);
 
-  private final BatchReader reader = new BatchReader(32L * MAX_BODY_BYTES);
+  private final AtomicLong nanoTime = new AtomicLong();
+  private final BatchReader reader = new BatchReader(32L * MAX_BODY_BYTES, nanoTime::get);
 
   @Test
   void refusesAnExcessiveContentLengthWithoutReading() throws IOException {
@@ -81,6 +83,43 @@ class BatchReaderTest {
       InputStream stream = new ByteArrayInputStream("tea jam\n".getBytes(charset));
       assertEquals(ErrorCode.INVALID_ARGUMENT, getRefusal(stream, -1));
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void stalledUploadLosesItsMemoryToAnotherBatch() throws Exception {
+    Semaphore stalled = new Semaphore(0);
+    Semaphore resumed = new Semaphore(0);
+    List<Future<EncodedBatch>> uploads = new ArrayList<>();
+    try (var threads = Executors.newCachedThreadPool()) {
+      try {
+        while (uploads.size() < 4) {
+          InputStream stream =
+              new ByteArrayInputStream(LARGEST_BODY) {
+                @Override
+                public int readNBytes(byte[] target, int offset, int length) {
+                  if (length == available()) {
+                    stalled.release();
+                    resumed.acquireUninterruptibly();
+                  }
+                  return super.readNBytes(target, offset, length);
+                }
+              };
+          uploads.add(threads.submit(() -> readText(stream, MAX_BODY_BYTES)));
+          stalled.acquire();
+        }
+        nanoTime.addAndGet(BodyBudget.STALL_TIMEOUT.toNanos());
+        assertEquals(
+            2, readText(new ByteArrayInputStream(LARGEST_BODY, 0, 4), 4).summary().basketCount());
+      } finally {
+        resumed.release(uploads.size());
+      }
+    }
+    assertEquals(
+        ErrorCode.OVERLOADED,
+        ((BordermineException) uploads.removeFirst().exceptionNow()).getCode());
+    uploads.forEach(
+        upload -> assertEquals(MAX_BODY_BYTES / 2, upload.resultNow().summary().basketCount()));
   }
 
   private ErrorCode getRefusal(InputStream stream, long contentLength) {
