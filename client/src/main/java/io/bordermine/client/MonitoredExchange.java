@@ -21,9 +21,10 @@ import java.util.concurrent.TimeoutException;
  * partitioned server are both silent, so a health check on a second connection distinguishes them.
  */
 final class MonitoredExchange implements AutoCloseable {
-  private static final int MAX_MONITORED_BODY_BYTES = 1 << 18;
+  private static final int MAX_SMALL_BODY_BYTES = 1 << 18;
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration UPLOAD_HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(4);
 
   private static final Duration SUCCESSOR_CHECK_INTERVAL = Duration.ofMillis(200);
 
@@ -47,8 +48,22 @@ final class MonitoredExchange implements AutoCloseable {
       SuccessorCheck successorCheck) {
     this.successorCheck = successorCheck;
     this.httpClient = httpClient;
-    response = httpClient.sendAsync(request, BodyHandlers.ofInputStream());
+    response = httpClient.sendAsync(trackUpload(request), BodyHandlers.ofInputStream());
     watchdog = Thread.startVirtualThread(() -> monitorServer(request, idleTimeout));
+  }
+
+  /** Returns {@code request} with a body whose progress counts as a response of the server. */
+  private HttpRequest trackUpload(HttpRequest request) {
+    return request
+        .bodyPublisher()
+        .filter(body -> body.contentLength() > MAX_SMALL_BODY_BYTES)
+        .map(body ->
+            HttpRequest.newBuilder(request, (_, _) -> true)
+                .method(
+                    request.method(),
+                    new ObservedBody(body, () -> waitStartNanos = System.nanoTime()))
+                .build())
+        .orElse(request);
   }
 
   HttpResponse<InputStream> awaitResponse() throws IOException, InterruptedException {
@@ -112,18 +127,16 @@ final class MonitoredExchange implements AutoCloseable {
   }
 
   private boolean isResponding(HttpRequest request) throws InterruptedException {
-    // A large upload can saturate a slow link, which would fail the health check.
-    if (request
-        .bodyPublisher()
-        .filter(body -> body.contentLength() > MAX_MONITORED_BODY_BYTES)
-        .isPresent()) {
-      return true;
-    }
+    // The buffered end of a large upload can saturate a slow link, which delays the health check.
+    boolean largeUpload =
+        request
+            .bodyPublisher()
+            .filter(body -> body.contentLength() > MAX_SMALL_BODY_BYTES)
+            .isPresent();
+    Duration timeout = largeUpload ? UPLOAD_HEALTH_CHECK_TIMEOUT : HEALTH_CHECK_TIMEOUT;
     var check =
         httpClient.sendAsync(
-            HttpRequest.newBuilder(request.uri().resolve("/health/ready"))
-                .timeout(HEALTH_CHECK_TIMEOUT)
-                .build(),
+            HttpRequest.newBuilder(request.uri().resolve("/health/ready")).timeout(timeout).build(),
             BodyHandlers.discarding());
     try {
       do {

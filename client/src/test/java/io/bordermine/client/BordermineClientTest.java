@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -172,6 +173,44 @@ final class BordermineClientTest {
                 URI.create("http://127.0.0.1:" + paused.getLocalPort()),
                 startServer(createReply(200, EXACT)))) {
       assertTrue(client.runQuery(Map.of("minCount", 2), _ -> {}).isExact());
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void largeWriteFailsOverFromPausedNode() throws IOException {
+    URI healthy = startServer(createReply(200, "{\"sequence\":7}"));
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        BordermineClient client =
+            createClient(URI.create("http://127.0.0.1:" + paused.getLocalPort()), healthy)) {
+      assertEquals(
+          7, client.insertBatch("s", "a", null, RequestBody.ofText(new byte[1 << 20])).sequence());
+    }
+  }
+
+  @Test
+  void slowUploadOutlastsFailingHealthChecks() throws IOException {
+    // The server's only thread reads the body for 6 s, so it answers no health check.
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/v1",
+        exchange -> {
+          while (exchange.getRequestBody().readNBytes(1 << 20).length > 0) {
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+          }
+          createReply(200, "{\"sequence\":7}").handle(exchange);
+        });
+    server.start();
+    servers.add(server);
+    try (BordermineClient client =
+        createClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))) {
+      assertEquals(
+          7,
+          client
+              .withRetryTimeout(Duration.ZERO)
+              .insertBatch("s", "a", null, RequestBody.ofText(new byte[60 << 20]))
+              .sequence());
     }
   }
 

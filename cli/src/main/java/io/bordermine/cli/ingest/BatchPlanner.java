@@ -13,8 +13,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the baskets that are not yet present into batches. Boundaries depend only on the input,
- * so concurrent runs choose the same batches.
+ * Divides the baskets that are not yet present into batches. Without ids, a batch has consecutive
+ * baskets of one file, so that its hash finds it in a later input.
  */
 record BatchPlanner(SpooledInput input, List<String> sites, BitSet present) {
   private static final int MAX_BATCH_BYTES = 8 << 20;
@@ -27,7 +27,7 @@ record BatchPlanner(SpooledInput input, List<String> sites, BitSet present) {
     List<Batch> batches = new ArrayList<>();
     int siteCount = partition.site() == null ? sites.size() : 1;
     int blockSize = partition.getBlockSize(siteCount);
-    // A receipt must reach the same site in every run, wherever it is in the input.
+    // Concurrent runs must send a new receipt to the same site, wherever it is in the input.
     boolean routesById = siteCount > 1 && input.hasIds();
     IntList[] open = new IntList[siteCount];
     long[] openBytes = new long[siteCount];
@@ -41,9 +41,11 @@ record BatchPlanner(SpooledInput input, List<String> sites, BitSet present) {
               ? selectSite(input.getCell(SpooledInput.ID_HASH, basket))
               : offset / blockSize % siteCount;
       if (open[siteIndex] == null
-          || open[siteIndex].size() == Partition.MAX_BATCH_BASKETS
-          || openBytes[siteIndex] >= MAX_BATCH_BYTES
-          || (!routesById && (offset % blockSize == 0 || present.get(basket - 1)))) {
+          || isFull(open[siteIndex], openBytes[siteIndex])
+          || (!routesById
+              && (offset % blockSize == 0
+                  || present.get(basket - 1)
+                  || input.fileStarts().get(basket)))) {
         open[siteIndex] = new IntArrayList();
         openBytes[siteIndex] = 0;
         String site = partition.site() == null ? sites.get(siteIndex) : partition.site();
@@ -54,6 +56,26 @@ record BatchPlanner(SpooledInput input, List<String> sites, BitSet present) {
     }
     addEmptyReceipts(partition, batches);
     return batches;
+  }
+
+  /** Divides receipts that have one site and date into batches within the limits. */
+  List<Batch> splitBatch(Batch whole) {
+    List<Batch> batches = new ArrayList<>();
+    long openBytes = 0;
+    for (int index = 0; index < whole.baskets.size(); index++) {
+      if (batches.isEmpty() || isFull(batches.getLast().baskets, openBytes)) {
+        batches.add(new Batch(whole.site, whole.date, new IntArrayList(), new ArrayList<>()));
+        openBytes = 0;
+      }
+      batches.getLast().baskets.add(whole.baskets.getInt(index));
+      openBytes += input.getCell(SpooledInput.LINE_BYTES, whole.baskets.getInt(index));
+    }
+    addEmptyReceipts(new Partition(whole.site, whole.date, 0, 0, whole.emptyIds), batches);
+    return batches;
+  }
+
+  private static boolean isFull(IntList baskets, long byteCount) {
+    return baskets.size() == Partition.MAX_BATCH_BASKETS || byteCount >= MAX_BATCH_BYTES;
   }
 
   private int selectSite(long idHash) {

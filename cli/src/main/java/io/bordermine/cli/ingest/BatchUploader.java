@@ -1,34 +1,32 @@
 package io.bordermine.cli.ingest;
 
-import static java.util.Objects.requireNonNull;
-
+import io.bordermine.client.BatchEntry;
 import io.bordermine.client.BordermineClient;
-import io.bordermine.client.DatedBody;
+import io.bordermine.client.InsertCondition;
 import io.bordermine.client.InsertOption;
 import io.bordermine.client.RequestBody;
 import io.bordermine.client.WriteReply;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the batches of one input, and counts the acknowledged baskets. Thread-safe. */
 final class BatchUploader {
   private final FileIngester.Settings settings;
-  private final long runId = ThreadLocalRandom.current().nextInt();
-  private final AtomicLong batchNumber = new AtomicLong();
   private final LongAdder insertedCount = new LongAdder();
   private final LongAdder presentCount = new LongAdder();
   private final LongAdder replacedCount = new LongAdder();
   private final LongAdder removedCount = new LongAdder();
   private final LongAdder outdatedCount = new LongAdder();
+  private final LongAdder expiredCount = new LongAdder();
   private final LongAdder omittedCount = new LongAdder();
+  private final Map<Target, UnsentCounts> unsentCounts = new ConcurrentHashMap<>();
+
+  private record UnsentCounts(long presentCount, long outdatedCount) {}
 
   BatchUploader(FileIngester.Settings settings) {
     this.settings = settings;
@@ -43,6 +41,11 @@ final class BatchUploader {
     presentCount.add(basketCount);
   }
 
+  /** Records the baskets of {@code target} that the latest plan does not send. */
+  void setUnsentBaskets(Target target, long presentBasketCount, long outdatedBasketCount) {
+    unsentCounts.put(target, new UnsentCounts(presentBasketCount, outdatedBasketCount));
+  }
+
   /** Counts the baskets in the window that have a site and date of the input, but are not in it. */
   void addOmittedBaskets(long basketCount) {
     omittedCount.add(basketCount);
@@ -50,49 +53,26 @@ final class BatchUploader {
 
   String formatCounts() {
     return "%d baskets inserted, %d already present"
-            .formatted(insertedCount.sum() - replacedCount.sum(), presentCount.sum())
+            .formatted(
+                insertedCount.sum() - replacedCount.sum(),
+                presentCount.sum() + sumUnsent(UnsentCounts::presentCount))
         + (settings.replace() ? ", %d replaced".formatted(replacedCount.sum()) : "")
-        + formatIfPositive(", %d removed", removedCount)
-        + formatIfPositive(", %d skipped because they have since been corrected", outdatedCount)
+        + formatIfPositive(", %d removed", removedCount.sum())
+        + formatIfPositive(
+            ", %d skipped because they have since been corrected",
+            outdatedCount.sum() + sumUnsent(UnsentCounts::outdatedCount))
+        + formatIfPositive(", %d skipped because their batch has expired", expiredCount.sum())
         + formatIfPositive(
             "; the input lacks %d receipts of its dates, which stay (--replace-dates removes them)",
-            omittedCount);
+            omittedCount.sum());
   }
 
-  private static String formatIfPositive(String format, LongAdder count) {
-    return count.sum() > 0 ? format.formatted(count.sum()) : "";
+  private long sumUnsent(ToLongFunction<UnsentCounts> count) {
+    return unsentCounts.values().stream().mapToLong(count).sum();
   }
 
-  /** Returns the idempotent request that inserts {@code batch}. */
-  Consumer<BordermineClient> createRequest(
-      SpooledInput input, String source, BatchPlanner.Batch batch, boolean additional) {
-    if (!input.hasIds()) {
-      return client -> insertBaskets(client, input, source, batch);
-    }
-    // With a new id, the site checks each receipt again instead of repeating an old outcome.
-    String batchId = createRandomId(source);
-    return client -> countReply(sendBatch(client, input, batchId, batch, additional));
-  }
-
-  String createRandomId(String source) {
-    return StoredBatch.formatId(
-        settings.spread(), source, runId << Integer.SIZE | batchNumber.getAndIncrement());
-  }
-
-  /** Makes {@code batches}, which have one site, the whole content of their dates. */
-  void replaceDates(
-      BordermineClient client,
-      SpooledInput input,
-      String batchId,
-      List<BatchPlanner.Batch> batches) {
-    List<DatedBody> parts =
-        batches.stream()
-            .map(batch ->
-                new DatedBody(
-                    requireNonNull(batch.date()),
-                    () -> input.encodeBody(batch.baskets(), List.of())))
-            .toList();
-    countReply(client.replaceDates(batches.getFirst().site(), batchId, parts));
+  private static String formatIfPositive(String format, long count) {
+    return count > 0 ? format.formatted(count) : "";
   }
 
   WriteReply sendBatch(
@@ -100,7 +80,8 @@ final class BatchUploader {
       SpooledInput input,
       String batchId,
       BatchPlanner.Batch batch,
-      boolean additional) {
+      boolean additional,
+      @Nullable InsertCondition condition) {
     List<InsertOption> options = new ArrayList<>();
     if (settings.replace()) {
       options.add(InsertOption.REPLACE);
@@ -109,51 +90,31 @@ final class BatchUploader {
       options.add(InsertOption.ADDITIONAL);
     }
     RequestBody body = input.encodeBody(batch.baskets(), batch.emptyIds());
-    return client.insertBatch(
-        batch.site(), batchId, batch.date(), body, options.toArray(InsertOption[]::new));
+    return client.insertBatchIf(
+        condition, batch.site(), batchId, batch.date(), body, options.toArray(InsertOption[]::new));
   }
 
-  void countReply(WriteReply reply) {
+  /** Counts a batch that this run has written, in this attempt or in an earlier one. */
+  void countInsert(WriteReply reply) {
+    countSkippedReceipts(reply);
+    insertedCount.add(reply.basketCount());
+    replacedCount.add(reply.replacedCount());
+    removedCount.add(reply.removedCount());
+  }
+
+  /** Counts the repeat of a batch, whose baskets may have left the window since. */
+  void countDuplicate(WriteReply reply, BatchEntry batch) {
+    if (batch.isExpired()) {
+      expiredCount.add(reply.basketCount() + reply.skippedCount());
+      return;
+    }
+    countSkippedReceipts(reply);
+    presentCount.add(batch.basketCount());
+    outdatedCount.add(reply.basketCount() - batch.basketCount());
+  }
+
+  private void countSkippedReceipts(WriteReply reply) {
     outdatedCount.add(reply.outdatedCount());
-    removedCount.add(reply.duplicate() ? 0 : reply.removedCount());
     presentCount.add(reply.skippedCount() - reply.outdatedCount());
-    (reply.duplicate() ? presentCount : insertedCount).add(reply.basketCount());
-    replacedCount.add(reply.duplicate() ? 0 : reply.replacedCount());
-  }
-
-  /**
-   * Without receipt ids, only the batch id keeps concurrent runs from counting a batch twice. All
-   * runs therefore try the same ids in turn, and use the first that has not expired.
-   */
-  private void insertBaskets(
-      BordermineClient client, SpooledInput input, String source, BatchPlanner.Batch batch) {
-    int start = batch.baskets().getInt(0);
-    int end = start + batch.baskets().size();
-    long contentHash = input.sumColumn(SpooledInput.CONTENT_HASH, start, end);
-    long epochDay = batch.date() == null ? 0 : batch.date().toEpochDay();
-    long number = HashCommon.murmurHash3(contentHash + (epochDay << Integer.SIZE) + start);
-    LongFunction<String> batchIds = next -> StoredBatch.formatId(settings.spread(), source, next);
-    while (true) {
-      WriteReply reply = sendBatch(client, input, batchIds.apply(number), batch, false);
-      long sentNumber = number;
-      while (reply.duplicate() && isExpired(client, batch.site(), batchIds.apply(number))) {
-        number++;
-      }
-      if (number == sentNumber) {
-        countReply(reply);
-        return;
-      }
-    }
-  }
-
-  private static boolean isExpired(BordermineClient client, String site, String batchId) {
-    try {
-      return client.getBatch(site, batchId).isExpired();
-    } catch (BordermineException e) {
-      if (e.getCode() == ErrorCode.NOT_FOUND) {
-        return false;
-      }
-      throw e;
-    }
   }
 }

@@ -7,16 +7,13 @@ import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -32,8 +29,6 @@ import picocli.CommandLine.Parameters;
 /** The command {@code expire}. */
 @Command(name = "expire", sortOptions = false, description = "Removes batches from the window.")
 public final class ExpireCommand implements Runnable {
-  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(5);
-
   /** Keeps the request line below the server's limit of 8 KiB. */
   private static final int MAX_IGNORED_ID_CHARACTERS = 2000;
 
@@ -92,7 +87,6 @@ public final class ExpireCommand implements Runnable {
 
   private void expireSources(BordermineClient client, SiteRequests requests) {
     Set<String> storedSources = new ConcurrentSkipListSet<>();
-    Map<String, Set<LocalDate>> datesByRun = new ConcurrentHashMap<>();
     Map<String, ?> filters = date == null ? Map.of() : Map.of("fromDate", date, "toDate", date);
     BiFunction<BordermineClient, String, List<StoredBatch>> listSources =
         (siteClient, target) -> {
@@ -100,16 +94,16 @@ public final class ExpireCommand implements Runnable {
               new ArrayList<>(StoredBatch.listBatches(siteClient, target, filters));
           batches.forEach(batch -> storedSources.add(batch.source()));
           batches.removeIf(batch -> !sources.contains(batch.source()));
-          batches.forEach(batch ->
-              datesByRun
-                  .computeIfAbsent(batch.runId(), _ -> new ConcurrentSkipListSet<>())
-                  .add(batch.entry().date()));
           return batches;
         };
     List<String> sites = site == null ? client.getSites() : List.of(site);
+    // A site that does not reply may hold the only batches of another load.
     Map<String, List<StoredBatch>> listings =
-        requests.collectReplies(sites, LISTING_TIMEOUT, listSources);
-    checkSingleLoad(datesByRun.values());
+        date == null && !allDates ? requests.requireReplies(sites, listSources) : Map.of();
+    listings.values().stream()
+        .flatMap(List::stream)
+        .collect(Collectors.groupingBy(StoredBatch::source))
+        .forEach(ExpireCommand::checkSingleLoad);
     requests.runRequests(
         sites,
         target -> {
@@ -117,7 +111,6 @@ public final class ExpireCommand implements Runnable {
               listings.containsKey(target)
                   ? listings.get(target)
                   : listSources.apply(client, target);
-          checkSingleLoad(datesByRun.values());
           return batches.stream()
               .collect(
                   Collectors.groupingBy(
@@ -148,15 +141,14 @@ public final class ExpireCommand implements Runnable {
   }
 
   /** A nightly job that reuses a file name gives every night the same source. */
-  private void checkSingleLoad(Collection<Set<LocalDate>> datesOfRuns) {
+  private static void checkSingleLoad(String source, List<StoredBatch> batches) {
+    List<StoredBatch> loaded = batches.stream().filter(batch -> batch.size() > 0).toList();
     Set<LocalDate> dates = new TreeSet<>();
-    datesOfRuns.forEach(dates::addAll);
-    if (!allDates
-        && dates.size() > 1
-        && datesOfRuns.stream().noneMatch(run -> run.containsAll(dates))) {
+    loaded.forEach(batch -> dates.add(batch.entry().date()));
+    if (dates.size() > 1 && loaded.stream().map(StoredBatch::runId).distinct().count() > 1) {
       throw Validation.createError(
-          "several loads have given the source %d dates; pass --date with one of them, or --all-dates: %s"
-              .formatted(dates.size(), dates));
+          "several loads have given the source %s %d dates; pass --date with one of them, or --all-dates: %s"
+              .formatted(source, dates.size(), dates));
     }
   }
 

@@ -6,45 +6,57 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.cli.ingest.SourceResolver.Resolution;
 import io.bordermine.client.BatchEntry;
 import io.bordermine.client.BordermineClient;
+import io.bordermine.client.DatedBody;
+import io.bordermine.client.InsertCondition;
+import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Digests;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.formats.InputFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Compares one input with the sites' batches, and sends what is new. */
+/**
+ * One input of a command: compares it with stored batches, and creates the requests for what is
+ * new.
+ */
 final class FileIngester {
-  /** A site that is slower is compared by itself, while the others are loaded. */
-  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(5);
-
   private static final int MAX_SINGLE_BATCH_BYTES = 128 << 20;
   private static final int MAX_FILE_NAME_LENGTH = 48;
   private static final int PIPE_NAMING_BASKETS = 100;
 
   private final BordermineClient client;
-  private final SiteRequests requests;
   private final BatchUploader uploader;
   private final Settings settings;
+  private final Path file;
   private final SpooledInput input;
   private final List<String> sites;
   private final List<Partition> partitions;
+  private final Map<String, List<Partition>> partitionsBySite = new HashMap<>();
+
+  /** The baskets of this run's acknowledged requests. Guarded by itself. */
+  private final BitSet acknowledged = new BitSet();
+
+  private BitSet repeatedReceipts = new BitSet();
+  private String source;
 
   /** The options of {@code ingest} that have these names. */
   record Settings(
@@ -61,30 +73,146 @@ final class FileIngester {
     }
   }
 
-  FileIngester(
+  private FileIngester(
       BordermineClient client,
-      SiteRequests requests,
-      BatchUploader uploader,
       Settings settings,
-      SpooledInput input) {
+      Path file,
+      SpooledInput input,
+      Set<String> stores,
+      Set<String> clusterSites) {
     this.client = client;
-    this.requests = requests;
-    this.uploader = uploader;
     this.settings = settings;
+    this.file = file;
     this.input = input;
+    uploader = new BatchUploader(settings);
+    source = settings.source != null ? settings.source : deriveSource(file, input);
     sites = client.getSites();
     partitions =
         input.partitions().isEmpty()
             ? List.of()
-            : new InputRouter(input, settings, Set.copyOf(sites)).routeInput();
+            : new InputRouter(input, settings, clusterSites).routeInput(stores);
+    if (!settings.spread) {
+      partitions.forEach(partition ->
+          partitionsBySite
+              .computeIfAbsent(requireNonNull(partition.site()), _ -> new ArrayList<>())
+              .add(partition));
+    }
     if (settings.replace && !input.hasIds() && !partitions.isEmpty()) {
       throw Validation.createError(
-          "--replace needs a basket column; for other input, pass --replace-dates");
+          "--replace needs a basket column whose ids differ between the tables; for other input, pass --replace-dates");
     }
     if (settings.replaceDates
         && partitions.stream().anyMatch(partition -> partition.date() == null)) {
       throw Validation.createError("--replace-dates needs a date column or --date");
     }
+  }
+
+  /** A table, and the first path from which it was read. */
+  record Table(Path file, SpooledInput input) {}
+
+  /**
+   * Routes all tables of a command, or throws. If separate tables share an id, their ids identify
+   * no receipt, and are dropped.
+   *
+   * @param clusterSites include those that the token of {@code client} does not reach
+   */
+  static List<FileIngester> createAll(
+      BordermineClient client,
+      Settings settings,
+      List<Table> tables,
+      boolean separateTables,
+      Set<String> clusterSites) {
+    Set<String> stores = new TreeSet<>();
+    tables.forEach(table -> stores.addAll(InputRouter.listStores(table.input)));
+    List<FileIngester> inputs =
+        tables.stream()
+            .map(table ->
+                nameFileInErrors(
+                    table.file,
+                    () ->
+                        new FileIngester(
+                            client, settings, table.file, table.input, stores, clusterSites)))
+            .toList();
+    var overlap = new InputOverlap(inputs);
+    if (separateTables && overlap.hasRepeatedId()) {
+      System.err.println(
+          "The tables share basket ids, so they are loaded like input without a basket column.");
+      return createAll(
+          client,
+          settings,
+          tables.stream().map(table -> new Table(table.file, table.input.dropIds())).toList(),
+          true,
+          clusterSites);
+    }
+    if (overlap.hasConflict()) {
+      throw Validation.createError(
+          "two files have one basket id with other items for the same site and date; pass --one-table or --separate-tables");
+    }
+    return inputs;
+  }
+
+  private static <T> T nameFileInErrors(Path file, Supplier<T> task) {
+    try {
+      return task.get();
+    } catch (BordermineException e) {
+      throw new BordermineException(e.getCode(), file + ": " + e.getMessage());
+    }
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  SpooledInput getInput() {
+    return input;
+  }
+
+  BatchUploader getUploader() {
+    return uploader;
+  }
+
+  boolean hasIds() {
+    return input.hasIds();
+  }
+
+  String getSource() {
+    return source;
+  }
+
+  void setSource(String newSource) {
+    source = newSource;
+  }
+
+  /** Returns a copy of the receipts that an earlier input of the command has too. */
+  BitSet getRepeatedReceipts() {
+    return (BitSet) repeatedReceipts.clone();
+  }
+
+  void setRepeatedReceipts(BitSet baskets) {
+    repeatedReceipts = baskets;
+  }
+
+  List<Partition> getPartitions() {
+    return partitions;
+  }
+
+  /** Returns the partitions that may send baskets to {@code site}. */
+  List<Partition> getPartitions(String site) {
+    return settings.spread ? partitions : partitionsBySite.getOrDefault(site, List.of());
+  }
+
+  /** Returns the sites that the partitions name, which are none with {@code --spread}. */
+  Set<String> getTargetSites() {
+    return partitionsBySite.keySet();
+  }
+
+  /** The site itself compares dated receipts with the batches of other clients. */
+  boolean needsBatchesOfOtherClients() {
+    return input.hasIds() ? !isDated() : !settings.isDeclaredDistinct();
+  }
+
+  private boolean isDated() {
+    return partitions.stream().allMatch(partition -> partition.date() != null);
   }
 
   /** Sends the whole input to {@code site} as the batch {@code batchId}. */
@@ -104,100 +232,189 @@ final class FileIngester {
             partitions.isEmpty() ? settings.date : partitions.getFirst().date(),
             IntArrayList.toList(IntStream.range(0, input.getBasketCount())),
             partitions.isEmpty() ? List.of() : partitions.getFirst().emptyIds());
-    if (settings.replaceDates && batch.date() != null) {
-      uploader.replaceDates(client, input, batchId, List.of(batch));
+    WriteReply reply =
+        settings.replaceDates && batch.date() != null
+            ? client.replaceDates(site, batchId, List.of(createPart(batch)))
+            : uploader.sendBatch(client, input, batchId, batch, settings.additional, null);
+    if (reply.duplicate()) {
+      uploader.countDuplicate(reply, client.getBatch(site, batchId));
     } else {
-      uploader.countReply(uploader.sendBatch(client, input, batchId, batch, settings.additional));
-      countOmittedBaskets(List.of(site));
+      uploader.countInsert(reply);
+    }
+  }
+
+  /** Passes the site and the body of each part of a replacement to {@code consumer}. */
+  void planParts(BitSet skipped, BiConsumer<String, DatedBody> consumer) {
+    var planner = new BatchPlanner(input, sites, skipped);
+    for (Partition partition : partitions) {
+      String site = requireNonNull(partition.site());
+      // A date whose receipts are all returned becomes empty.
+      List<BatchPlanner.Batch> batches =
+          partition.size() == 0
+              ? List.of(new BatchPlanner.Batch(site, partition.date(), IntList.of(), List.of()))
+              : planner.planBatches(partition);
+      batches.forEach(batch -> consumer.accept(site, createPart(batch)));
+    }
+  }
+
+  private DatedBody createPart(BatchPlanner.Batch batch) {
+    return new DatedBody(
+        requireNonNull(batch.date()), () -> input.encodeBody(batch.baskets(), List.of()));
+  }
+
+  /** Adds the baskets without ids to the sums of their targets. */
+  void addContentSums(Map<Target, ContentSum> sums) {
+    if (!input.hasIds()) {
+      partitions.forEach(partition ->
+          sums.merge(partition.getTarget(), ContentSum.of(input, partition), ContentSum::add));
     }
   }
 
   /**
-   * Loads the input, which was read from {@code file}, and returns its source.
-   *
-   * @param commandSources the sources of the inputs that the user has named together with this one
+   * Calls {@link SourceResolver#resolveInput} with the batches that may hold baskets of this input.
    */
-  String ingestInput(Path file, Set<String> commandSources) {
-    String ownSource = settings.source != null ? settings.source : deriveSource(file, input);
-    Map<String, List<Partition>> partitionsBySite =
-        settings.spread
-            ? Map.of()
-            : partitions.stream()
-                .collect(Collectors.groupingBy(partition -> requireNonNull(partition.site())));
-    if (settings.replaceDates) {
-      requests.runRequests(
-          partitionsBySite.keySet(),
-          site ->
-              List.of(planDateReplacement(ownSource, requireNonNull(partitionsBySite.get(site)))));
-      return ownSource;
-    }
-    Collection<String> targetSites = settings.spread ? sites : partitionsBySite.keySet();
-    Map<String, List<StoredBatch>> listings =
-        requests.collectReplies(
-            input.hasIds() ? targetSites : sites, LISTING_TIMEOUT, this::listBatches);
-    // Without ids, and after --spread, the other sites reveal an earlier run with other options.
-    if (input.hasIds()
-        && !settings.spread
-        && listings.values().stream().flatMap(List::stream).anyMatch(StoredBatch::spread)) {
-      listings.putAll(requests.collectReplies(sites, LISTING_TIMEOUT, this::listBatches));
-    }
-    if (settings.spread || targetSites.size() == 1) {
-      targetSites.forEach(site -> listings.computeIfAbsent(site, _ -> listBatches(client, site)));
-    }
-    List<StoredBatch> stored = listings.values().stream().flatMap(List::stream).toList();
-    Resolution resolution = resolveInput(ownSource, stored, commandSources);
-    Map<String, List<BatchPlanner.Batch>> spreadBatches =
-        planBatches(settings.spread ? partitions : List.of(), resolution).stream()
-            .collect(Collectors.groupingBy(BatchPlanner.Batch::site));
-    requests.runRequests(
-        targetSites,
-        site -> {
-          List<Partition> targets = partitionsBySite.get(site);
-          if (targets == null) {
-            return createRequests(
-                resolution.source(),
-                spreadBatches.getOrDefault(site, List.of()),
-                settings.additional);
-          }
-          Resolution siteResolution =
-              listings.containsKey(site)
-                  ? resolution
-                  : resolveInput(resolution.source(), listBatches(client, site), commandSources);
-          return targets.stream()
-              .flatMap(target ->
-                  createRequests(
-                      resolution.source(),
-                      planBatches(List.of(target), siteResolution),
-                      settings.additional || containsAllBatchesWithoutIds(target, siteResolution))
-                      .stream())
-              .toList();
-        });
-    countOmittedBaskets(targetSites);
-    if (!input.hasIds() && uploader.getInsertedCount() > 0) {
-      checkConcurrentRuns(targetSites, resolution.source());
-    }
-    return resolution.source();
+  Resolution resolveInput(
+      List<StoredBatch> stored, Set<String> commandSources, Map<Target, ContentSum> commandSums) {
+    Set<@Nullable LocalDate> dates = new HashSet<>();
+    partitions.forEach(partition -> dates.add(partition.date()));
+    // Without ids, the same baskets under another --date are a mistake.
+    boolean comparesAllDates = !isDated() || (!input.hasIds() && settings.date != null);
+    boolean comparesOtherClients = needsBatchesOfOtherClients();
+    List<StoredBatch> compared =
+        stored.stream()
+            .filter(batch -> batch.hasSource() || comparesOtherClients)
+            // An earlier release may have read no date, or another one, from this input.
+            .filter(batch ->
+                comparesAllDates || batch.earlierRelease() || dates.contains(batch.entry().date()))
+            // Separate tables may be equal.
+            .filter(batch ->
+                !input.hasDroppedIds()
+                    || batch.source().equals(source)
+                    || !commandSources.contains(batch.source()))
+            .toList();
+    return nameFileInErrors(
+        file,
+        () ->
+            new SourceResolver(input, partitions, settings, source, sites.size())
+                .resolveInput(compared, commandSources, commandSums));
   }
 
-  private List<Consumer<BordermineClient>> createRequests(
-      String source, List<BatchPlanner.Batch> batches, boolean additional) {
-    return batches.stream()
-        .map(batch -> uploader.createRequest(input, source, batch, additional))
+  /** Returns the batches that the sites will list once the input is loaded. */
+  List<StoredBatch> describeNewBatches(Resolution resolution) {
+    var planner = new BatchPlanner(input, sites, resolution.getSkippedBaskets());
+    return partitions.stream()
+        .flatMap(partition -> planner.planBatches(partition).stream())
+        .map(batch -> StoredBatch.describeBatch(input, batch, resolution.source(), settings.spread))
         .toList();
   }
 
-  private Consumer<BordermineClient> planDateReplacement(String source, List<Partition> targets) {
-    var planner = new BatchPlanner(input, sites, new BitSet());
-    List<BatchPlanner.Batch> batches =
-        targets.stream().flatMap(target -> planner.planBatches(target).stream()).toList();
-    String batchId = uploader.createRandomId(source);
-    return siteClient -> uploader.replaceDates(siteClient, input, batchId, batches);
+  /** Looks up the receipts that {@code site} may have under another date, route or spelling. */
+  List<StoredReceipts.Reply> findReceipts(
+      BordermineClient siteClient, String site, List<StoredBatch> listing, Resolution resolution) {
+    List<StoredReceipts.Reply> replies = new ArrayList<>();
+    if (!input.hasIds()) {
+      return replies;
+    }
+    var planner = new BatchPlanner(input, sites, resolution.getSkippedBaskets());
+    for (Partition partition : getPartitions(site)) {
+      LocalDate date = partition.date();
+      if (listing.stream()
+          .filter(StoredBatch::hasIds)
+          .anyMatch(batch ->
+              date == null
+                  || (batch.entry().date().equals(date)
+                      && (batch.earlierRelease() || (settings.spread && batch.spread()))))) {
+        for (BatchPlanner.Batch request : planner.planBatches(partition.withTarget(site, date))) {
+          replies.add(
+              new StoredReceipts.Reply(
+                  partition,
+                  request,
+                  siteClient.findReceipts(
+                      site, date, input.encodeBody(request.baskets(), request.emptyIds()))));
+        }
+      }
+    }
+    return replies;
+  }
+
+  /** Plans the batches for {@code targetSites}, which are all sites with {@code --spread}. */
+  List<BatchPlanner.Batch> planBatches(
+      Set<String> targetSites, Resolution resolution, StoredReceipts receipts) {
+    BitSet sent;
+    synchronized (acknowledged) {
+      sent = (BitSet) acknowledged.clone();
+    }
+    BitSet skipped = resolution.getSkippedBaskets();
+    // Without ids, the comparison has found this run's batches, perhaps at equal other baskets.
+    if (input.hasIds()) {
+      skipped.or(sent);
+    }
+    List<BatchPlanner.Batch> batches = new ArrayList<>();
+    for (Partition partition : partitions) {
+      if (partition.site() == null || targetSites.contains(partition.site())) {
+        int outdatedCount = partition.countBaskets(resolution.outdated());
+        uploader.setUnsentBaskets(
+            partition.getTarget(),
+            Math.max(
+                0, partition.countBaskets(skipped) - partition.countBaskets(sent) - outdatedCount),
+            outdatedCount);
+        batches.addAll(
+            nameFileInErrors(
+                file,
+                () -> receipts.planBatches(input, sites, partition, skipped, settings.additional)));
+      }
+    }
+    return batches;
+  }
+
+  /** Returns the idempotent requests that insert the {@code batches} of {@code site}. */
+  List<Consumer<BordermineClient>> createRequests(
+      String site,
+      List<BatchPlanner.Batch> batches,
+      Resolution resolution,
+      BatchIds batchIds,
+      InsertCondition condition) {
+    Set<@Nullable LocalDate> additionalDates = new HashSet<>();
+    partitionsBySite.getOrDefault(site, List.of()).stream()
+        .filter(partition -> containsAllBatchesWithoutIds(partition, resolution))
+        .forEach(partition -> additionalDates.add(partition.date()));
+    // The site itself recognizes a receipt whose site and date the input states.
+    boolean conditional =
+        !input.hasIds()
+            || !isDated()
+            || settings.spread
+            || settings.additional
+            || !additionalDates.isEmpty();
+    List<Consumer<BordermineClient>> siteRequests = new ArrayList<>();
+    for (BatchPlanner.Batch batch : batches) {
+      if (batch.site().equals(site)) {
+        String batchId = batchIds.createId(source);
+        boolean additional =
+            input.hasIds() && (settings.additional || additionalDates.contains(batch.date()));
+        siteRequests.add(siteClient -> {
+          uploader.countInsert(
+              nameFileInErrors(
+                  file,
+                  () ->
+                      uploader.sendBatch(
+                          siteClient,
+                          input,
+                          batchId,
+                          batch,
+                          additional,
+                          conditional ? condition : null)));
+          synchronized (acknowledged) {
+            batch.baskets().intStream().forEach(acknowledged::set);
+          }
+        });
+      }
+    }
+    return siteRequests;
   }
 
   /** If so, the other receipts of {@code target} are additional. */
   private boolean containsAllBatchesWithoutIds(Partition target, Resolution resolution) {
-    int matchedCount =
-        resolution.presentWithoutIds().get(target.start(), target.end()).cardinality();
+    int matchedCount = target.countBaskets(resolution.presentWithoutIds());
     LocalDate date = target.date();
     return input.hasIds()
         && matchedCount > 0
@@ -212,111 +429,18 @@ final class FileIngester {
                 .sum();
   }
 
-  /**
-   * After {@code --replace}, all of the input is in the window, so any further basket is not in it.
-   */
-  private void countOmittedBaskets(Collection<String> targetSites) {
-    if (!settings.replace || partitions.isEmpty() || partitions.getFirst().date() == null) {
-      return;
-    }
-    Map<String, LocalDate> dates =
-        Map.of(
-            "fromDate",
-            requireNonNull(partitions.getFirst().date()),
-            "toDate",
-            requireNonNull(partitions.getLast().date()));
-    uploader.addOmittedBaskets(-input.getBasketCount());
-    requests.runRequests(
-        targetSites,
-        site -> {
-          Set<@Nullable LocalDate> siteDates = new HashSet<>();
-          partitions.stream()
-              .filter(partition -> settings.spread || site.equals(partition.site()))
-              .forEach(partition -> siteDates.add(partition.date()));
-          client.listBatches(site, dates).stream()
-              .filter(batch -> siteDates.contains(batch.date()))
-              .forEach(batch -> uploader.addOmittedBaskets(batch.basketCount()));
-          return List.of();
-        });
-  }
-
-  private Resolution resolveInput(
-      String source, List<StoredBatch> stored, Set<String> commandSources) {
-    return new SourceResolver(input, partitions, settings, source, sites.size())
-        .resolveInput(
-            stored.stream().filter(batch -> !batch.entry().staged()).toList(), commandSources);
-  }
-
-  /**
-   * Lists only the input's dates, unless the same baskets under another date would be a mistake.
-   */
-  private List<StoredBatch> listBatches(BordermineClient siteClient, String site) {
-    LocalDate firstDate = partitions.getFirst().date();
-    LocalDate lastDate = partitions.getLast().date();
-    Map<String, LocalDate> dates =
-        firstDate != null && lastDate != null
-            ? Map.of("fromDate", firstDate, "toDate", lastDate)
-            : Map.of();
-    List<StoredBatch> batches =
-        new ArrayList<>(
-            StoredBatch.listBatches(
-                siteClient, site, input.hasIds() || settings.date == null ? dates : Map.of()));
-    // The site itself compares dated receipts with the batches of other clients.
-    if (!settings.isDeclaredDistinct()
-        && (!input.hasIds() || dates.isEmpty())
-        && (settings.spread
-            || partitions.stream().anyMatch(partition -> site.equals(partition.site())))) {
-      batches.addAll(StoredBatch.listBatchesOfOtherClients(siteClient, site, dates));
-    }
-    return batches;
-  }
-
-  private List<BatchPlanner.Batch> planBatches(List<Partition> targets, Resolution resolution) {
-    var planner = new BatchPlanner(input, sites, resolution.present());
-    List<BatchPlanner.Batch> batches = new ArrayList<>();
-    for (Partition target : targets) {
-      uploader.addPresentBaskets(
-          resolution.present().get(target.start(), target.end()).cardinality());
-      batches.addAll(planner.planBatches(target));
-      resolution
-          .repeatsByDate()
-          .forEach((date, repeats) -> {
-            BitSet others = new BitSet();
-            others.set(target.start(), target.end());
-            others.andNot(repeats);
-            // The site's reply counts them as present.
-            uploader.addPresentBaskets(others.cardinality() - target.size());
-            batches.addAll(
-                new BatchPlanner(input, sites, others)
-                    .planBatches(new Partition(target.site(), date, target.start(), target.end())));
-          });
-    }
-    return batches;
-  }
-
-  /** A write of a run with other batch boundaries can commit after this run has listed the site. */
-  private void checkConcurrentRuns(Collection<String> targetSites, String source) {
-    List<StoredBatch> stored =
-        requests
-            .collectReplies(
-                targetSites,
-                LISTING_TIMEOUT,
-                (siteClient, site) -> StoredBatch.listSource(siteClient, site, source))
-            .values()
-            .stream()
-            .flatMap(List::stream)
-            .toList();
-    var resolver = new SourceResolver(input, partitions, settings, source, sites.size());
-    if (resolver.countTargetBaskets(stored) > input.getBasketCount()) {
-      throw new BordermineException(
-          ErrorCode.BATCH_CONFLICT,
-          "another run has written batches of this input meanwhile; run 'bordermine expire --source %s' and ingest it again"
-              .formatted(source));
-    }
+  /** Names the batches of several inputs after the first, and after the sources of all. */
+  static String combineSources(List<FileIngester> inputs) {
+    List<String> sources =
+        inputs.stream().map(FileIngester::getSource).distinct().sorted().toList();
+    String first = sources.getFirst();
+    return sources.size() == 1
+        ? first
+        : first.substring(0, first.lastIndexOf('-')) + "-" + hashText(String.join(" ", sources));
   }
 
   /** Names a file after its path, and a pipe after its first baskets. */
-  static String deriveSource(Path file, SpooledInput input) {
+  private static String deriveSource(Path file, SpooledInput input) {
     if (InputFile.isStandardInput(file)
         || !(Files.isRegularFile(file) || Files.isDirectory(file))) {
       int end = Math.min(PIPE_NAMING_BASKETS, input.getBasketCount());
@@ -324,10 +448,12 @@ final class FileIngester {
           + HexFormat.of().toHexDigits(input.sumColumn(SpooledInput.CONTENT_HASH, 0, end));
     }
     String name = String.valueOf(file.getFileName()).replaceAll("[^\\w.-]", "_");
-    byte[] pathHash =
-        Digests.createSha256().digest(file.toAbsolutePath().normalize().toString().getBytes(UTF_8));
     return name.substring(0, Math.min(name.length(), MAX_FILE_NAME_LENGTH))
         + "-"
-        + HexFormat.of().formatHex(pathHash, 0, 4);
+        + hashText(file.toAbsolutePath().normalize().toString());
+  }
+
+  private static String hashText(String text) {
+    return HexFormat.of().formatHex(Digests.createSha256().digest(text.getBytes(UTF_8)), 0, 4);
   }
 }

@@ -14,11 +14,10 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -99,16 +98,25 @@ public final class IngestCommand implements Runnable {
         ExecutorService parsers = Executors.newCachedThreadPool();
         SiteRequests requests = new SiteRequests(client, parallelism);
         Arena arena = Arena.ofShared()) {
-      List<Runnable> uploads = new ArrayList<>();
-      Set<String> commandSources = new HashSet<>();
+      List<FileIngester.Table> tables = new ArrayList<>();
       for (BasketReader reader :
           input.createReaders(files, new ScanContext(parsers, parserThreads, () -> false))) {
-        SpooledInput baskets = readInput(reader, arena);
-        Path file = reader.getPaths().getFirst();
-        commandSources.add(FileIngester.deriveSource(file, baskets));
-        uploads.add(() -> ingestInput(client, requests, file, baskets, commandSources));
+        tables.add(new FileIngester.Table(reader.getPaths().getFirst(), readInput(reader, arena)));
       }
-      runUploads(uploads);
+      if (batchId != null && tables.size() > 1) {
+        throw Validation.createError(
+            "--batch-id needs one table, but the directory has " + tables.size());
+      }
+      var settings =
+          new FileIngester.Settings(site, spread, date, source, replace, replaceDates, additional);
+      List<FileIngester> inputs =
+          FileIngester.createAll(
+              client,
+              settings,
+              tables,
+              input.hasSeparateTables(),
+              connection.getSettings().siteUrls().keySet());
+      ingestInputs(new CommandIngester(client, requests, settings, inputs), settings, inputs);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -148,55 +156,69 @@ public final class IngestCommand implements Runnable {
     return baskets;
   }
 
-  /** Continues after a failure, because the next file may be for another site. Throws the last. */
-  private static void runUploads(List<Runnable> uploads) {
-    BordermineException failure = null;
-    for (Runnable upload : uploads) {
-      try {
-        upload.run();
-      } catch (BordermineException e) {
-        if (failure != null) {
-          System.err.println(failure.getMessage());
-        }
-        failure = e;
-      }
-    }
-    if (failure != null) {
-      throw failure;
+  private void ingestInputs(
+      CommandIngester ingester, FileIngester.Settings settings, List<FileIngester> inputs) {
+    if (site != null && batchId != null) {
+      String targetSite = site;
+      String id = batchId;
+      FileIngester only = inputs.getFirst();
+      runUpload(
+          List.of(new Summary(only.getFile().toString(), only.getUploader(), () -> "batch " + id)),
+          () -> {
+            only.ingestSingleBatch(targetSite, id);
+            ingester.countOmittedBaskets();
+          });
+    } else if (replaceDates) {
+      String name =
+          inputs.getFirst().getFile()
+              + (inputs.size() == 1 ? "" : " and %d more".formatted(inputs.size() - 1));
+      String combinedSource = FileIngester.combineSources(inputs);
+      var uploader = new BatchUploader(settings);
+      runUpload(
+          List.of(new Summary(name, uploader, () -> formatReference(inputs, combinedSource))),
+          () -> ingester.replaceDates(combinedSource, uploader));
+    } else {
+      runUpload(
+          inputs.stream()
+              .map(table ->
+                  new Summary(
+                      table.getFile().toString(),
+                      table.getUploader(),
+                      () -> formatReference(List.of(table), table.getSource())))
+              .toList(),
+          ingester::ingestInputs);
     }
   }
 
-  private void ingestInput(
-      BordermineClient client,
-      SiteRequests requests,
-      Path file,
-      SpooledInput baskets,
-      Set<String> commandSources) {
-    var settings =
-        new FileIngester.Settings(site, spread, date, source, replace, replaceDates, additional);
-    var uploader = new BatchUploader(settings);
-    String reference;
-    try (var _ = new ProgressLine(uploader::formatCounts)) {
-      var ingester = new FileIngester(client, requests, uploader, settings, baskets);
-      if (site != null && batchId != null) {
-        ingester.ingestSingleBatch(site, batchId);
-        reference = "batch " + batchId;
-      } else if (baskets.partitions().isEmpty()) {
-        reference = "empty input";
-      } else {
-        String usedSource = ingester.ingestInput(file, commandSources);
-        commandSources.add(usedSource);
-        reference = "source " + usedSource;
-      }
-    } catch (BordermineException e) {
-      if (uploader.getInsertedCount() > 0) {
-        System.err.printf(
-            "%s: %s. Fix the error below and repeat the command to insert the others.%n",
-            file, uploader.formatCounts());
-      }
-      throw new BordermineException(e.getCode(), file + ": " + e.getMessage());
+  private static String formatReference(List<FileIngester> inputs, String usedSource) {
+    return inputs.stream().allMatch(table -> table.getPartitions().isEmpty())
+        ? "empty input"
+        : "source " + usedSource;
+  }
+
+  /** One line of the command's output. */
+  private record Summary(String name, BatchUploader uploader, Supplier<String> reference) {
+    String formatLine() {
+      return name + ": " + uploader.formatCounts() + " (" + reference.get() + ")";
     }
-    System.out.println(file + ": " + uploader.formatCounts() + " (" + reference + ")");
+  }
+
+  private static void runUpload(List<Summary> summaries, Runnable upload) {
+    try (var _ =
+        new ProgressLine(() ->
+            summaries.stream().mapToLong(summary -> summary.uploader.getInsertedCount()).sum()
+                + " baskets written")) {
+      upload.run();
+    } catch (BordermineException e) {
+      List<Summary> started =
+          summaries.stream().filter(summary -> summary.uploader.getInsertedCount() > 0).toList();
+      started.forEach(summary -> System.err.println(summary.formatLine()));
+      if (!started.isEmpty()) {
+        System.err.println("Fix the error below and repeat the command to insert the others.");
+      }
+      throw e;
+    }
+    summaries.forEach(summary -> System.out.println(summary.formatLine()));
   }
 
   private static String formatProgress(BasketReader reader) {

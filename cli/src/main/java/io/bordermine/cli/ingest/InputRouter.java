@@ -10,15 +10,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Assigns a site and a date to each basket, according to the options and the input's columns. */
 record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<String> sites) {
-  List<Partition> routeInput() {
+  /** Returns the values of the site column. */
+  static Set<String> listStores(SpooledInput input) {
     Set<String> stores = new TreeSet<>();
     input.partitions().stream().map(Partition::site).filter(Objects::nonNull).forEach(stores::add);
-    String site = selectSite(stores);
+    return stores;
+  }
+
+  /**
+   * With {@code --site}, the {@code commandStores} of all inputs are merged, so all are checked.
+   */
+  List<Partition> routeInput(Set<String> commandStores) {
+    String site = selectSite(settings.site() == null ? listStores(input) : commandStores);
     List<Partition> targets = new ArrayList<>();
     for (Partition partition : input.partitions()) {
-      if (settings.date() != null && partition.date() != null) {
+      if (settings.date() != null
+          && partition.date() != null
+          && !partition.date().equals(settings.date())) {
         throw Validation.createError(
-            "the input has a date column; omit --date or pass --date-column none");
+            "the input has a date column with other dates than --date; omit --date or pass --date-column none");
       }
       Partition.appendPartition(
           targets,

@@ -20,9 +20,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -41,11 +44,13 @@ final class InputSpool implements Closeable {
   private final SpillFile rows = new SpillFile();
   private final boolean qualifiesIds;
   private final List<Partition> partitions = new ArrayList<>();
+  private final BitSet fileStarts = new BitSet();
 
   /** The running sums that form a row of {@link SpooledInput}. */
   private final long[] sums = new long[SpooledInput.COLUMN_COUNT];
 
   private byte[] buffer = new byte[0];
+  private @Nullable Path lastFile;
   private int bufferSize;
   private int basketCount;
   private boolean hasIds;
@@ -64,12 +69,17 @@ final class InputSpool implements Closeable {
   static SpooledInput readInput(BasketReader reader, boolean qualifiesIds, Arena arena)
       throws IOException {
     try (InputSpool spool = new InputSpool(qualifiesIds)) {
-      reader.readChunks(spool::addChunk, spool::addEmptyReceipt);
+      reader.readChunks(
+          chunk -> spool.addChunk(chunk, reader.getOpenPath()), spool::addEmptyReceipt);
       return spool.finishInput(arena);
     }
   }
 
-  private void addChunk(BasketChunk chunk) {
+  private void addChunk(BasketChunk chunk, @Nullable Path file) {
+    if (chunk.basketIds() == null && !Objects.equals(file, lastFile)) {
+      fileStarts.set(basketCount);
+      lastFile = file;
+    }
     int chunkSize = chunk.baskets().getBasketCount();
     if (chunkSize > MAX_BASKET_COUNT - basketCount) {
       throw new BordermineException(
@@ -103,7 +113,13 @@ final class InputSpool implements Closeable {
 
   private SpooledInput finishInput(Arena arena) throws IOException {
     return new SpooledInput(
-        lines.mapContent(arena), rows.mapContent(arena), partitions, hasIds, hasIds || needsJson);
+        lines.mapContent(arena),
+        rows.mapContent(arena),
+        partitions,
+        hasIds,
+        hasIds || needsJson,
+        fileStarts,
+        false);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.bordermine.cli.ingest;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,15 @@ record Partition(
     } else {
       partitions.add(next);
     }
+  }
+
+  Target getTarget() {
+    return new Target(site, date);
+  }
+
+  /** Counts the members of {@code baskets} that are in this partition. */
+  int countBaskets(BitSet baskets) {
+    return baskets.get(start, end).cardinality();
   }
 
   int size() {

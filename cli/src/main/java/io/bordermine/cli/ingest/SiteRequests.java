@@ -4,6 +4,7 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -58,21 +59,48 @@ final class SiteRequests implements AutoCloseable {
     return new TreeMap<>(replies);
   }
 
+  /** Returns the reply of each site, with retries, or throws. */
+  <T> Map<String, T> requireReplies(
+      Collection<String> sites, BiFunction<BordermineClient, String, T> request) {
+    Map<String, T> replies = new ConcurrentHashMap<>();
+    runRequests(
+        sites, site -> List.of(siteClient -> replies.put(site, request.apply(siteClient, site))));
+    return new TreeMap<>(replies);
+  }
+
   /**
    * Runs the idempotent requests that {@code planner} returns for each site, and then throws their
    * failures. A site's other requests continue after a conflict or a refused date.
    */
   void runRequests(
       Collection<String> sites, Function<String, List<Consumer<BordermineClient>>> planner) {
+    runPhases(sites, site -> List.of(planner.apply(site)));
+  }
+
+  /**
+   * Like {@link #runRequests}, but each list of a site's requests starts when the previous one has
+   * ended.
+   */
+  void runPhases(
+      Collection<String> sites, Function<String, List<List<Consumer<BordermineClient>>>> planner) {
     int workersPerSite = Math.ceilDiv(parallelism, Math.max(1, sites.size()));
     startTasks(
             sites,
             site -> {
-              Queue<Consumer<BordermineClient>> requests = new ConcurrentLinkedQueue<>();
-              recordFailure(site, requests, () -> requests.addAll(planner.apply(site)));
-              startTasks(
-                      Collections.nCopies(workersPerSite, site), _ -> drainRequests(site, requests))
-                  .join();
+              List<Queue<Consumer<BordermineClient>>> phases = new ArrayList<>();
+              recordFailure(
+                  site,
+                  phases,
+                  () ->
+                      planner
+                          .apply(site)
+                          .forEach(phase -> phases.add(new ConcurrentLinkedQueue<>(phase))));
+              for (Queue<Consumer<BordermineClient>> phase : phases) {
+                startTasks(
+                        Collections.nCopies(workersPerSite, site),
+                        _ -> drainRequests(site, phase, phases))
+                    .join();
+              }
             })
         .join();
     if (!failures.isEmpty()) {
@@ -85,10 +113,11 @@ final class SiteRequests implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  private void drainRequests(String site, Queue<Consumer<BordermineClient>> requests) {
+  private void drainRequests(
+      String site, Queue<Consumer<BordermineClient>> requests, List<? extends Queue<?>> phases) {
     Stream.generate(requests::poll)
         .takeWhile(Objects::nonNull)
-        .forEach(request -> recordFailure(site, requests, () -> sendRequest(request)));
+        .forEach(request -> recordFailure(site, phases, () -> sendRequest(request)));
   }
 
   private void sendRequest(Consumer<BordermineClient> request) {
@@ -106,13 +135,14 @@ final class SiteRequests implements AutoCloseable {
     request.accept(client);
   }
 
-  private void recordFailure(String site, Queue<?> remainingRequests, Runnable task) {
+  private void recordFailure(
+      String site, List<? extends Queue<?>> remainingRequests, Runnable task) {
     try {
       task.run();
     } catch (BordermineException e) {
       failures.add(new BordermineException(e.getCode(), "site " + site + ": " + e.getMessage()));
       if (e.getCode() != ErrorCode.BATCH_CONFLICT && e.getCode() != ErrorCode.OUTSIDE_WINDOW) {
-        remainingRequests.clear();
+        remainingRequests.forEach(Queue::clear);
       }
     }
   }

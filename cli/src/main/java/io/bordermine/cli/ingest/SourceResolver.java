@@ -2,7 +2,8 @@ package io.bordermine.cli.ingest;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
-import java.time.LocalDate;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,47 +13,54 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares an input with the stored batches. This covers what a site cannot decide by receipt
- * identity: baskets without ids or dates, and receipts that {@code --spread} sent to other sites.
+ * Compares an input with the hashes of the stored batches. This covers what a site cannot decide by
+ * receipt identity: baskets without ids, and inputs that an earlier run has read differently.
  */
 final class SourceResolver {
   /** Fewer equal baskets than this in two inputs can be a coincidence. */
   private static final int MIN_IDENTIFYING_BASKETS = 100;
 
+  /** Of more sources or batches than this, only consecutive ones are combined. */
+  private static final int MAX_COMBINED_SUMS = 16;
+
+  private static final int MAX_PROBE_COUNT = 1 << 20;
+
   private final SpooledInput input;
   private final FileIngester.Settings settings;
   private final int siteCount;
   private final Partition wholeInput;
-  private final Map<Key, Partition> partitions = new HashMap<>();
+  private final Map<Target, Partition> partitions = new HashMap<>();
   private final BatchMatcher contentMatcher;
   private final BitSet present = new BitSet();
   private final BitSet presentWithoutIds = new BitSet();
-  private final Map<LocalDate, BitSet> repeatsByDate = new TreeMap<>();
+  private final BitSet outdated = new BitSet();
   private final Set<StoredBatch> matchedBatches = new HashSet<>();
-  private final Set<Partition> replacedPartitions = new HashSet<>();
+
+  /** The partitions that are wholly present or outdated, whatever other batches hold. */
+  private final Set<Target> settledTargets = new HashSet<>();
+
   private final String ownSource;
   private String continuedSource;
-
-  private record Key(@Nullable String site, @Nullable LocalDate date) {}
 
   /**
    * The source of the new batches, and the baskets that are in the window already.
    *
    * @param presentWithoutIds those of {@code present} that batches without ids hold
-   * @param repeatsByDate those that are sent again under the date that they have in the window, so
-   *     that the site knows that this input has brought them too
+   * @param outdated the other baskets that an unexpired replacement of their date has removed
    */
-  record Resolution(
-      String source,
-      BitSet present,
-      BitSet presentWithoutIds,
-      Map<LocalDate, BitSet> repeatsByDate) {}
+  record Resolution(String source, BitSet present, BitSet presentWithoutIds, BitSet outdated) {
+    BitSet getSkippedBaskets() {
+      BitSet skipped = (BitSet) present.clone();
+      skipped.or(outdated);
+      return skipped;
+    }
+  }
 
   SourceResolver(
       SpooledInput input,
@@ -64,7 +72,7 @@ final class SourceResolver {
     this.settings = settings;
     this.siteCount = siteCount;
     wholeInput = new Partition(null, null, 0, input.getBasketCount());
-    targets.forEach(target -> partitions.put(new Key(target.site(), target.date()), target));
+    targets.forEach(target -> partitions.put(target.getTarget(), target));
     contentMatcher = new BatchMatcher(input, SpooledInput.CONTENT_HASH);
     ownSource = source;
     continuedSource = source;
@@ -74,36 +82,46 @@ final class SourceResolver {
    * Throws if loading the input might count a basket of {@code stored} again.
    *
    * @param commandSources the sources of the inputs that the user has named together with this one
+   * @param commandSums the baskets without ids of all those inputs
    */
-  Resolution resolveInput(List<StoredBatch> stored, Set<String> commandSources) {
-    List<StoredBatch> current = stored.stream().filter(batch -> !batch.isEmptied()).toList();
-    Set<Partition> loadedPartitions = groupByPartition(current).keySet();
+  Resolution resolveInput(
+      List<StoredBatch> stored, Set<String> commandSources, Map<Target, ContentSum> commandSums) {
+    List<StoredBatch> compared =
+        stored.stream()
+            .filter(batch ->
+                batch.hasSource()
+                    && (settings.source() == null || batch.source().equals(ownSource)))
+            .toList();
     groupBatches(
-            stored.stream().filter(batch -> batch.hasSource() && batch.isEmptied()).toList(),
+            compared.stream().filter(batch -> input.hasIds() && batch.hasIds()).toList(),
             StoredBatch::source)
-        .forEach(batches -> compareReplacedContent(batches, loadedPartitions));
-    for (List<StoredBatch> batches :
-        groupBatches(current, batch -> List.of(batch.source(), batch.hasIds()))) {
-      String source = batches.getFirst().source();
-      if (source.isEmpty() || (settings.source() != null && !source.equals(ownSource))) {
-        continue;
-      }
-      if (input.hasIds() && batches.getFirst().hasIds()) {
-        compareReceipts(source, batches);
-      } else {
-        compareContent(source, batches);
-      }
+        .forEach(batches -> compareReceipts(batches.getFirst().source(), batches));
+    List<StoredBatch> withoutIds =
+        compared.stream().filter(batch -> !(input.hasIds() && batch.hasIds())).toList();
+    groupBatches(
+            withoutIds.stream().filter(batch -> batch.entry().outdated()).toList(),
+            StoredBatch::source)
+        .forEach(this::compareReplacedContent);
+    List<StoredBatch> current =
+        withoutIds.stream().filter(batch -> batch.entry().basketCount() > 0).toList();
+    groupByPartition(current)
+        .forEach((partition, group) -> compareSums(partition, group, commandSums));
+    Collection<List<StoredBatch>> sources =
+        groupBatches(current, batch -> List.of(batch.source(), batch.hasIds()));
+    sources.forEach(batches -> compareContent(batches.getFirst().source(), batches));
+    outdated.andNot(present);
+    var resolution = new Resolution(continuedSource, present, presentWithoutIds, outdated);
+    BitSet skipped = resolution.getSkippedBaskets();
+    if (skipped.cardinality() < wholeInput.size()) {
+      sources.forEach(this::checkEqualSource);
+      checkEarlierDates(current);
     }
     if (!settings.isDeclaredDistinct()) {
       checkUnmatchedBatches(
-          current.stream().filter(batch -> !commandSources.contains(batch.source())).toList());
+          stored.stream().filter(batch -> !commandSources.contains(batch.source())).toList(),
+          skipped);
     }
-    return new Resolution(continuedSource, present, presentWithoutIds, repeatsByDate);
-  }
-
-  /** Counts the baskets of {@code stored} that have a site and date of the input. */
-  long countTargetBaskets(List<StoredBatch> stored) {
-    return groupByPartition(stored).values().stream().mapToLong(StoredBatch::countBaskets).sum();
+    return resolution;
   }
 
   private void compareReceipts(String source, List<StoredBatch> batches) {
@@ -114,63 +132,192 @@ final class SourceResolver {
       throw createConflictError("the use of --spread differs from that for", source);
     }
     var matcher = new BatchMatcher(input, SpooledInput.RECEIPT_HASH);
-    groupByPartition(batches.stream().filter(StoredBatch::isWhole).toList())
-        .forEach((partition, group) -> {
-          if (source.equals(ownSource) && matcher.equalsPartition(group, partition)) {
-            present.set(partition.start(), partition.end());
-          } else if (partition.date() == null) {
-            // The site would give these receipts today's date, and not recognize them.
-            for (List<StoredBatch> dated : groupBatches(group, batch -> batch.entry().date())) {
-              BatchMatcher.Match match =
-                  matcher.findBatches(dated, partition, partition.getBlockSize(siteCount));
-              markBaskets(present, partition, match);
-              markBaskets(
-                  repeatsByDate.computeIfAbsent(dated.getFirst().entry().date(), _ -> new BitSet()),
-                  partition,
-                  match);
+    if (source.equals(ownSource)) {
+      groupByPartition(batches.stream().filter(StoredBatch::isWhole).toList())
+          .forEach((partition, group) -> {
+            if (matcher.equalsPartition(group, partition)) {
+              present.set(partition.start(), partition.end());
             }
+          });
+    }
+    if (!settings.additional() && present.cardinality() < wholeInput.size()) {
+      checkEarlierReceipts(
+          source,
+          batches.stream()
+              .filter(batch -> batch.earlierRelease() && batch.entry().basketCount() > 0)
+              .toList(),
+          matcher);
+    }
+  }
+
+  /** Refuses receipts from which an earlier release has read other ids or other dates. */
+  private void checkEarlierReceipts(
+      String source, List<StoredBatch> batches, BatchMatcher matcher) {
+    List<List<StoredBatch>> loads = new ArrayList<>(groupBatches(batches, StoredBatch::runId));
+    loads.addAll(groupBatches(batches, batch -> batch.entry().date()));
+    loads.add(batches);
+    for (List<StoredBatch> load : loads) {
+      if (!source.equals(ownSource) && StoredBatch.countBaskets(load) < MIN_IDENTIFYING_BASKETS) {
+        continue;
+      }
+      Map<Partition, List<StoredBatch>> groups = groupByPartition(load);
+      if (matcher.equalsPartition(load, wholeInput)
+          ? !groups.entrySet().stream()
+                  .allMatch(group -> matcher.equalsPartition(group.getValue(), group.getKey()))
+              || load.stream().anyMatch(batch -> findPartition(batch) == null)
+          : contentMatcher.equalsPartition(load, wholeInput)
+              && load.stream().allMatch(batch -> findPartition(batch) != null)) {
+        throw createEarlierReleaseError(
+            "has loaded the same baskets with other ids, dates or sites", source);
+      }
+    }
+  }
+
+  /**
+   * Without ids on both sides, nothing finds the baskets of a changed input that an earlier release
+   * has stored under the day of their arrival.
+   */
+  private void checkEarlierDates(List<StoredBatch> batches) {
+    if (!settings.additional()
+        && settings.date() == null
+        && batches.stream()
+            .anyMatch(batch ->
+                batch.source().equals(ownSource)
+                    && (input.hasIds()
+                        ? batch.isUndatedLegacy()
+                        : batch.earlierRelease() && !batch.datedLegacy())
+                    && findPartition(batch) == null
+                    && input.partitions().getFirst().date() != null)) {
+      throw createEarlierReleaseError(
+          "may have loaded baskets of this input without their dates", ownSource);
+    }
+  }
+
+  /** A rerun of an input whose dates have since been replaced must not add its baskets again. */
+  private void compareReplacedContent(List<StoredBatch> batches) {
+    groupByPartition(batches)
+        .forEach((partition, group) -> {
+          if (!settings.replace() && contentMatcher.equalsPartition(group, partition)) {
+            outdated.set(partition.start(), partition.end());
+            settledTargets.add(partition.getTarget());
           }
         });
   }
 
-  /** A rerun of an input whose dates have since been replaced must not add its baskets again. */
-  private void compareReplacedContent(List<StoredBatch> batches, Set<Partition> loadedPartitions) {
-    groupByPartition(batches)
-        .forEach((partition, group) -> {
-          if (!settings.replace()
-              && loadedPartitions.contains(partition)
-              && contentMatcher.equalsPartition(group, partition)) {
-            present.set(partition.start(), partition.end());
-            replacedPartitions.add(partition);
-          }
-        });
+  /** Finds the same baskets in any order, however they are divided among inputs and sources. */
+  private void compareSums(
+      Partition partition, List<StoredBatch> batches, Map<Target, ContentSum> commandSums) {
+    List<List<StoredBatch>> sources =
+        groupBatches(batches, StoredBatch::source).stream()
+            .filter(source -> source.stream().allMatch(StoredBatch::isWhole))
+            .toList();
+    // Some batches of its own source are a shortened input.
+    List<List<StoredBatch>> otherBatches =
+        batches.stream()
+            .filter(batch -> batch.isWhole() && !batch.source().equals(ownSource))
+            .map(List::of)
+            .toList();
+    ContentSum ownSum = ContentSum.of(input, partition);
+    ContentSum commandSum =
+        input.hasIds() ? ownSum : commandSums.getOrDefault(partition.getTarget(), ownSum);
+    for (List<List<StoredBatch>> units : List.of(sources, otherBatches)) {
+      List<ContentSum> sums = units.stream().map(ContentSum::of).toList();
+      for (ContentSum sum : Stream.of(ownSum, commandSum).distinct().toList()) {
+        BitSet subset = findSubset(sums, sum);
+        if (sum.basketCount() >= MIN_IDENTIFYING_BASKETS && !subset.isEmpty()) {
+          markPartition(
+              partition, subset.stream().mapToObj(units::get).flatMap(List::stream).toList());
+          return;
+        }
+      }
+    }
+  }
+
+  /** Returns the indexes of some {@code sums} that add up to {@code total}, or none. */
+  private static BitSet findSubset(List<ContentSum> sums, ContentSum total) {
+    BitSet subset = new BitSet();
+    if (sums.size() <= MAX_COMBINED_SUMS) {
+      extendSubset(sums, 0, total, subset);
+      return subset;
+    }
+    ContentSum remainder = total;
+    for (int start = 0, end = 0; end < sums.size(); ) {
+      remainder = remainder.subtract(sums.get(end++));
+      while (remainder.basketCount() < 0) {
+        remainder = remainder.add(sums.get(start++));
+      }
+      if (remainder.equals(ContentSum.EMPTY)) {
+        subset.set(start, end);
+        break;
+      }
+    }
+    return subset;
+  }
+
+  private static boolean extendSubset(
+      List<ContentSum> sums, int start, ContentSum remainder, BitSet subset) {
+    for (int index = start; index < sums.size() && remainder.basketCount() > 0; index++) {
+      if (extendSubset(sums, index + 1, remainder.subtract(sums.get(index)), subset)) {
+        subset.set(index);
+        return true;
+      }
+    }
+    return remainder.equals(ContentSum.EMPTY);
+  }
+
+  /** Records that {@code batches} hold all baskets of {@code partition}. */
+  private void markPartition(Partition partition, List<StoredBatch> batches) {
+    present.set(partition.start(), partition.end());
+    presentWithoutIds.set(partition.start(), partition.end());
+    settledTargets.add(partition.getTarget());
+    if (batches.stream().noneMatch(batch -> batch.source().equals(ownSource))) {
+      continuedSource = batches.getFirst().source();
+    }
   }
 
   private void compareContent(String source, List<StoredBatch> batches) {
     Map<Partition, List<StoredBatch>> groups = groupByPartition(batches);
-    groups.keySet().removeAll(replacedPartitions);
     boolean related =
         source.equals(ownSource) || countEqualBaskets(groups) >= MIN_IDENTIFYING_BASKETS;
     checkOtherTargets(source, batches, related);
     groups.forEach((partition, group) -> {
       boolean legacyTable =
           partition.date() != null && group.stream().anyMatch(StoredBatch::datedLegacy);
-      if (!related && !legacyTable) {
+      if ((!related && !legacyTable)
+          || partition.countBaskets(present) == Math.max(1, partition.size())) {
         return;
       }
       BatchMatcher.Match match = contentMatcher.findBatches(group, partition, 1);
-      if (match.complete()) {
+      // The hash of a batch also covers the receipts that it has skipped or lost.
+      boolean whole = group.stream().allMatch(StoredBatch::isWhole);
+      // One file of a directory, or of a replacement, has only some of that source's batches.
+      boolean covered =
+          !source.equals(ownSource) && match.baskets().cardinality() == partition.size();
+      if (whole && (match.complete() || covered)) {
         markBaskets(present, partition, match);
         markBaskets(presentWithoutIds, partition, match);
         matchedBatches.addAll(group);
         continuedSource = source;
-      } else if (related) {
+      } else if (related && !settledTargets.contains(partition.getTarget())) {
         throw createConflictError("the input differs from", source);
       }
     });
+  }
+
+  /**
+   * Refuses an input that equals a source, or some of its batches, but was too small to be
+   * recognized.
+   */
+  private void checkEqualSource(List<StoredBatch> batches) {
+    List<StoredBatch> sameTargets =
+        batches.stream().filter(batch -> findPartition(batch) != null).toList();
     if (contentMatcher.equalsPartition(batches, wholeInput)
-        && present.cardinality() < wholeInput.size()) {
-      throw createConflictError("the input has the same baskets as", source);
+        || contentMatcher
+                .findBatches(sameTargets, wholeInput, wholeInput.size())
+                .baskets()
+                .cardinality()
+            == wholeInput.size()) {
+      throw createConflictError("the input has the same baskets as", batches.getFirst().source());
     }
   }
 
@@ -186,12 +333,33 @@ final class SourceResolver {
       count +=
           contentMatcher.equalsPartition(group.getValue(), partition)
               ? partition.size()
-              : contentMatcher
-                  .findBatches(large, partition, partition.getBlockSize(siteCount))
-                  .baskets()
-                  .cardinality();
+              : countLargeBatches(large, partition);
     }
     return count;
+  }
+
+  /** Counts the baskets of the {@code batches} that start where a run may have started one. */
+  private int countLargeBatches(List<StoredBatch> batches, Partition partition) {
+    IntSet strides = new IntOpenHashSet(new int[] {partition.getBlockSize(siteCount)});
+    // The blocks of --spread depend on the size of the earlier input, and on the sites of that
+    // time.
+    batches.stream()
+        .filter(StoredBatch::spread)
+        .mapToInt(StoredBatch::size)
+        .max()
+        .ifPresent(strides::add);
+    // With --additional, a batch that is not found causes no refusal.
+    if (settings.additional()
+        && batches.stream().map(StoredBatch::size).distinct().count() * partition.size()
+            <= MAX_PROBE_COUNT) {
+      strides.add(1);
+    }
+    return strides
+        .intStream()
+        .map(stride ->
+            contentMatcher.findBatches(batches, partition, stride).baskets().cardinality())
+        .max()
+        .orElseThrow();
   }
 
   /** Refuses an input that contains what {@code source} has at another site or date. */
@@ -200,7 +368,7 @@ final class SourceResolver {
         batches.stream().filter(batch -> findPartition(batch) == null).toList();
     List<List<StoredBatch>> groups =
         new ArrayList<>(groupBatches(others, batch -> batch.entry().date()));
-    groups.addAll(groupBatches(others, batch -> new Key(batch.site(), batch.entry().date())));
+    groups.addAll(groupBatches(others, batch -> new Target(batch.site(), batch.entry().date())));
     // The other sites have the rest of a source that was spread.
     boolean partlySpread =
         !settings.spread()
@@ -218,14 +386,14 @@ final class SourceResolver {
    * Unless both have ids, nothing tells new baskets from an edited copy of a batch of their site
    * and date. An input without a date may repeat a batch of any date.
    */
-  private void checkUnmatchedBatches(List<StoredBatch> batches) {
+  private void checkUnmatchedBatches(List<StoredBatch> batches, BitSet skipped) {
     for (StoredBatch batch : batches) {
       Partition partition = findPartition(batch);
       if (partition != null
           && !(input.hasIds() && batch.hasIds())
           && batch.entry().basketCount() > 0
           && !matchedBatches.contains(batch)
-          && present.nextClearBit(partition.start()) < partition.end()) {
+          && skipped.nextClearBit(partition.start()) < partition.end()) {
         throw Validation.createError(
             """
             the input may repeat baskets of the %s (site %s, %s), because %s has no basket ids.
@@ -262,8 +430,8 @@ final class SourceResolver {
   /** Returns the partition that is sent to the site and date of {@code batch}, if any. */
   private @Nullable Partition findPartition(StoredBatch batch) {
     String site = settings.spread() ? null : batch.site();
-    Partition dated = partitions.get(new Key(site, batch.entry().date()));
-    return dated != null ? dated : partitions.get(new Key(site, null));
+    Partition dated = partitions.get(new Target(site, batch.entry().date()));
+    return dated != null ? dated : partitions.get(new Target(site, null));
   }
 
   private Map<Partition, List<StoredBatch>> groupByPartition(List<StoredBatch> batches) {
@@ -282,6 +450,16 @@ final class SourceResolver {
     return batches.stream()
         .collect(Collectors.groupingBy(classifier, LinkedHashMap::new, Collectors.toList()))
         .values();
+  }
+
+  private static BordermineException createEarlierReleaseError(String relation, String source) {
+    return Validation.createError(
+        """
+        an earlier release %1$s, as the source %2$s.
+          To load them as they are read now, first run: bordermine expire --source %2$s [--date DATE]
+          If none of the input's baskets has been loaded, pass --additional\
+        """
+            .formatted(relation, source));
   }
 
   private static BordermineException createConflictError(String relation, String source) {

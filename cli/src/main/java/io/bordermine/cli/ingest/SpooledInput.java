@@ -1,5 +1,7 @@
 package io.bordermine.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -9,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The baskets of one input, by index. Thread-safe.
@@ -17,13 +21,17 @@ import java.util.List;
  * @param lines the NDJSON line of each basket
  * @param rows for each index up to the basket count, each column's sum over the earlier baskets
  * @param partitions by the values of the input's own site and date columns
+ * @param fileStarts without ids, the first basket of each file
+ * @param hasDroppedIds whether {@code lines} have ids that must not be sent
  */
 record SpooledInput(
     MemorySegment lines,
     MemorySegment rows,
     List<Partition> partitions,
     boolean hasIds,
-    boolean needsJson) {
+    boolean needsJson,
+    BitSet fileStarts,
+    boolean hasDroppedIds) {
   // The columns of a row.
   static final int LINE_BYTES = 0;
   static final int CONTENT_HASH = 1;
@@ -34,6 +42,11 @@ record SpooledInput(
   private static final ValueLayout.OfLong CELL =
       ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
+  /** A quote within an id is escaped, so the first match of the field name is the field. */
+  private static final Pattern RECEIPT_LINE =
+      Pattern.compile(
+          "^\\{\"id\":.*?,\"items\":(\\[.*\\])\\}$", Pattern.MULTILINE | Pattern.UNIX_LINES);
+
   /** The text form of each byte outside a string, then inside one; 0 if it is dropped. */
   private static final byte[] TEXT_BYTES = new byte[512];
 
@@ -43,6 +56,15 @@ record SpooledInput(
     for (int value = 0; value < 256; value++) {
       TEXT_BYTES[256 + value] = (byte) value;
     }
+  }
+
+  /** Returns the same baskets without their ids. */
+  SpooledInput dropIds() {
+    List<Partition> withoutIds =
+        partitions.stream()
+            .map(old -> new Partition(old.site(), old.date(), old.start(), old.end()))
+            .toList();
+    return new SpooledInput(lines, rows, withoutIds, false, needsJson, fileStarts, hasIds);
   }
 
   int getBasketCount() {
@@ -85,6 +107,10 @@ record SpooledInput(
     byte[] body = new byte[Math.toIntExact(runs.stream().mapToLong(MemorySegment::byteSize).sum())];
     ByteBuffer output = ByteBuffer.wrap(body);
     runs.forEach(run -> output.put(run.asByteBuffer()));
+    if (hasDroppedIds) {
+      return RequestBody.ofNdjson(
+          RECEIPT_LINE.matcher(new String(body, ISO_8859_1)).replaceAll("$1").getBytes(ISO_8859_1));
+    }
     return needsJson ? RequestBody.ofNdjson(body) : RequestBody.ofText(convertToText(body));
   }
 

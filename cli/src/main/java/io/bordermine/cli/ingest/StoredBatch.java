@@ -1,25 +1,30 @@
 package io.bordermine.cli.ingest;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.client.BatchEntry;
 import io.bordermine.client.BordermineClient;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * An unexpired batch. One that {@code ingest} has written has the id {@code ingest.SOURCE.NUMBER},
- * or {@code spread.SOURCE.NUMBER} with {@code --spread}. Release 0.2.0 appended {@code _HASH} up to
- * three times. A staged part of {@code --replace-dates} ends with {@code .PART}.
+ * An unexpired batch. One that {@code ingest} has written has the id {@code
+ * ingest.SOURCE.NUMBER-RUN}, or {@code spread.SOURCE.NUMBER-RUN} with {@code --spread}. Releases
+ * 0.2.0 and 0.3.0 wrote one longer number, to which 0.2.0 appended {@code _HASH} up to three times.
+ * A staged part of {@code --replace-dates} ends with {@code .PART}.
  *
  * @param source empty if another client has written it
- * @param runId the upper half of the number, which one run of an input with ids gives all its
- *     batches
+ * @param runId equal only for the batches of one command
+ * @param earlierRelease whether a release before 0.4.0 wrote it, which may have read a file
+ *     differently
  * @param datedLegacy whether release 0.1.0 wrote it with a date, perhaps from a table with ids
  */
 record StoredBatch(
@@ -27,20 +32,47 @@ record StoredBatch(
     String source,
     boolean spread,
     String runId,
+    boolean earlierRelease,
     boolean datedLegacy,
     BatchEntry entry) {
   /** The starts of the ids, which the source follows. */
-  private static final List<String> ID_PREFIXES = List.of("ingest.", "spread.", "v1.");
+  static final List<String> ID_PREFIXES = List.of("ingest.", "spread.", "v1.");
 
   private static final Pattern ID =
       Pattern.compile(
-          "(?<routing>ingest|spread)\\.(?<source>.+)\\.(?<run>[0-9a-f]{8})[0-9a-f]{8}(_[0-9a-f]{16})*(\\.\\d{1,6})?");
+          "(?<routing>ingest|spread)\\.(?<source>.+)\\.((?<earlierRun>[0-9a-f]{8})[0-9a-f]{8}(_[0-9a-f]{16})*|[0-9a-f]{8}-(?<run>[0-9a-f]{16}))(\\.\\d{1,6})?");
   private static final Pattern LEGACY_ID =
       Pattern.compile(
           "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(?<dates>(\\.(x|[\\d-]{10})){2})\\.\\d+(\\.[0-9a-f]{16}){1,4}");
 
-  static String formatId(boolean spread, String source, long number) {
-    return (spread ? "spread." : "ingest.") + source + "." + HexFormat.of().toHexDigits(number);
+  /** Describes a batch of {@code input} that has not been sent yet. */
+  static StoredBatch describeBatch(
+      SpooledInput input, BatchPlanner.Batch batch, String source, boolean spread) {
+    IntFunction<String> hashes =
+        column ->
+            HexFormat.of()
+                .toHexDigits(
+                    batch
+                        .baskets()
+                        .intStream()
+                        .mapToLong(basket -> input.getCell(column, basket))
+                        .sum());
+    int size = batch.baskets().size();
+    // The day of arrival equals no date of an input.
+    LocalDate date = requireNonNullElse(batch.date(), LocalDate.MAX);
+    var entry =
+        new BatchEntry(
+            Long.MAX_VALUE,
+            "insert",
+            "",
+            date,
+            size,
+            size,
+            hashes.apply(SpooledInput.CONTENT_HASH),
+            input.hasIds() ? hashes.apply(SpooledInput.RECEIPT_HASH) : null,
+            false,
+            false);
+    return new StoredBatch(batch.site(), source, spread, "", false, false, entry);
   }
 
   /**
@@ -67,21 +99,17 @@ record StoredBatch(
     Matcher id = ID.matcher(entry.batchId());
     boolean legacy = !id.matches();
     if (legacy && !id.usePattern(LEGACY_ID).matches()) {
-      return new StoredBatch(site, "", false, entry.batchId(), false, entry);
+      return new StoredBatch(site, "", false, entry.batchId(), false, false, entry);
     }
+    String run = legacy ? null : id.group("run");
     return new StoredBatch(
         site,
         id.group("source"),
         id.group("routing").equals("spread"),
-        legacy ? entry.batchId() : id.group("run"),
+        legacy ? entry.batchId() : run == null ? id.group("earlierRun") : run,
+        run == null,
         legacy && !id.group("dates").equals(".x.x"),
         entry);
-  }
-
-  static List<StoredBatch> listSource(BordermineClient client, String site, String source) {
-    return listBatches(client, site, Map.of("prefix", getIdPrefixes(source))).stream()
-        .filter(batch -> batch.source.equals(source))
-        .toList();
   }
 
   static List<String> getIdPrefixes(String source) {
@@ -104,9 +132,9 @@ record StoredBatch(
     return entry.receiptHash() != null;
   }
 
-  /** Returns whether the batch has no ids, and its date has been replaced. */
-  boolean isEmptied() {
-    return !hasIds() && entry.basketCount() == 0;
+  /** Returns whether release 0.1.0 wrote it without a date. */
+  boolean isUndatedLegacy() {
+    return hasSource() && entry.batchId().startsWith("v1.") && !datedLegacy;
   }
 
   /** Returns whether the batch still holds every basket of its request. */

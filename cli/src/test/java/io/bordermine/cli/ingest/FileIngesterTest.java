@@ -10,11 +10,8 @@ import io.bordermine.client.DatedBody;
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
-import io.bordermine.counting.ScanContext;
-import io.bordermine.formats.BasketReader;
-import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.BasketReader.Grouping;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -22,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -567,15 +563,12 @@ final class FileIngesterTest {
   /** Returns the counts that the command prints. */
   private String ingestText(String name, String text, Settings settings) throws IOException {
     Path file = Files.writeString(directory.resolve(name), text);
-    var uploader = new BatchUploader(settings);
-    try (var requests = new SiteRequests(sites.getClient(), 1);
-        var arena = Arena.ofShared()) {
-      var reader = new BasketReader(file, InputSettings.DEFAULT, ScanContext.SEQUENTIAL);
-      SpooledInput input = InputSpool.readInput(reader, settings.spread(), arena);
-      new FileIngester(sites.getClient(), requests, uploader, settings, input)
-          .ingestInput(file, Set.of());
-    }
-    return uploader.formatCounts();
+    return ingestFiles(settings, Grouping.UNKNOWN, file).getFirst();
+  }
+
+  private List<String> ingestFiles(Settings settings, Grouping grouping, Path... files)
+      throws IOException {
+    return InProcessSites.ingestFiles(sites.getClient(), settings, grouping, files);
   }
 
   private void insertLegacyBatch(String site, String fields, String text) {

@@ -28,36 +28,41 @@ final class ReceiptFinder {
   Map<String, Object> findReceipts(
       IngestionService site, @Nullable BasketHashes request, @Nullable LocalDate date)
       throws InterruptedException {
+    CommittedLog.State state = site.getLog().getState();
+    if (state.committed() == null) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "site " + site.getSite() + " is not serving: " + state.problem());
+    }
+    LocalDate today = site.getToday().join();
+    List<Map<String, Object>> matches = new ArrayList<>();
+    if (request != null) {
+      runLookup(
+              new ReceiptLookup(
+                  site.getLog().getStore(), state.committed().sequence(), request, today),
+              date)
+          .forEach((match, indexes) ->
+              matches.add(
+                  Map.of(
+                      "date", match.date().toString(),
+                      "kind", match.kind().name().toLowerCase(Locale.ROOT),
+                      "indexes", indexes)));
+    }
+    return Map.of("today", today.toString(), "matches", matches);
+  }
+
+  private Map<ReceiptLookup.Match, List<Integer>> runLookup(
+      ReceiptLookup lookup, @Nullable LocalDate date) throws InterruptedException {
     if (!permits.tryAcquire(QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       throw new BordermineException(
           ErrorCode.OVERLOADED,
           "the limit of " + MAX_CONCURRENT_LOOKUPS + " concurrent receipt lookups is reached");
     }
     try {
-      CommittedLog.State state = site.getLog().getState();
-      if (state.committed() == null) {
-        throw new BordermineException(
-            ErrorCode.UNAVAILABLE,
-            "site " + site.getSite() + " is not serving: " + state.problem());
-      }
-      LocalDate today = site.getToday().join();
-      List<Map<String, Object>> matches = new ArrayList<>();
-      if (request != null) {
-        new ReceiptLookup(site.getLog().getStore(), state.committed().sequence(), request, today)
-            .findMatches(
-                date == null ? Long.MIN_VALUE : date.toEpochDay(),
-                date == null ? Long.MAX_VALUE : date.toEpochDay())
-            .forEach((match, indexes) ->
-                matches.add(
-                    Map.of(
-                        "date", match.date().toString(),
-                        "kind", match.kind().name().toLowerCase(Locale.ROOT),
-                        "indexes", indexes)));
-      }
-      return Map.of("today", today.toString(), "matches", matches);
+      return date == null
+          ? lookup.findMatches(Long.MIN_VALUE, Long.MAX_VALUE)
+          : lookup.findMatches(date.toEpochDay(), date.toEpochDay());
     } catch (IOException e) {
-      throw new BordermineException(
-          ErrorCode.UNAVAILABLE, "site " + site.getSite() + " cannot read its log: " + e);
+      throw new BordermineException(ErrorCode.UNAVAILABLE, "cannot read the site's log: " + e);
     } finally {
       permits.release();
     }

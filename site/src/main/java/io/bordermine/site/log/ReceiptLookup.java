@@ -61,10 +61,6 @@ public final class ReceiptLookup {
             .toArray();
     matches = new Match[idHashes.length];
     firstIndexes.defaultReturnValue(-1);
-    for (int index = 0; index < idHashes.length; index++) {
-      firstIndexes.putIfAbsent(idHashes[index], index);
-    }
-    firstIndexes.remove(BasketHashes.NO_ID);
     preference =
         Comparator.comparing(Match::kind)
             .thenComparing(match -> match.date.equals(today))
@@ -76,6 +72,10 @@ public final class ReceiptLookup {
    * epoch days. The receipts without items follow the baskets.
    */
   public Map<Match, List<Integer>> findMatches(long firstDay, long lastDay) throws IOException {
+    for (int receipt = 0; receipt < idHashes.length; receipt++) {
+      firstIndexes.putIfAbsent(idHashes[receipt], receipt);
+    }
+    firstIndexes.remove(BasketHashes.NO_ID);
     LogIndex index = store.getIndex();
     for (long sequence : index.findLiveInsertsAt(firstDay, lastDay, committedSequence)) {
       RecordHeader insert = index.getHeader(sequence);
@@ -86,7 +86,8 @@ public final class ReceiptLookup {
     }
     Map<Match, List<Integer>> indexesByMatch = new LinkedHashMap<>();
     for (int receipt = 0; receipt < matches.length; receipt++) {
-      Match match = matches[receipt];
+      int first = firstIndexes.get(idHashes[receipt]);
+      Match match = first < 0 ? null : matches[first];
       if (match != null) {
         indexesByMatch.computeIfAbsent(match, _ -> new IntArrayList()).add(receipt);
       }

@@ -1,0 +1,383 @@
+package io.bordermine.cli.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.cli.ingest.FileIngester.Settings;
+import io.bordermine.cli.ingest.SourceResolver.Resolution;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.DatedBody;
+import io.bordermine.client.InsertCondition;
+import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Loads the inputs of one command. All of them are compared with the sites' batches before anything
+ * is sent, and again if a site reports that another load has written to it since.
+ */
+final class CommandIngester {
+  /** A site that is slower is compared by itself, while the others are loaded. */
+  private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int MAX_PLAN_COUNT = 100;
+  private static final Duration BACKOFF_STEP = Duration.ofMillis(100);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
+
+  private final BordermineClient client;
+  private final SiteRequests requests;
+  private final BatchIds batchIds;
+  private final Settings settings;
+  private final List<String> sites;
+
+  /** Those with ids come first, because a site refuses receipts after baskets without ids. */
+  private final List<FileIngester> inputs;
+
+  /** The sites that have refused the current plan. */
+  private final Set<String> outdatedSites = ConcurrentHashMap.newKeySet();
+
+  CommandIngester(
+      BordermineClient client,
+      SiteRequests requests,
+      Settings settings,
+      List<FileIngester> inputs) {
+    this.client = client;
+    this.requests = requests;
+    batchIds = new BatchIds(settings.spread());
+    this.settings = settings;
+    this.inputs =
+        inputs.stream()
+            .filter(input -> !input.getPartitions().isEmpty())
+            .sorted(Comparator.comparing(input -> !input.hasIds()))
+            .toList();
+    sites = client.getSites();
+  }
+
+  void ingestInputs() {
+    Set<String> targetSites = findTargetSites();
+    BordermineException failure = null;
+    for (int planCount = 1; !targetSites.isEmpty(); planCount++) {
+      if (planCount > MAX_PLAN_COUNT) {
+        throw new BordermineException(
+            ErrorCode.PRECONDITION_FAILED,
+            "other loads have changed the sites %s during each of %d comparisons; repeat the command"
+                .formatted(targetSites, MAX_PLAN_COUNT));
+      }
+      try {
+        sendPlan(targetSites);
+      } catch (BordermineException e) {
+        failure = failure == null ? e : failure;
+      }
+      if (outdatedSites.isEmpty() || !settings.spread()) {
+        targetSites.retainAll(outdatedSites);
+      }
+      if (!outdatedSites.isEmpty()) {
+        outdatedSites.clear();
+        LockSupport.parkNanos(
+            ThreadLocalRandom.current()
+                .nextLong(Math.min(planCount * BACKOFF_STEP.toNanos(), MAX_BACKOFF.toNanos())));
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    countOmittedBaskets();
+  }
+
+  /** Makes all inputs together the content of their dates, under {@code source}. */
+  void replaceDates(String source, BatchUploader uploader) {
+    Map<FileIngester, Resolution> resolutions = resolveInputs(List.of());
+    Map<String, List<DatedBody>> partsBySite = new TreeMap<>();
+    resolutions.forEach((input, resolution) -> {
+      BitSet repeated = input.getRepeatedReceipts();
+      repeated.or(resolution.present());
+      uploader.addPresentBaskets(repeated.cardinality());
+      input.planParts(
+          repeated,
+          (site, part) -> partsBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(part));
+    });
+    requests.runRequests(
+        partsBySite.keySet(),
+        site -> {
+          awaitPrimary(site);
+          String batchId = batchIds.createId(source);
+          List<DatedBody> parts = requireNonNull(partsBySite.get(site));
+          return List.of(
+              siteClient -> uploader.countInsert(siteClient.replaceDates(site, batchId, parts)));
+        });
+  }
+
+  private Set<String> findTargetSites() {
+    Set<String> targetSites =
+        new TreeSet<>(settings.spread() && !inputs.isEmpty() ? sites : List.of());
+    inputs.forEach(input -> targetSites.addAll(input.getTargetSites()));
+    return targetSites;
+  }
+
+  private void sendPlan(Set<String> targetSites) {
+    long deadlineNanos = System.nanoTime() + COMPARISON_TIMEOUT.toNanos();
+    // With --spread, each basket may be at any site.
+    Set<String> requiredSites =
+        settings.spread() || targetSites.size() == 1 ? targetSites : Set.of();
+    boolean hasIds = inputs.stream().allMatch(FileIngester::hasIds);
+    Map<String, List<StoredBatch>> listings =
+        collectReplies(
+            hasIds ? targetSites : sites, requiredSites, deadlineNanos, this::listBatches);
+    // Without ids, and after --spread, the other sites reveal an earlier run with other options.
+    if (hasIds && listings.values().stream().flatMap(List::stream).anyMatch(StoredBatch::spread)) {
+      List<String> otherSites = sites.stream().filter(site -> !targetSites.contains(site)).toList();
+      listings.putAll(collectReplies(otherSites, Set.of(), deadlineNanos, this::listBatches));
+    }
+    Map<FileIngester, Resolution> resolutions =
+        resolveInputs(listings.values().stream().flatMap(List::stream).toList());
+    Map<String, List<StoredReceipts.Reply>> lookups =
+        collectReplies(
+            targetSites.stream().filter(listings::containsKey).toList(),
+            requiredSites,
+            // A site that is down may have used up the time of those that have replied.
+            Math.max(deadlineNanos, System.nanoTime() + Duration.ofSeconds(1).toNanos()),
+            (siteClient, site) ->
+                findReceipts(siteClient, site, requireNonNull(listings.get(site)), resolutions));
+    Map<FileIngester, List<BatchPlanner.Batch>> plan = planBatches(resolutions, lookups);
+    resolutions.forEach((input, resolution) -> input.setSource(resolution.source()));
+    if (settings.spread() && sites.size() > 1) {
+      fenceOtherLoads(plan, listings);
+      if (!outdatedSites.isEmpty()) {
+        return;
+      }
+    }
+    requests.runPhases(
+        targetSites,
+        site ->
+            lookups.containsKey(site)
+                ? createRequests(site, requireNonNull(listings.get(site)), resolutions, plan)
+                : planLateSite(site));
+  }
+
+  private List<List<Consumer<BordermineClient>>> planLateSite(String site) {
+    List<StoredBatch> listing = listBatches(client, site);
+    Map<FileIngester, Resolution> resolutions = resolveInputs(listing);
+    return createRequests(
+        site,
+        listing,
+        resolutions,
+        planBatches(resolutions, Map.of(site, findReceipts(client, site, listing, resolutions))));
+  }
+
+  /**
+   * Waits for {@code requiredSites} as long as a request is retried, and for others until the
+   * deadline.
+   */
+  private <T> Map<String, T> collectReplies(
+      Collection<String> askedSites,
+      Set<String> requiredSites,
+      long deadlineNanos,
+      BiFunction<BordermineClient, String, T> request) {
+    Map<String, T> replies =
+        requests.collectReplies(
+            askedSites.stream().filter(site -> !requiredSites.contains(site)).toList(),
+            Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())),
+            request);
+    replies.putAll(requests.requireReplies(requiredSites, request));
+    return replies;
+  }
+
+  private List<StoredBatch> listBatches(BordermineClient siteClient, String site) {
+    List<StoredBatch> batches =
+        new ArrayList<>(StoredBatch.listBatches(siteClient, site, Map.of()));
+    List<Partition> compared =
+        inputs.stream()
+            .filter(FileIngester::needsBatchesOfOtherClients)
+            .flatMap(input -> input.getPartitions(site).stream())
+            .toList();
+    if (!compared.isEmpty()) {
+      batches.addAll(
+          StoredBatch.listBatchesOfOtherClients(siteClient, site, createDateFilter(compared)));
+    }
+    return batches;
+  }
+
+  private static Map<String, LocalDate> createDateFilter(List<Partition> partitions) {
+    if (partitions.stream().anyMatch(partition -> partition.date() == null)) {
+      return Map.of();
+    }
+    List<LocalDate> dates =
+        partitions.stream().map(partition -> requireNonNull(partition.date())).toList();
+    return Map.of("fromDate", Collections.min(dates), "toDate", Collections.max(dates));
+  }
+
+  /** Compares each input with {@code stored}, and with what the inputs before it will add. */
+  private Map<FileIngester, Resolution> resolveInputs(List<StoredBatch> stored) {
+    List<StoredBatch> batches = new ArrayList<>(stored);
+    batches.removeIf(batch -> batch.entry().staged() || batch.size() == 0);
+    Set<String> commandSources =
+        inputs.stream().map(FileIngester::getSource).collect(Collectors.toCollection(HashSet::new));
+    Map<Target, ContentSum> commandSums = new HashMap<>();
+    inputs.forEach(input -> input.addContentSums(commandSums));
+    Map<FileIngester, Resolution> resolutions = new LinkedHashMap<>();
+    List<StoredBatch> planned = new ArrayList<>();
+    for (FileIngester input : inputs) {
+      if (!input.hasIds()) {
+        batches.addAll(planned);
+        planned.clear();
+      }
+      Resolution resolution = input.resolveInput(batches, commandSources, commandSums);
+      resolutions.put(input, resolution);
+      commandSources.add(resolution.source());
+      if (input != inputs.getLast() && !inputs.getLast().hasIds()) {
+        planned.addAll(input.describeNewBatches(resolution));
+      }
+    }
+    return resolutions;
+  }
+
+  private static List<StoredReceipts.Reply> findReceipts(
+      BordermineClient siteClient,
+      String site,
+      List<StoredBatch> listing,
+      Map<FileIngester, Resolution> resolutions) {
+    List<StoredReceipts.Reply> replies = new ArrayList<>();
+    resolutions.forEach((input, resolution) ->
+        replies.addAll(input.findReceipts(siteClient, site, listing, resolution)));
+    return replies;
+  }
+
+  /** Plans the batches of the sites that are the keys of {@code lookups}. */
+  private static Map<FileIngester, List<BatchPlanner.Batch>> planBatches(
+      Map<FileIngester, Resolution> resolutions, Map<String, List<StoredReceipts.Reply>> lookups) {
+    var receipts = new StoredReceipts(lookups.values().stream().flatMap(List::stream).toList());
+    Map<FileIngester, List<BatchPlanner.Batch>> plan = new HashMap<>();
+    resolutions.forEach((input, resolution) ->
+        plan.put(input, input.planBatches(lookups.keySet(), resolution, receipts)));
+    return plan;
+  }
+
+  /**
+   * Two spread loads without ids may send one basket to different sites. An empty batch at every
+   * site makes each of them refuse the other load's plan.
+   */
+  private void fenceOtherLoads(
+      Map<FileIngester, List<BatchPlanner.Batch>> plan, Map<String, List<StoredBatch>> listings) {
+    FileIngester input =
+        inputs.stream()
+            .filter(other -> !other.hasIds() && !requireNonNull(plan.get(other)).isEmpty())
+            .findFirst()
+            .orElse(null);
+    if (input == null) {
+      return;
+    }
+    LocalDate date = input.getPartitions().getLast().date();
+    requests.runRequests(
+        sites,
+        site -> {
+          String batchId = batchIds.createId(input.getSource());
+          InsertCondition condition = batchIds.createCondition(requireNonNull(listings.get(site)));
+          return List.of(
+              recordOutdatedPlan(
+                  site,
+                  siteClient ->
+                      siteClient.insertBatchIf(
+                          condition, site, batchId, date, RequestBody.ofText(new byte[0]))));
+        });
+  }
+
+  /** Returns the requests of each input for {@code site}. */
+  private List<List<Consumer<BordermineClient>>> createRequests(
+      String site,
+      List<StoredBatch> listing,
+      Map<FileIngester, Resolution> resolutions,
+      Map<FileIngester, List<BatchPlanner.Batch>> plan) {
+    InsertCondition condition = batchIds.createCondition(listing);
+    List<List<Consumer<BordermineClient>>> phases = new ArrayList<>();
+    resolutions.forEach((input, resolution) ->
+        phases.add(
+            input
+                .createRequests(
+                    site, requireNonNull(plan.get(input)), resolution, batchIds, condition)
+                .stream()
+                .map(request -> recordOutdatedPlan(site, request))
+                .toList()));
+    phases.removeIf(List::isEmpty);
+    if (!phases.isEmpty()) {
+      awaitPrimary(site);
+    }
+    return phases;
+  }
+
+  /**
+   * Sends an empty request that only the primary answers. An upload to a frozen one would count
+   * against the parallelism until it times out, and so delay other sites.
+   */
+  private void awaitPrimary(String site) {
+    if (sites.size() > 1) {
+      client.findReceipts(site, null, RequestBody.ofText(new byte[0]));
+    }
+  }
+
+  private Consumer<BordermineClient> recordOutdatedPlan(
+      String site, Consumer<BordermineClient> request) {
+    var started = new AtomicBoolean();
+    return siteClient -> {
+      // A request whose outcome is unknown is repeated in any case.
+      if (!started.getAndSet(true) && outdatedSites.contains(site)) {
+        return;
+      }
+      try {
+        request.accept(siteClient);
+      } catch (BordermineException e) {
+        if (e.getCode() != ErrorCode.PRECONDITION_FAILED) {
+          throw e;
+        }
+        outdatedSites.add(site);
+      }
+    };
+  }
+
+  /**
+   * After {@code --replace}, all of the input is in the window, so any further basket is not in it.
+   */
+  void countOmittedBaskets() {
+    List<Partition> partitions =
+        inputs.stream().flatMap(input -> input.getPartitions().stream()).toList();
+    if (!settings.replace() || partitions.isEmpty() || createDateFilter(partitions).isEmpty()) {
+      return;
+    }
+    BatchUploader uploader = inputs.getLast().getUploader();
+    partitions.forEach(partition -> uploader.addOmittedBaskets(-partition.size()));
+    inputs.forEach(input -> uploader.addOmittedBaskets(input.getRepeatedReceipts().cardinality()));
+    Set<Target> targets = partitions.stream().map(Partition::getTarget).collect(Collectors.toSet());
+    Map<String, LocalDate> dates = createDateFilter(partitions);
+    requests
+        .requireReplies(
+            findTargetSites(),
+            (siteClient, site) ->
+                siteClient.listBatches(site, dates).stream()
+                    .filter(batch ->
+                        targets.contains(new Target(settings.spread() ? null : site, batch.date())))
+                    .mapToLong(batch -> batch.basketCount())
+                    .sum())
+        .values()
+        .forEach(uploader::addOmittedBaskets);
+  }
+}

@@ -1,0 +1,452 @@
+package io.bordermine.cli.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.Receipt;
+import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs whole commands with several files, beside other commands, and after earlier releases. */
+@Timeout(120)
+final class IngestCommandTest {
+  private static final LocalDate DATE = LocalDate.of(2024, 3, 1);
+  private static final String HEADER = "site,date,receipt,item\n";
+  private static final String DATED = "--site=a --date=2024-03-01 --input-format=fimi";
+  private static final String EARLIER_ID = "ingest.old.0123456789abcdef";
+
+  @TempDir Path directory;
+  private InProcessSites sites;
+  private Path clusterFile;
+
+  @BeforeEach
+  void startSites() throws Exception {
+    sites = new InProcessSites(directory, "a", "b", "c");
+    clusterFile = writeClusterFile("cluster.json", sites.getUrl(), "a", "b", "c");
+  }
+
+  @AfterEach
+  void stopSites() {
+    sites.close();
+  }
+
+  @Test
+  void replaceDatesKeepsAllFilesInOneSequence() throws IOException {
+    writeFile("1.csv", HEADER + formatReceipts(0, 10));
+    writeFile("2.csv", HEADER + formatReceipts(5, 17));
+    writeFile("3.csv", HEADER + formatReceipts(90, 95));
+    runIngest("3.csv");
+    assertContains(
+        "17 baskets inserted, 5 already present, 5 removed",
+        runIngest("1.csv 2.csv --replace-dates"));
+    assertBaskets(formatBaskets(0, 17));
+    assertEquals(
+        1,
+        sites.getClient().readLog("a", 2).stream()
+            .filter(entry -> entry.basketCount() > 0)
+            .count());
+  }
+
+  @Test
+  void filesWithoutIdsAreRecognizedAfterTheyHaveReplacedADate() throws IOException {
+    writeFile("1.dat", formatBaskets(0, 150));
+    writeFile("2.dat", formatBaskets(150, 300));
+    writeFile("copy.dat", formatBaskets(0, 150));
+    runIngest("1.dat 2.dat copy.dat --replace-dates " + DATED);
+    assertContains("0 baskets inserted, 150 already present", runIngest("2.dat " + DATED));
+    assertBaskets(formatBaskets(0, 300));
+  }
+
+  @Test
+  void replaceReportsTheReceiptsThatAllFilesLack() throws IOException {
+    writeFile("0.csv", HEADER + formatReceipts(0, 20));
+    writeFile("1.csv", HEADER + formatReceipts(0, 10));
+    writeFile("2.csv", HEADER + formatReceipts(5, 17));
+    runIngest("0.csv");
+    assertContains("lacks 3 receipts", runIngest("1.csv 2.csv --replace"));
+  }
+
+  @Test
+  void expiryRefusesTwoLoadsOfWhichOneHasEveryDate() throws IOException {
+    writeFile("x.csv", HEADER + formatReceipts(0, 5));
+    runIngest("x.csv --source=night");
+    writeFile("x.csv", HEADER + formatReceipts(5, 6) + "a,2024-03-02,1,6\n");
+    runIngest("x.csv --source=night");
+    assertRefused("--all-dates", () -> runExpire("--source=night"));
+    assertBaskets(formatBaskets(0, 7));
+  }
+
+  @Test
+  void expiryWaitsForASiteThatMayHoldAnotherLoad() throws IOException {
+    writeFile("x.csv", HEADER + formatReceipts(0, 5));
+    runIngest("x.csv --source=night");
+    writeClusterFile("cluster.json", sites.getUrl(), "a", "absent");
+    assertRefused("site absent", () -> runExpire("--source=night"));
+    assertBaskets(formatBaskets(0, 5));
+  }
+
+  @Test
+  void replacedBasketsAreSkippedOnlyWhileTheReplacementIsUnexpired() throws IOException {
+    writeFile("right.dat", formatBaskets(0, 300));
+    writeFile("wrong.dat", formatBaskets(300, 450));
+    runIngest("right.dat " + DATED);
+    runIngest("wrong.dat --replace-dates --source=wrong " + DATED);
+    assertContains("0 already present, 300 skipped", runIngest("right.dat " + DATED));
+    runExpire("--source=wrong");
+    runIngest("right.dat " + DATED);
+    assertBaskets(formatBaskets(0, 300));
+  }
+
+  @Test
+  void newSourceInsertsBasketsThatAReplacementHasRemoved() throws IOException {
+    writeFile("1.dat", formatBaskets(0, 200));
+    writeFile("2.dat", formatBaskets(200, 400));
+    runIngest("2.dat " + DATED);
+    runIngest("1.dat --replace-dates " + DATED);
+    runIngest("2.dat --source=second " + DATED);
+    assertBaskets(formatBaskets(0, 400));
+  }
+
+  @Test
+  void basketsOfReplacedReceiptsAreNotPresent() throws IOException {
+    writeFile("x.csv", HEADER + formatReceipts(0, 200));
+    writeFile("wrong.csv", HEADER + formatReceipts(500, 501));
+    writeFile("x.dat", formatBaskets(0, 200));
+    runIngest("x.csv");
+    runIngest("wrong.csv --replace-dates --source=wrong");
+    runExpire("--source=wrong");
+    runIngest("x.dat " + DATED);
+    assertBaskets(formatBaskets(0, 200));
+  }
+
+  @Test
+  void repeatOfAnExpiredBatchIsNotReportedAsPresent() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 5));
+    runIngest("x.dat --batch-id=till " + DATED);
+    runExpire("--site=a till");
+    assertContains("0 already present, 5 skipped", runIngest("x.dat --batch-id=till " + DATED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "7"})
+  void separateTablesKeepReceiptsWithOneId(String item) throws IOException {
+    writeFile("1.csv", HEADER + formatReceipts(0, 2));
+    writeFile("2.csv", HEADER + "a,2024-03-01,0," + item + "\na,2024-03-01,1,1\n");
+    for (String options : List.of("", "", " --replace-dates")) {
+      runIngest("1.csv 2.csv --separate-tables" + options);
+      assertBaskets("0\n1\n1\n" + item);
+    }
+  }
+
+  @Test
+  void badRowOrRefusalInALaterFileInsertsNothing() throws IOException {
+    writeFile("1.csv", HEADER + formatReceipts(0, 10));
+    writeFile("2.csv", HEADER + "z,2024-03-01,20,1\n");
+    assertRefused("not a site", () -> runIngest("1.csv 2.csv"));
+    writeFile("1.dat", formatBaskets(0, 5));
+    writeFile("2.dat", formatBaskets(5, 10));
+    runIngest("2.dat " + DATED);
+    writeFile("2.dat", formatBaskets(6, 10));
+    assertRefused("differs", () -> runIngest("1.dat 2.dat " + DATED));
+    assertBaskets(formatBaskets(5, 10));
+  }
+
+  @Test
+  void siteOptionDoesNotMergeTheStoresOfSeveralFiles() throws IOException {
+    writeFile("1.csv", HEADER + "17,2024-03-01,1,1\n");
+    writeFile("2.csv", HEADER + "18,2024-03-01,1,1\n");
+    assertRefused("--where", () -> runIngest("1.csv 2.csv --site=a"));
+    assertBaskets("");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 400})
+  void loadThatAnotherHasOvertakenIsComparedAgain(int basketCount) throws IOException {
+    writeFile("1.dat", formatBaskets(0, 300));
+    writeFile("2.dat", formatBaskets(0, basketCount));
+    String output = runOvertaken("2.dat " + DATED, 1, "1.dat " + DATED);
+    assertContains((basketCount - 300) + " baskets inserted, 300 already present", output);
+    assertBaskets(formatBaskets(0, basketCount));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void overlappingSpreadLoadsCountOnce(int writeNumber) throws IOException {
+    writeFile("1.dat", formatBaskets(0, 600));
+    writeFile("2.dat", formatBaskets(0, 900));
+    String options = " --spread --input-format=fimi --parallelism=1";
+    try {
+      runOvertaken("1.dat" + options, writeNumber, "2.dat" + options);
+    } catch (BordermineException e) {
+      // The longer file has continued this source, of which the first is now a shortened version.
+      assertContains("the input differs from the source 1.dat", e.toString());
+    }
+    assertBaskets(formatBaskets(0, 900));
+  }
+
+  @Test
+  void interruptedSpreadLoadIsFoundInALongerFile() throws IOException {
+    writeFile("1.dat", formatBaskets(0, 600));
+    writeFile("2.dat", formatBaskets(0, 900));
+    runIngest("1.dat --spread --source=first --input-format=fimi");
+    runExpire("--source=first --site=a");
+    runExpire("--source=first --site=c");
+    runIngest("2.dat --spread --additional --input-format=fimi");
+    assertBaskets(formatBaskets(0, 900));
+  }
+
+  @Test
+  void concurrentLoadOfAnotherDateIsNotRefused() throws IOException {
+    writeFile("1.dat", formatBaskets(0, 5));
+    writeFile("2.dat", formatBaskets(5, 10));
+    runOvertaken("1.dat " + DATED, 1, "2.dat " + DATED.replace("03-01", "03-02"));
+    assertBaskets(formatBaskets(0, 10));
+  }
+
+  @Test
+  void uploadWaitsForAReplyOfThePrimary() throws IOException {
+    writeFile("x.csv", HEADER + formatReceipts(0, 5));
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
+      runCommand(
+          new IngestCommand(), "x.csv", writeClusterFile("proxy.json", proxy.getUrl(), "a", "b"));
+      assertEquals(
+          List.of("POST", "PUT"),
+          proxy.getMethods().stream().filter(method -> !method.equals("GET")).toList());
+    }
+  }
+
+  @Test
+  void tokenOfOneSiteDoesNotHideTheOthersFromTheSiteColumn() throws IOException {
+    writeFile("x.csv", HEADER + "b,2024-03-01,1,1\n");
+    writeFile("a.token", "token");
+    assertRefused("--site is a", () -> runIngest("x.csv --site=a --token-file a.token"));
+    assertBaskets("");
+  }
+
+  @Test
+  void partitionedDirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused() throws IOException {
+    sites
+        .getClient()
+        .insertBatch(
+            "a",
+            EARLIER_ID,
+            DATE.plusDays(9),
+            RequestBody.ofText(formatBaskets(0, 5).getBytes(UTF_8)));
+    writeFile("days/date=2024-03-01/x.dat", formatBaskets(0, 5));
+    assertRefused("expire --source old", () -> runIngest("days/ --site=a --input-format=fimi"));
+    writeFile("days/date=2024-03-02/x.dat", formatBaskets(5, 9));
+    assertRefused(
+        "expire --source old", () -> runIngest("days/ --site=a --input-format=fimi --source=old"));
+    runIngest("days/date=2024-03-02/x.dat --site=a --input-format=fimi --date=2024-03-02");
+    assertBaskets(formatBaskets(0, 9));
+  }
+
+  @Test
+  void spreadReceiptsStayAtTheirSiteAfterASiteIsAdded() throws IOException {
+    writeClusterFile("cluster.json", sites.getUrl(), "a", "b");
+    writeFile("x.csv", HEADER + formatReceipts(0, 300));
+    runIngest("x.csv --spread");
+    writeClusterFile("cluster.json", sites.getUrl(), "a", "b", "c");
+    writeFile("x.csv", HEADER + formatReceipts(0, 301).replace(",7,7\n", ",7,1000\n"));
+    assertContains(
+        "1 baskets inserted, 299 already present, 1 replaced",
+        runIngest("x.csv --spread --replace"));
+    assertBaskets(formatBaskets(0, 7) + formatBaskets(8, 301) + "1000");
+  }
+
+  @Test
+  void undatedReceiptsAreRecognizedOnALaterDay() throws IOException {
+    writeFile("x.csv", formatUndatedReceipts(100, 200));
+    runIngest("x.csv --site=a --date=2024-03-01");
+    writeFile("x.csv", formatUndatedReceipts(100, 200).replace("150,150", "150,9"));
+    assertRefused("--date 2024-03-01 --replace", () -> runIngest("x.csv --site=a --replace"));
+    writeFile("x.csv", formatUndatedReceipts(110, 201));
+    assertContains("1 baskets inserted, 90 already present", runIngest("x.csv --site=a"));
+    writeFile("x.csv", formatUndatedReceipts(110, 201).replace("200,200", "200,9"));
+    runIngest("x.csv --site=a --replace");
+    assertBaskets(formatBaskets(100, 200) + "9");
+  }
+
+  @Test
+  void additionalRecognizesTheFilesOfADirectory() throws IOException {
+    writeFile("day/1.dat", formatBaskets(0, 200));
+    writeFile("day/2.dat", formatBaskets(200, 400));
+    writeFile("day/3.dat", formatBaskets(400, 405));
+    runIngest("day/ " + DATED);
+    runIngest("day/2.dat --additional " + DATED);
+    runIngest("day/3.dat day/2.dat day/1.dat --additional " + DATED);
+    assertRefused("same baskets", () -> runIngest("day/3.dat --additional " + DATED));
+    assertBaskets(formatBaskets(0, 405));
+  }
+
+  @Test
+  void additionalRecognizesAShuffledConcatenation() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      writeFile(index + ".dat", formatBaskets(200 * index, 200 * index + 200));
+    }
+    runIngest("0.dat 1.dat 2.dat " + DATED);
+    writeFile(
+        "all.dat",
+        (formatBaskets(0, 200) + formatBaskets(400, 600))
+            .lines()
+            .sorted()
+            .collect(Collectors.joining("\n")));
+    runIngest("all.dat --additional " + DATED);
+    assertBaskets(formatBaskets(0, 600));
+  }
+
+  @Test
+  void idsThatAnEarlierReleaseHasNotNormalizedAreRefused() throws IOException {
+    insertReceipts(EARLIER_ID, List.of(new Receipt("10\u00A0001", List.of("green\u00A0tea"))));
+    writeFile("x.csv", HEADER + "a,2024-03-01,10\u00A0001,green\u00A0tea\na,2024-03-01,2,jam\n");
+    assertRefused("invisible characters", () -> runIngest("x.csv --replace"));
+    runIngest("x.csv --replace-dates");
+    runIngest("x.csv");
+    assertBaskets("green tea\njam");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,2024-03-02,%1$d,%1$d\n", "a,2024-03-01,T%1$d,%1$d\n"})
+  void fileFromWhichAnEarlierReleaseReadOtherDatesOrIdsIsRefused(String row) throws IOException {
+    insertReceipts(
+        EARLIER_ID,
+        IntStream.range(0, 100).mapToObj(id -> new Receipt("" + id, List.of("" + id))).toList());
+    writeFile(
+        "x.csv",
+        HEADER + IntStream.range(0, 100).mapToObj(row::formatted).collect(Collectors.joining()));
+    assertRefused("expire --source old", () -> runIngest("x.csv"));
+    assertBaskets(formatBaskets(0, 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 210})
+  void fileThatTheFirstReleaseLoadedWithoutItsDatesIsRefused(int receiptCount) throws IOException {
+    sites
+        .getClient()
+        .insertBatch(
+            "a",
+            "v1.old.1.site.x.x.0.0000000000000000",
+            DATE.plusDays(9),
+            RequestBody.ofText(formatBaskets(0, 200).getBytes(UTF_8)));
+    writeFile("x.csv", HEADER + formatReceipts(0, receiptCount));
+    assertRefused("expire --source old", () -> runIngest("x.csv --source=old"));
+    assertBaskets(formatBaskets(0, 200));
+  }
+
+  /** Runs {@code first}, and all of {@code second} just before its write {@code writeNumber}. */
+  private String runOvertaken(String first, int writeNumber, String second) throws IOException {
+    try (var proxy = new InterceptingProxy(sites.getUrl(), writeNumber, () -> runIngest(second))) {
+      String output =
+          runCommand(
+              new IngestCommand(),
+              first,
+              writeClusterFile("proxy.json", proxy.getUrl(), "a", "b", "c"));
+      assertTrue(proxy.hasRunTask());
+      return output;
+    }
+  }
+
+  private String runIngest(String arguments) {
+    return runCommand(new IngestCommand(), arguments, clusterFile);
+  }
+
+  private void runExpire(String arguments) {
+    runCommand(new ExpireCommand(), arguments, clusterFile);
+  }
+
+  /** Returns the standard output. A word with a dot or a slash is a file. */
+  private String runCommand(Runnable command, String arguments, Path cluster) {
+    String[] words =
+        Stream.concat(
+                Arrays.stream(arguments.split(" ", -1))
+                    .map(word ->
+                        word.matches("[^-].*[./].*") ? directory.resolve(word).toString() : word),
+                Stream.of("--cluster=" + cluster, "--retry-seconds=1"))
+            .toArray(String[]::new);
+    PrintStream original = System.out;
+    var output = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(output, true, UTF_8));
+    try {
+      CommandLine.populateCommand(command, words).run();
+    } finally {
+      System.setOut(original);
+    }
+    return output.toString(UTF_8);
+  }
+
+  private Path writeClusterFile(String name, URI url, String... siteIds) throws IOException {
+    List<Object> entries = new ArrayList<>();
+    for (String site : siteIds) {
+      entries.add(Map.of("id", site, "primary", "host", "replica", "host"));
+    }
+    Map<String, Object> cluster =
+        Map.of(
+            "queryUrls",
+            List.of(url),
+            "processes",
+            List.of(Map.of("id", "host", "url", url)),
+            "sites",
+            entries);
+    return writeFile(name, JsonMapper.shared().writeValueAsString(cluster));
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private void insertReceipts(String batchId, List<Receipt> receipts) {
+    sites.getClient().insertBatch("a", batchId, DATE, RequestBody.ofReceipts(receipts));
+  }
+
+  private static void assertRefused(String expected, Runnable command) {
+    assertContains(expected, assertThrows(BordermineException.class, command::run).toString());
+  }
+
+  private static void assertContains(String expected, String text) {
+    assertTrue(text.contains(expected), text);
+  }
+
+  private void assertBaskets(String expected) throws IOException {
+    assertEquals(expected.lines().sorted().toList(), sites.readBaskets());
+  }
+
+  private static String formatBaskets(int from, int to) {
+    return IntStream.range(from, to).mapToObj(item -> item + "\n").collect(Collectors.joining());
+  }
+
+  private static String formatReceipts(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj("a,2024-03-01,%1$d,%1$d\n"::formatted)
+        .collect(Collectors.joining());
+  }
+
+  private static String formatUndatedReceipts(int from, int to) {
+    return "receipt,item\n" + formatReceipts(from, to).replace("a,2024-03-01,", "");
+  }
+}
