@@ -14,6 +14,11 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time. */
   long nanoTime();
 
+  /** Returns monotonic time that, on Linux, all processes share until the machine reboots. */
+  default long getUptimeMillis() {
+    return nanoTime() / 1_000_000;
+  }
+
   /** Returns wall-clock time, which may be wrong and may jump. */
   long currentTimeMillis();
 

@@ -35,6 +35,11 @@ final class SimulatedProcess implements EventLoop {
   }
 
   @Override
+  public long getUptimeMillis() {
+    return simulation.getNanoTime() / 1_000_000;
+  }
+
+  @Override
   public long currentTimeMillis() {
     return node.getCurrentTimeMillis();
   }

@@ -47,6 +47,8 @@ public final class SimulatedSite {
   private boolean spareConfigured = true;
 
   /** Applies to nodes that start later. */
+  public boolean hasSharedMemory;
+
   public ZoneId timeZone = ZoneOffset.UTC;
 
   public LogSettings logSettings = SMALL_LOG;
@@ -132,6 +134,9 @@ public final class SimulatedSite {
       var settings =
           new SiteSettings(getEndpoint(), initial, spares, windowDays, timeZone, logSettings);
       runtime = machine.start();
+      if (hasSharedMemory) {
+        settings = settings.withSharedMemory(machine.mountSharedMemory());
+      }
       service = new IngestionService(runtime, settings, new CompositeMeterRegistry());
       service.start();
       if (startAssignment != null) {

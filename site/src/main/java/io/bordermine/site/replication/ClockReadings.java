@@ -1,12 +1,16 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalLong;
 
 /** The last reading of each wall clock that a copy knows of. Confined to the site's event loop. */
 public final class ClockReadings {
+  /** Clocks that differ by more are not both right. */
+  private static final long MAX_SKEW_MILLIS = Duration.ofMinutes(5).toMillis();
+
   /** The origin of a reading. */
   public enum Source {
     COORDINATOR,
@@ -14,6 +18,10 @@ public final class ClockReadings {
     REPLICA,
     /** The primary's {@link #TRUSTED} reading, on the replica. */
     TRUSTED_BY_PRIMARY,
+    /** The replica's {@link #TRUSTED} reading, on the primary. */
+    TRUSTED_BY_REPLICA,
+    /** This node's clock, when it last agreed with the replica's. */
+    AGREED,
     /** This node's clock, when the automatic window last accepted it. */
     TRUSTED
   }
@@ -27,6 +35,15 @@ public final class ClockReadings {
 
   public void recordTime(Source source, long timeMillis) {
     offsetsMillis.put(source, timeMillis - getMonotonicMillis());
+    if (source == Source.REPLICA && agreesWithReplica()) {
+      recordTime(Source.AGREED, loop.currentTimeMillis());
+    }
+  }
+
+  /** Returns whether this node's clock is within minutes of the replica's, if that is known. */
+  public boolean agreesWithReplica() {
+    long own = loop.currentTimeMillis();
+    return Math.abs(estimateTime(Source.REPLICA).orElse(own) - own) <= MAX_SKEW_MILLIS;
   }
 
   /** Returns the last reading of {@code source} plus the monotonic time since then. */

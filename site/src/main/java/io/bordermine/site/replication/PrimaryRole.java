@@ -137,6 +137,10 @@ final class PrimaryRole implements Cancellable {
       }
       peerMonitor.recordContact();
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
+      if (reply.hasTrustedTimeMillis()) {
+        copy.clocks()
+            .recordTime(ClockReadings.Source.TRUSTED_BY_REPLICA, reply.getTrustedTimeMillis());
+      }
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
         copy.getIndex().advanceCommitted(replicaTail);

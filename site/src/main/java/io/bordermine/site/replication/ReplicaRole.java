@@ -163,6 +163,9 @@ final class ReplicaRole implements Cancellable {
     }
 
     private void sendReply(Exchange exchange, ReplicationReply.Builder reply) {
+      copy.clocks()
+          .estimateTime(ClockReadings.Source.TRUSTED)
+          .ifPresent(reply::setTrustedTimeMillis);
       reply.setExchange(exchange).setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());
     }

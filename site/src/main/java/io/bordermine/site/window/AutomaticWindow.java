@@ -40,7 +40,7 @@ public final class AutomaticWindow {
     this.settings = settings;
     this.log = log;
     loop = runtime.loop();
-    clock = new ClockMonitor(runtime, log.getClocks());
+    clock = new ClockMonitor(runtime, settings.sharedMemory(), log.getClocks());
   }
 
   public void start() {
@@ -66,15 +66,26 @@ public final class AutomaticWindow {
     }
     requireLoadedClock();
     long nowMillis = loop.currentTimeMillis();
-    clock.trustReading(nowMillis);
+    clock.trustReading(nowMillis, true);
     expireDueBatches();
     return Instant.ofEpochMilli(nowMillis);
   }
 
   /** Returns the epoch day of a new batch, which is today's if {@code date} is null. */
   public int resolveDate(@Nullable LocalDate date) {
-    long today = settings.toDate(clock.estimateCurrentMillis()).toEpochDay();
+    ClockMonitor.Estimate now = clock.estimateCurrentTime();
+    long today = settings.toDate(now.maxMillis()).toEpochDay();
     if (date == null) {
+      if (settings.toDate(now.minMillis()).toEpochDay() != today) {
+        throw new BordermineException(
+            ErrorCode.UNAVAILABLE,
+            ("the clocks of the copies of site %s show %s and %s, and no coordinator's is known;"
+                    + " correct the wrong clock, or pass date")
+                .formatted(
+                    settings.getSite(),
+                    settings.toDate(now.minMillis()),
+                    LocalDate.ofEpochDay(today)));
+      }
       return Math.toIntExact(today);
     }
     long firstDay = getFirstDay();

@@ -1,5 +1,6 @@
 package io.bordermine.site.window;
 
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.log.DiskQueue;
@@ -8,8 +9,9 @@ import io.bordermine.site.replication.ClockReadings;
 import io.bordermine.site.replication.ClockReadings.Source;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,13 +32,29 @@ final class ClockMonitor {
   private final EventLoop loop;
   private final ClockReadings clocks;
   private final StateFile file;
+
+  /** The trusted reading minus the uptime. It tells a restart after a jump from a shutdown. */
+  private final @Nullable StateFile memoryFile;
+
   private final DiskQueue queue;
   private State state = State.RESTARTED;
 
   /** The last trusted reading minus the monotonic clock. It omits the time of a shutdown. */
   private long trustedOffsetMillis;
 
+  /** Whether a second clock or an administrator has agreed with the trusted reading. */
+  private boolean corroborated;
+
+  /**
+   * Whether the trusted reading is an earlier process's, and so no evidence against a later time.
+   */
+  private boolean predatesRestart;
+
+  private boolean shutdownExcluded;
   private long persistedMillis;
+  private State persistedState = State.RESTARTED;
+
+  private record StoredReadings(byte @Nullable [] disk, byte @Nullable [] memory) {}
 
   private enum State {
     /** This process has trusted no reading yet, so a gap may be the time that the node was off. */
@@ -46,10 +64,11 @@ final class ClockMonitor {
     JUMPED
   }
 
-  ClockMonitor(NodeRuntime runtime, ClockReadings clocks) {
+  ClockMonitor(NodeRuntime runtime, @Nullable Disk memory, ClockReadings clocks) {
     this.clocks = clocks;
     loop = runtime.loop();
     file = new StateFile(runtime.disk(), "clock");
+    memoryFile = memory == null ? null : new StateFile(memory, file.name());
     queue = new DiskQueue(runtime);
     setTrustedMillis(loop.currentTimeMillis());
   }
@@ -57,10 +76,13 @@ final class ClockMonitor {
   /** Reads the stored reading, or takes {@code fallbackMillis} if there is none. */
   void loadReading(long fallbackMillis, Runnable onLoaded) {
     setTrustedMillis(fallbackMillis);
+    predatesRestart = true;
     queue.submitTask(
-        () -> Optional.ofNullable(file.readContent()).map(ByteBuffer::wrap),
-        content -> {
-          content.ifPresent(this::restoreReading);
+        () ->
+            new StoredReadings(
+                file.readContent(), memoryFile == null ? null : memoryFile.readContent()),
+        readings -> {
+          restoreReading(readings);
           onLoaded.run();
         },
         error -> {
@@ -69,16 +91,30 @@ final class ClockMonitor {
         });
   }
 
-  private void restoreReading(ByteBuffer content) {
-    setTrustedMillis(content.getLong());
-    if (content.hasRemaining() && content.get() != 0) {
-      state = State.JUMPED;
+  private void restoreReading(StoredReadings readings) {
+    if (readings.disk != null) {
+      ByteBuffer content = ByteBuffer.wrap(readings.disk);
+      setTrustedMillis(content.getLong());
+      corroborated = true;
+      if (content.hasRemaining() && content.get() != 0) {
+        state = State.JUMPED;
+        predatesRestart = false;
+      }
+    }
+    if (readings.memory != null) {
+      setTrustedMillis(ByteBuffer.wrap(readings.memory).getLong() + loop.getUptimeMillis());
+      corroborated = true;
+      shutdownExcluded = true;
     }
   }
 
-  void trustReading(long nowMillis) {
+  void trustReading(long nowMillis, boolean isCorroborated) {
     setTrustedMillis(nowMillis);
-    clocks.recordTime(Source.TRUSTED, nowMillis);
+    corroborated = isCorroborated;
+    predatesRestart = false;
+    if (corroborated) {
+      clocks.recordTime(Source.TRUSTED, nowMillis);
+    }
     enterState(State.TRUSTED);
   }
 
@@ -89,13 +125,16 @@ final class ClockMonitor {
       if (mayFollowShutdown(nowMillis) && !hasCoordinatorTime()) {
         return "the node was off, and waits for a coordinator's clock";
       }
-      if (state != State.RESTARTED) {
+      if (state != State.RESTARTED || shutdownExcluded) {
         enterState(State.JUMPED);
       }
       return "the clock moved by %d days; correct it, or an administrator must confirm it with POST clock/confirm"
           .formatted(roundToDays(nowMillis - getTrustedMillis()));
     }
-    trustReading(nowMillis);
+    trustReading(
+        nowMillis,
+        Stream.of(Source.COORDINATOR, Source.REPLICA, Source.TRUSTED_BY_PRIMARY)
+            .anyMatch(source -> agreesWith(source, nowMillis)));
     long skewMillis =
         Math.abs(clocks.estimateTime(Source.COORDINATOR).orElse(nowMillis) - nowMillis);
     return skewMillis > MAX_JUMP_MILLIS
@@ -107,12 +146,17 @@ final class ClockMonitor {
   private boolean isPlausible(long nowMillis) {
     return Math.abs(nowMillis - getTrustedMillis()) <= MAX_JUMP_MILLIS
         || agreesWith(Source.TRUSTED_BY_PRIMARY, nowMillis)
+        // Without a stored reading, the time of the last record says little about a jump.
+        || (predatesRestart && !corroborated && agreesWith(Source.TRUSTED_BY_REPLICA, nowMillis))
         || (mayFollowShutdown(nowMillis) && agreesWith(Source.COORDINATOR, nowMillis));
   }
 
   private boolean mayFollowShutdown(long nowMillis) {
     long gapMillis = nowMillis - getTrustedMillis();
-    return state == State.RESTARTED && gapMillis > 0 && gapMillis <= MAX_SHUTDOWN_MILLIS;
+    return state == State.RESTARTED
+        && !shutdownExcluded
+        && gapMillis > 0
+        && gapMillis <= MAX_SHUTDOWN_MILLIS;
   }
 
   private boolean agreesWith(Source source, long millis) {
@@ -130,48 +174,83 @@ final class ClockMonitor {
     return Math.min(earliest, clocks.estimateTime(Source.COORDINATOR).orElse(earliest));
   }
 
-  /**
-   * Returns the median of the primary's, the replica's and the coordinator's clocks, which one
-   * wrong clock cannot move. The trusted reading decides where the site's two clocks contradict the
-   * coordinator's, because they may share a fault, and between the two while it is unknown. It also
-   * decides if all three differ, because a reading may be from before the correction of its clock.
-   */
-  long estimateCurrentMillis() {
+  /** The current time. The two values differ if nothing tells which of two clocks is right. */
+  record Estimate(long minMillis, long maxMillis) {}
+
+  Estimate estimateCurrentTime() {
     long own = loop.currentTimeMillis();
     long replica = clocks.estimateTime(Source.REPLICA).orElse(own);
     OptionalLong coordinator = clocks.estimateTime(Source.COORDINATOR);
-    if (coordinator.isEmpty()) {
-      long millis = agreesWith(Source.REPLICA, own) ? own : selectNearerToTrusted(own, replica);
-      // An early date would expire the batch as soon as the clocks are corrected.
-      return millis < getTrustedMillis() - MAX_JUMP_MILLIS ? getTrustedMillis() : millis;
+    OptionalLong agreed = clocks.estimateTime(Source.AGREED);
+    long millis;
+    if (coordinator.isPresent()) {
+      millis = selectAmongThreeClocks(own, replica, coordinator.getAsLong());
+    } else if (clocks.agreesWithReplica()) {
+      millis = own;
+    } else if (agreed.isPresent()) {
+      millis = selectNearer(agreed.getAsLong(), own, replica);
+    } else if (corroborated && isSetBack(Math.min(own, replica))) {
+      millis = Math.max(own, replica);
+    } else {
+      return new Estimate(Math.min(own, replica), Math.max(own, replica));
     }
+    // An early date would expire the batch as soon as the clocks are corrected.
+    if (isSetBack(millis) && (coordinator.isEmpty() || (corroborated && isSetBack(own)))) {
+      millis = getTrustedMillis();
+    }
+    return new Estimate(millis, millis);
+  }
+
+  private boolean isSetBack(long millis) {
+    return millis < getTrustedMillis() - MAX_JUMP_MILLIS;
+  }
+
+  /**
+   * Returns the median, which one wrong clock cannot move. The trusted reading decides where the
+   * site's two clocks contradict the coordinator's, because they may share a fault. It also decides
+   * if all three differ, because a reading may be from before the correction of its clock.
+   */
+  private long selectAmongThreeClocks(long own, long replica, long coordinator) {
+    long trusted = getTrustedMillis();
     if (!agreesWith(Source.REPLICA, own)
         && !agreesWith(Source.COORDINATOR, own)
         && !agreesWith(Source.COORDINATOR, replica)) {
-      return selectNearerToTrusted(selectNearerToTrusted(own, replica), coordinator.getAsLong());
+      return selectNearer(trusted, selectNearer(trusted, own, replica), coordinator);
     }
     long median = clocks.computeMedianMillis();
-    return agreesWith(Source.COORDINATOR, median)
+    return agreesWith(Source.COORDINATOR, median) || (predatesRestart && median > trusted)
         ? median
-        : selectNearerToTrusted(median, coordinator.getAsLong());
+        : selectNearer(trusted, median, coordinator);
   }
 
-  private long selectNearerToTrusted(long firstMillis, long secondMillis) {
-    long trusted = getTrustedMillis();
-    return Math.abs(firstMillis - trusted) <= Math.abs(secondMillis - trusted)
+  private static long selectNearer(long targetMillis, long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - targetMillis) <= Math.abs(secondMillis - targetMillis)
         ? firstMillis
         : secondMillis;
   }
 
   private void enterState(State next) {
     long trustedMillis = getTrustedMillis();
-    if (next != state || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis()) {
-      state = next;
+    state = next;
+    if (corroborated
+        && (next != persistedState
+            || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
+      persistedState = next;
       persistedMillis = trustedMillis;
       ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 1).putLong(trustedMillis);
       content.put((byte) (next == State.JUMPED ? 1 : 0));
+      long bootMillis = trustedMillis - loop.getUptimeMillis();
       queue.submitAction(
-          () -> file.writeContent(content.array()),
+          () -> {
+            try {
+              file.writeContent(content.array());
+            } finally {
+              if (memoryFile != null) {
+                memoryFile.overwriteContent(
+                    ByteBuffer.allocate(Long.BYTES).putLong(bootMillis).array());
+              }
+            }
+          },
           () -> {},
           error -> LOGGER.warn("cannot store the clock reading: {}", error));
     }

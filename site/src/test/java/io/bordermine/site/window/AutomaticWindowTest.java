@@ -232,6 +232,94 @@ class AutomaticWindowTest {
     assertEquals(List.of("oldest"), getExpiredIds());
   }
 
+  @Test
+  void coordinatorThatResumesAtTheTimeOfAShutdownMisdatesNoBatch() {
+    for (int days : new int[] {10, 40}) {
+      site = SimulatedSite.startPair(7);
+      setClocks(0, 0);
+      restartSiteAfterHours(24 * days);
+      setClocks(24 * days, 0);
+      assertEquals(DAY_ZERO.plusDays(days), getDate(site.insertBatch("undated")));
+      site.waitFor(insertBatch("dated", days));
+    }
+  }
+
+  @Test
+  void twoClocksThatNeverAgreedDateNoBatch() {
+    setClocks(0, 0);
+    site.primary.machine.setClockSkew(Duration.ofHours(-13));
+    site.primary.restartWith(_ -> {});
+    site.runSeconds(12);
+    EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch("undated"));
+    site.assertRefused(
+        ErrorCode.UNAVAILABLE, site.primary.getService().insertBatch("undated", null, batch));
+    site.waitFor(insertBatch("dated", 0));
+    setClocks(-13, 0);
+    assertDatedToday("coordinator");
+  }
+
+  @Test
+  void jumpOfLessThanADayMisdatesNoBatchWithoutACoordinator() {
+    site.runSeconds(12);
+    site.primary.machine.setClockSkew(Duration.ofHours(-13));
+    site.runSeconds(12);
+    assertDatedToday("undated");
+  }
+
+  @Test
+  void clocksThatAreAllSetBackMisdateNoBatch() {
+    setClocks(0, 0);
+    site.replica.machine.setClockSkew(Duration.ofDays(-10));
+    setClocks(-240, -240);
+    assertDatedToday("running");
+    restartSiteAfterHours(-240);
+    setClocks(-240, -240);
+    assertDatedToday("restarted");
+  }
+
+  @Test
+  void correctionOfAClockThatNoOtherConfirmedMisdatesNoBatch() {
+    site.primary.machine.setClockSkew(Duration.ofDays(375));
+    site.primary.restartWith(SimulatedDisk::wipe);
+    setClocks(9000, 0);
+    setClocks(0, 0);
+    assertDatedToday("running");
+    site.primary.restartWith(_ -> {});
+    setClocks(0, 0);
+    assertDatedToday("restarted");
+  }
+
+  @Test
+  void jumpDuringARestartWithoutARebootNeedsConfirmation() {
+    site.hasSharedMemory = true;
+    restartSiteAfterHours(0);
+    site.waitFor(insertBatch("oldest", -90));
+    setClocks(0, 0);
+    restartSiteAfterHours(96);
+    setClocks(96, 96);
+    assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
+    assertEquals(List.of(), getExpiredIds());
+
+    List.of(site.primary, site.replica).forEach(node -> node.machine.losePower());
+    restartSiteAfterHours(96);
+    setClocks(96, 96);
+    assertEquals(List.of(), getExpiredIds());
+  }
+
+  @Test
+  void emptyDiskOfAnIdlePrimaryDoesNotSuspendExpiry() {
+    site.waitFor(insertBatch("batch", -50));
+    for (int hours : new int[] {0, 480, 960}) {
+      restartSiteAfterHours(hours);
+      setClocks(hours, hours);
+    }
+    site.primary.restartWith(SimulatedDisk::wipe);
+    setClocks(960, 960);
+    assertEquals("", site.primary.getProblem());
+    advanceDays(40, 41);
+    assertEquals(List.of("batch"), getExpiredIds());
+  }
+
   private void restartSiteAfterHours(int hours) {
     site.primary.machine.crash();
     site.replica.machine.crash();
