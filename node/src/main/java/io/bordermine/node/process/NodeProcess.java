@@ -1,5 +1,6 @@
 package io.bordermine.node.process;
 
+import io.bordermine.coordinator.state.StoreLayout;
 import io.bordermine.node.NodeContext;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.node.configuration.ClusterConfiguration;
@@ -40,6 +41,8 @@ public final class NodeProcess {
     DirectoryIdentity.claimDirectory(
         dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
     if (process.role() == Role.COORDINATOR) {
+      StoreLayout.checkCoordinatorCount(
+          dataDirectory, cluster.listProcesses(Role.COORDINATOR).size());
       cluster = new RetirementMarkers(file, cluster).removeRetiredSites(cluster);
     }
     NativeLibraries.selectDirectory(dataDirectory.resolve("native"));
