@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Named documents that are as durable as the membership. Methods are thread-safe and do not block.
  * Reads return this coordinator's state, which is current after {@link #confirmLeadership}. Changes
- * fail with {@code UNAVAILABLE} on a follower, and with {@code LIMIT_EXCEEDED} above a limit; one
- * that fails otherwise may still take effect.
+ * fail with {@code UNAVAILABLE} on a follower or a failing disk, and with {@code LIMIT_EXCEEDED}
+ * above a limit; one that fails otherwise may still take effect.
  */
 public interface DocumentStore {
   String CATALOG_NAME = "catalog";
@@ -49,9 +49,11 @@ public interface DocumentStore {
   /**
    * Saves a document from a backup, with its id unless another document has that id.
    *
-   * @param attachment is not read if the document has none
+   * @param attachment is not read if the document has none, and must not wait for a client
+   * @param replace whether it replaces a document with other content; if not, that one is returned
    */
-  CompletableFuture<Document> restoreDocument(Document document, InputStream attachment);
+  CompletableFuture<Document> restoreDocument(
+      Document document, InputStream attachment, boolean replace);
 
   /** Deletes a document, if it exists, and its attachment. */
   CompletableFuture<Void> deleteDocument(String name);

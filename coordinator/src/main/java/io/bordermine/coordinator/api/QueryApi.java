@@ -3,6 +3,7 @@ package io.bordermine.coordinator.api;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.server.Access;
 import io.bordermine.server.Routes;
 import io.javalin.http.Handler;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The analysts' endpoints on one coordinator. */
 public final class QueryApi implements AutoCloseable {
@@ -26,6 +28,7 @@ public final class QueryApi implements AutoCloseable {
   private final DocumentRouter documentRouter;
   private final Limits limits;
   private final MeterRegistry metrics;
+  private final Path dataDirectory;
   private final AuditLog audit;
   private final ResultStore results;
   private final ResultWorkspace workspace;
@@ -78,6 +81,7 @@ public final class QueryApi implements AutoCloseable {
     documentRouter = new DocumentRouter(router, documents);
     this.limits = limits;
     this.metrics = metrics;
+    this.dataDirectory = dataDirectory;
     audit = new AuditLog(dataDirectory.resolve("audit.log"));
     results =
         new ResultStore(
@@ -105,7 +109,14 @@ public final class QueryApi implements AutoCloseable {
     var counts = new CountEndpoint(services);
     var comparisons = new ComparisonEndpoint(services, router.localId());
     var substitutes = new SubstitutesEndpoint(services, router.localId());
-    var status = new StatusEndpoint(engine, router, warningSource);
+    var status =
+        new StatusEndpoint(
+            engine,
+            router,
+            () ->
+                Stream.concat(
+                        warningSource.get().stream(), LossNotice.findWarning(documents).stream())
+                    .toList());
     var console = new ConsoleEndpoints(router);
 
     routes.post(
@@ -136,7 +147,6 @@ public final class QueryApi implements AutoCloseable {
     registerResultRoutes(routes, services);
     registerCatalogRoutes(routes, scopes.catalogs());
     registerSiteGroupRoutes(routes, scopes.groups());
-    registerBackupRoutes(routes);
   }
 
   private void registerResultRoutes(Routes routes, ApiServices services) {
@@ -164,10 +174,11 @@ public final class QueryApi implements AutoCloseable {
         Access.ANALYST,
         documentRouter.requireCurrentLeader(limitConcurrency("saves", saved::handlePut)));
     routes.delete(path, Access.ANALYST, documentRouter.requireCurrentLeader(saved::handleDelete));
+    registerBackupRoutes(routes, saved);
   }
 
-  private void registerBackupRoutes(Routes routes) {
-    var backup = new BackupEndpoints(documents);
+  private void registerBackupRoutes(Routes routes, SavedResultEndpoints saved) {
+    var backup = new BackupEndpoints(documents, saved, dataDirectory);
     routes.get(
         "/v1/backup",
         Access.ADMINISTRATOR,

@@ -74,11 +74,15 @@ final class SavedResultEndpoints {
           .ifPresent(document -> checkEditable(context, getDescription(context, document)));
       Documents.handleDelete(context, store, SavedResults.DOCUMENT_PREFIX);
     } finally {
-      pendingNames.remove(name);
+      releaseName(name);
     }
   }
 
-  private void reserveName(String name) {
+  void releaseName(String name) {
+    pendingNames.remove(name);
+  }
+
+  void reserveName(String name) {
     if (!pendingNames.add(name)) {
       throw new BordermineException(
           ErrorCode.OVERLOADED, "another request is changing saved result '" + name + "'");
@@ -128,7 +132,7 @@ final class SavedResultEndpoints {
           getDescription(
               context, saveResult(context, SavedResults.DOCUMENT_PREFIX + name, resultId, view)));
     } finally {
-      pendingNames.remove(name);
+      releaseName(name);
     }
   }
 

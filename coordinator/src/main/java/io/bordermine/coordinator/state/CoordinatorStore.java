@@ -6,9 +6,11 @@ import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.documents.AttachmentStore;
 import io.bordermine.coordinator.state.documents.DocumentService;
+import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.documents.PeerValues;
 import io.bordermine.coordinator.state.documents.ValueFiles;
 import io.bordermine.coordinator.state.documents.ValueReplicator;
+import io.bordermine.coordinator.state.io.Attachments;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.leadership.LeaderTerm;
 import io.bordermine.coordinator.state.log.DiskWitness;
@@ -64,6 +66,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private volatile Set<String> foundingSites = Set.of();
   private volatile long machineId;
   private boolean membershipComplete;
+  private boolean lossRecorded;
 
   private record Subscription(Executor executor, Listener listener) {}
 
@@ -82,7 +85,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     Predicate<String> shouldCopyFrom =
         peerId -> log.getLeaderId().filter(List.of(id, peerId)::contains).isPresent();
     deleteCheckpointFiles(runtime.disk());
-    attachmentFiles = new ValueFiles(runtime.disk(), "attachment");
+    attachmentFiles = new ValueFiles(runtime.disk(), Attachments.FILE_PREFIX);
     attachmentReplicator = new ValueReplicator(runtime, attachmentFiles, peers, shouldCopyFrom);
     documents =
         new DocumentService(
@@ -171,9 +174,38 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   public void reportEvidence(List<CopyStatus> copies) {
     loop.execute(() -> {
       if (leaderTerm != null) {
+        if (echoesUnknownLeadership(copies, leaderTerm)) {
+          recordLoss(leaderTerm);
+        }
         leaderTerm.recordEvidence(copies, foundingSites);
       }
     });
+  }
+
+  /** Returns whether a site has heard a leader whose entries this log lacks. */
+  private boolean echoesUnknownLeadership(List<CopyStatus> copies, LeaderTerm term) {
+    long currentId = term.describeLeadership(SiteAssignment.getDefaultInstance()).getLeadershipId();
+    List<Long> knownIds = log.getState().getLeaderships().ids();
+    return copies.stream()
+        .map(CopyStatus::getLastLeadershipId)
+        .anyMatch(id -> id != 0 && id != currentId && !knownIds.contains(id));
+  }
+
+  private void recordLoss(LeaderTerm term) {
+    if (!lossRecorded && !term.hasEnded()) {
+      lossRecorded = true;
+      Tasks.addCallbacks(
+          documents.saveDocument(LossNotice.DOCUMENT_NAME, new byte[0]),
+          loop,
+          _ -> {},
+          _ ->
+              loop.schedule(
+                  RETRY_DELAY,
+                  () -> {
+                    lossRecorded = false;
+                    recordLoss(term);
+                  }));
+    }
   }
 
   @Override
@@ -257,7 +289,13 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   }
 
   CompletableFuture<Void> confirmCut() {
-    return runAsLeader(LeaderTerm::confirmCut);
+    return listUncertainMembers()
+        .thenCompose(uncertainSites ->
+            runAsLeader(LeaderTerm::confirmCut)
+                .thenCompose(_ ->
+                    uncertainSites.isEmpty() && LossNotice.findWarning(documents).isPresent()
+                        ? documents.deleteDocument(LossNotice.DOCUMENT_NAME)
+                        : CompletableFuture.completedFuture(null)));
   }
 
   CompletableFuture<Set<String>> listUncertainMembers() {
@@ -334,6 +372,10 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
               () -> machineId,
               proof,
               () -> announceLeadership(subscriptions));
+      lossRecorded = false;
+      if (log.hasLostMajority() && log.getState().isInitialized()) {
+        recordLoss(leaderTerm);
+      }
       leaderTerm.start();
       announceLeadership(subscriptions);
       initializeMembership();

@@ -109,6 +109,7 @@ final class RaftGroupFixture implements AutoCloseable {
   final class Member implements Network {
     final String id;
     final Path dataDirectory;
+    final FailingDisk.Faults faults = new FailingDisk.Faults();
     volatile boolean isolated;
     private final TcpNetwork tcp = new TcpNetwork("test", null, 1);
     private final Network outbound =
@@ -140,7 +141,7 @@ final class RaftGroupFixture implements AutoCloseable {
       ProcessExecutors executors = new ProcessExecutors(1, 1);
       CoordinatorStore store =
           CoordinatorStore.openReplicated(
-              executors.createRuntime(this, new FileDisk(dataDirectory)),
+              executors.createRuntime(this, new FailingDisk(new FileDisk(dataDirectory), faults)),
               createSettings(),
               StoreFixtures.createSites(siteCount),
               new FileDisk(directory.resolve(id + "-memory")));

@@ -1,9 +1,11 @@
 package io.bordermine.coordinator.state;
 
 import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.io.Tasks;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -167,7 +170,7 @@ class RatisContractTest {
   }
 
   @Test
-  void groupFileIsOptionalTermFileIsTextAndCorruptTailIsDropped() throws Exception {
+  void groupFileIsOptionalTermFileIsTextAndCorruptEntryFailsTheStart() throws Exception {
     electServer();
     stopServer();
     Path logDirectory = settings.getLogDirectory();
@@ -178,6 +181,10 @@ class RatisContractTest {
     byte[] bytes = Files.readAllBytes(segment);
     bytes[12] ^= 1;
     Files.write(segment, bytes);
+    assertThrows(CompletionException.class, this::startServer);
+    stopServer();
+    assertArrayEquals(bytes, Files.readAllBytes(segment));
+    Files.delete(segment);
     startServer();
     assertEquals(7, division.getInfo().getCurrentTerm());
     assertNull(division.getRaftLog().getLastEntryTermIndex());

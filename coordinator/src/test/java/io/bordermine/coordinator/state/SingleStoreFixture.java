@@ -21,6 +21,7 @@ final class SingleStoreFixture {
   final SimulatedNode node;
   final List<SiteNodes> sites;
   final @Nullable SimulatedDisk memory;
+  final FailingDisk.Faults faults = new FailingDisk.Faults();
   NodeRuntime runtime;
   CoordinatorStore store;
   StoreFixtures.RoleRecorder recorder;
@@ -42,7 +43,17 @@ final class SingleStoreFixture {
 
   final void restartStore() throws IOException {
     node.crash();
-    runtime = node.start();
+    NodeRuntime started = node.start();
+    runtime =
+        new NodeRuntime(
+            started.loop(),
+            started.network(),
+            new FailingDisk(started.disk(), faults),
+            started.diskExecutor(),
+            started.workers(),
+            started.backgroundWorkers(),
+            started.parallelism(),
+            started.random());
     store =
         CoordinatorStore.openSingle(
             runtime, "coordinator", sites, memory == null ? null : memory.mount());

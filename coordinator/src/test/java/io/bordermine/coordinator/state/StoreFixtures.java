@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 final class StoreFixtures {
   private StoreFixtures() {}
 
-  static CompletableFuture<?> saveCatalog(CoordinatorStore store, byte[] catalog) {
+  static CompletableFuture<DocumentStore.Document> saveCatalog(
+      CoordinatorStore store, byte[] catalog) {
     return store.getDocuments().saveDocument(DocumentStore.CATALOG_NAME, catalog);
   }
 

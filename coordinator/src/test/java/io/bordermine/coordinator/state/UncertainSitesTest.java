@@ -3,6 +3,7 @@ package io.bordermine.coordinator.state;
 import static io.bordermine.coordinator.state.StoreFixtures.createCut;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.log.LocalStateLog;
@@ -117,20 +118,26 @@ class UncertainSitesTest {
   }
 
   @Test
-  void corruptStateFilesAreKeptAndMakeEverySiteUncertain() throws IOException {
+  void corruptStateFilesAreRefusedAndAnEmptyDiskMakesEverySiteUncertain() throws IOException {
     SingleStoreFixture fixture = createPublishedFixture();
     SimulatedDisk disk = fixture.node.getDisk();
     disk.corruptFile(LocalStateLog.LOG_FILE, 20);
     disk.corruptFile(LocalStateLog.BACKUP_FILE, 20);
     byte[] expected = disk.takeSnapshot().files().get(LocalStateLog.LOG_FILE);
+    String message = assertThrows(IOException.class, fixture::restartStore).toString();
+    assertTrue(message.contains("empty data directory"), message);
+    assertArrayEquals(expected, disk.takeSnapshot().files().get(LocalStateLog.LOG_FILE));
+    disk.wipe();
     fixture.restartStore();
     assertEquals(ALL_SITES, fixture.getState().uncertainSites());
-    String quarantined =
-        disk.takeSnapshot().files().keySet().stream()
-            .filter(name -> name.startsWith(LocalStateLog.LOG_FILE + ".corrupt-"))
-            .findAny()
-            .orElseThrow();
-    assertArrayEquals(expected, disk.takeSnapshot().files().get(quarantined));
+  }
+
+  @Test
+  void unreadableRunIdMakesEverySiteUncertain() throws IOException {
+    SingleStoreFixture fixture = createPublishedFixture();
+    fixture.faults.isUnreadable = "run-id"::equals;
+    fixture.restartStore();
+    assertEquals(ALL_SITES, fixture.getState().uncertainSites());
   }
 
   @Test

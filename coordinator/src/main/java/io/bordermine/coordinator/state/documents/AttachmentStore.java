@@ -56,9 +56,9 @@ public final class AttachmentStore {
             () -> {
               try {
                 files.writeValue(files.createHeader(key, term.getTerm()), readChunk);
-              } catch (ValueFiles.DiskFullException e) {
+              } catch (IOException e) {
                 throw new BordermineException(
-                    ErrorCode.LIMIT_EXCEEDED, e.getMessage() + "; delete saved results");
+                    ErrorCode.UNAVAILABLE, "the rows cannot be written: " + e.getMessage());
               }
             })
         .thenCompose(_ ->
@@ -122,26 +122,32 @@ public final class AttachmentStore {
     }
 
     private ValueFiles.ChunkReader openReader() throws IOException {
-      return files
-          .openValue(key)
-          .orElseThrow(() ->
-              new BordermineException(
-                  ErrorCode.UNAVAILABLE,
-                  "no reachable coordinator has an intact file of %s; if all of them run, restore it from a backup"
-                      .formatted(documentName)));
+      files.reindexValue(key);
+      return files.openValue(key).orElseThrow(this::createLossError);
+    }
+
+    private BordermineException createLossError() {
+      return new BordermineException(
+          ErrorCode.UNAVAILABLE,
+          "no reachable coordinator has an intact file of %s; if all of them run, restore it from a backup"
+              .formatted(documentName));
     }
 
     private byte[] readChunk() throws IOException {
       try {
         return reader.readChunk();
       } catch (IOException e) {
-        // The reader has discarded a corrupt file, so that a peer's replaces it.
+        // The reader has discarded a damaged file, so that a peer's replaces it.
         LOGGER.warn("Cannot read the file of {}: {}", documentName, e.getMessage());
         reader.close();
         peers.fetchIfAbsent(key).join();
         reader = openReader();
         reader.seekChunk(nextChunkIndex);
-        return reader.readChunk();
+        try {
+          return reader.readChunk();
+        } catch (IOException _) {
+          throw createLossError();
+        }
       }
     }
 

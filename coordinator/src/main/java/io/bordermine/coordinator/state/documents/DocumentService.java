@@ -111,7 +111,8 @@ public final class DocumentService implements DocumentStore {
     var document = createDocument(name, ByteString.copyFrom(content));
     return runAsLeader(term -> {
       String key = new UUID(runtime.random().nextLong(), runtime.random().nextLong()).toString();
-      return logWithAttachment(term, document.setAttachmentKey(key), attachment);
+      return logWithAttachment(
+          term, document.setAttachmentKey(key), attachment, () -> logDocument(term, document));
     });
   }
 
@@ -132,15 +133,27 @@ public final class DocumentService implements DocumentStore {
   }
 
   @Override
-  public CompletableFuture<Document> restoreDocument(Document source, InputStream attachment) {
+  public CompletableFuture<Document> restoreDocument(
+      Document source, InputStream attachment, boolean replace) {
     var document =
         createDocument(source.name(), source.content())
             .setAttachmentKey(source.attachmentKey())
             .setId(source.id());
-    return runAsLeader(term ->
-        source.attachmentKey().isEmpty()
-            ? logDocument(term, document)
-            : logWithAttachment(term, document, attachment));
+    return runAsLeader(term -> {
+      Supplier<CompletableFuture<Document>> logUnlessKept =
+          () ->
+              changes.submitOperation(() ->
+                  findDocument(source.name())
+                      .filter(existing -> !replace && !existing.content().equals(source.content()))
+                      .map(CompletableFuture::completedFuture)
+                      // The time exceeds the versions that a lost disk has used.
+                      .orElseGet(() ->
+                          logEntries(
+                              term, document.setVersion(runtime.loop().currentTimeMillis()))));
+      return source.attachmentKey().isEmpty()
+          ? logUnlessKept.get()
+          : logWithAttachment(term, document, attachment, logUnlessKept);
+    });
   }
 
   private static StoredDocument.Builder createDocument(String name, ByteString content) {
@@ -148,7 +161,10 @@ public final class DocumentService implements DocumentStore {
   }
 
   private CompletableFuture<Document> logWithAttachment(
-      LeaderTerm term, StoredDocument.Builder document, InputStream attachment) {
+      LeaderTerm term,
+      StoredDocument.Builder document,
+      InputStream attachment,
+      Supplier<CompletableFuture<Document>> logDocument) {
     String key = document.getAttachmentKey();
     checkLimits(document.build());
     if (!unfinishedKeys.add(key)) {
@@ -157,7 +173,7 @@ public final class DocumentService implements DocumentStore {
     }
     return attachments
         .saveAttachment(term, key, attachment)
-        .thenCompose(_ -> logDocument(term, document))
+        .thenCompose(_ -> logDocument.get())
         .whenComplete((_, _) -> unfinishedKeys.remove(key));
   }
 
@@ -204,7 +220,7 @@ public final class DocumentService implements DocumentStore {
     }
     Supplier<StateChange.Builder> createLastChange =
         () -> {
-          builder.setVersion(getDocuments().lastVersion() + 1);
+          builder.setVersion(Math.max(builder.getVersion(), getDocuments().lastVersion() + 1));
           return StateChange.newBuilder()
               .setDocuments(
                   DocumentChange.newBuilder()
@@ -254,7 +270,8 @@ public final class DocumentService implements DocumentStore {
             .thenCompose(keys ->
                 keys.isEmpty()
                     ? CompletableFuture.completedFuture(keys)
-                    : submitCommand(term, StateChange::newBuilder).thenApply(_ -> keys))
+                    : submitCommand(term, StateChange::newBuilder)
+                        .thenApply(_ -> log.hasUndecidedChange() ? List.<String>of() : keys))
             // On the loop, so that no restore of one of these keys starts in between.
             .thenAcceptAsync(
                 keys ->

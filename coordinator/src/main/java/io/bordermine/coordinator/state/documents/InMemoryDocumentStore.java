@@ -43,7 +43,8 @@ public class InMemoryDocumentStore implements DocumentStore {
     long id = lastVersion + 1;
     return restoreDocument(
         new Document(name, 0, id, ByteString.copyFrom(content), new UUID(0, id).toString()),
-        attachment);
+        attachment,
+        true);
   }
 
   @Override
@@ -58,7 +59,11 @@ public class InMemoryDocumentStore implements DocumentStore {
 
   @Override
   public synchronized CompletableFuture<Document> restoreDocument(
-      Document document, InputStream attachment) {
+      Document document, InputStream attachment, boolean replace) {
+    Document existing = documentsByName.get(document.name());
+    if (!replace && existing != null && !existing.content().equals(document.content())) {
+      return CompletableFuture.completedFuture(existing);
+    }
     try {
       attachmentsByKey.put(document.attachmentKey(), ByteString.readFrom(attachment));
     } catch (IOException e) {

@@ -9,6 +9,8 @@ import io.bordermine.coordinator.state.wire.ValueHeader;
 import io.bordermine.runtime.Disk;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -16,8 +18,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +46,9 @@ public final class ValueFiles {
   /** Ordered by change number. */
   private final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
 
+  /** The keys whose files could not be read. A file stays until its key is written or deleted. */
+  private final Set<String> damagedKeys = new TreeSet<>();
+
   private final Queue<Entry> deletions = new ArrayDeque<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private long changeCount;
@@ -55,7 +63,9 @@ public final class ValueFiles {
     this.disk = disk;
     this.prefix = prefix;
     for (String name : disk.listFiles()) {
-      if (name.startsWith(prefix + "-")) {
+      if (name.startsWith(prefix + "-") && name.endsWith(".tmp")) {
+        disk.delete(name);
+      } else if (name.startsWith(prefix + "-")) {
         indexFile(name);
       }
     }
@@ -73,6 +83,11 @@ public final class ValueFiles {
           return;
         }
       }
+    } catch (Frames.UnsupportedFormatException | AccessDeniedException e) {
+      throw e;
+    } catch (IOException e) {
+      LOGGER.warn("Cannot read file {}, which a peer's copy may replace: {}", name, e.toString());
+      return;
     }
     LOGGER.warn("Deleting file {}, which is incomplete or corrupt", name);
     disk.delete(name);
@@ -100,7 +115,8 @@ public final class ValueFiles {
   }
 
   synchronized List<String> listKeys() {
-    return entries.keySet().stream().filter(this::containsKey).toList();
+    return Stream.concat(entries.keySet().stream().filter(this::containsKey), damagedKeys.stream())
+        .toList();
   }
 
   /** Returns the size of all files except that of {@code key}. */
@@ -111,7 +127,7 @@ public final class ValueFiles {
         .sum();
   }
 
-  /** Returns how many values were found corrupt. A peer's older changes may replace them. */
+  /** Returns how many values were found damaged. A peer's older changes may replace them. */
   synchronized long getDiscardCount() {
     return discardCount;
   }
@@ -152,7 +168,8 @@ public final class ValueFiles {
       byte[] chunk;
       do {
         if (disk.isAlmostFull()) {
-          throw new DiskFullException();
+          throw new IOException(
+              "the coordinator's disk is almost full, and its remaining space is reserved for the cluster state; delete saved results or add space");
         }
         chunk = readChunk.run();
         offset = Frames.writeFrame(file, offset, chunk);
@@ -198,16 +215,24 @@ public final class ValueFiles {
         : Optional.of(new ChunkReader(entry, disk.open(getFileName(key))));
   }
 
-  private synchronized void discardCorruptValue(Entry entry) throws IOException {
+  /** Indexes the file of {@code key} again if a read of it has failed. It may be the last copy. */
+  synchronized void reindexValue(String key) throws IOException {
+    if (!entries.containsKey(key) && disk.listFiles().contains(getFileName(key))) {
+      indexFile(getFileName(key));
+    }
+  }
+
+  private synchronized void discardDamagedValue(Entry entry) {
     if (entries.remove(entry.header.getKey(), entry)) {
       discardCount++;
-      disk.delete(getFileName(entry.header.getKey()));
+      damagedKeys.add(entry.header.getKey());
     }
   }
 
   private synchronized Entry recordChange(ValueHeader header, long byteCount) {
     Entry entry = new Entry(header, ++changeCount, byteCount);
     entries.putLast(header.getKey(), entry);
+    damagedKeys.remove(header.getKey());
     highestVersion = Math.max(highestVersion, header.getVersion());
     notifyAll();
     return entry;
@@ -215,14 +240,6 @@ public final class ValueFiles {
 
   private String getFileName(String key) {
     return prefix + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
-  }
-
-  /** The refusal of a write that would take the space which the cluster state needs. */
-  static final class DiskFullException extends IOException {
-    DiskFullException() {
-      super(
-          "the coordinator's disk is almost full; its remaining space is reserved for the cluster state");
-    }
   }
 
   /** Reads one value in verified chunks. Not thread-safe. */
@@ -251,22 +268,30 @@ public final class ValueFiles {
     }
 
     /**
-     * Returns the next chunk, which is short at the end. A corrupt value is discarded, so that a
-     * peer's replaces it.
+     * Returns the next chunk, which is short at the end. A corrupt or unreadable value leaves the
+     * index, so that a peer's replaces it.
      */
     public byte[] readChunk() throws IOException {
       if (finished) {
         return new byte[0];
       }
-      Optional<byte[]> chunk = Frames.readFrame(file, offset);
-      if (chunk.isEmpty()) {
-        discardCorruptValue(entry);
-        throw new IOException(
-            "%s \"%s\" is corrupt at offset %d".formatted(prefix, entry.header.getKey(), offset));
+      try {
+        byte[] chunk =
+            Frames.readFrame(file, offset)
+                .orElseThrow(() ->
+                    new IOException(
+                        "%s \"%s\" is corrupt at offset %d"
+                            .formatted(prefix, entry.header.getKey(), offset)));
+        offset += Frames.HEADER_BYTES + chunk.length;
+        finished = chunk.length < CHUNK_BYTES;
+        return chunk;
+      } catch (ClosedChannelException e) {
+        // An interrupt of the reader says nothing about the file.
+        throw e;
+      } catch (IOException e) {
+        discardDamagedValue(entry);
+        throw e;
       }
-      offset += Frames.HEADER_BYTES + chunk.get().length;
-      finished = chunk.get().length < CHUNK_BYTES;
-      return chunk.get();
     }
 
     @Override

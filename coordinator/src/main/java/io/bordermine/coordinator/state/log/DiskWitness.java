@@ -85,6 +85,12 @@ public final class DiskWitness {
   private static RunRecord readRecord(Disk disk) throws IOException {
     try (Disk.File file = disk.open(FILE_NAME)) {
       return RunRecord.parseFrom(Frames.readFrame(file, 0).orElse(new byte[0]));
+    } catch (Frames.UnsupportedFormatException e) {
+      throw e;
+    } catch (IOException e) {
+      LOGGER.warn(
+          "Cannot read {}, so the disk counts as possibly old: {}", FILE_NAME, e.toString());
+      return RunRecord.getDefaultInstance();
     }
   }
 }

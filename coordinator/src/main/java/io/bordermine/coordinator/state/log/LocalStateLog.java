@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state.log;
 
+import io.bordermine.coordinator.state.io.Attachments;
 import io.bordermine.coordinator.state.io.Frames;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.model.ClusterState;
@@ -35,47 +36,41 @@ public final class LocalStateLog implements StateLog {
   private long endOffset;
   // Zero while the file's tail is unknown: after a start or a failed write.
   private long compactionOffset;
+  // A file may have an irreplaceable change that the state lacks: after a start or a failed write.
+  private volatile boolean undecided;
 
   public LocalStateLog(NodeRuntime runtime, String id, @Nullable Disk memory) throws IOException {
     this.runtime = runtime;
     this.id = id;
     List<String> files =
         Stream.of(LOG_FILE, BACKUP_FILE).filter(runtime.disk().listFiles()::contains).toList();
+    boolean replayed = false;
     for (String name : files) {
-      if (!state.isInitialized()) {
-        replayFile(name);
-      }
+      replayed = replayed || replayFile(name);
     }
-    if (!files.isEmpty() && !state.isInitialized()) {
-      quarantineFiles(files);
+    undecided = replayed;
+    if (!replayed && (!files.isEmpty() || Attachments.existOn(runtime.disk()))) {
+      throw new IOException(
+          ("both %s and %s in state/ of the data directory of %s are corrupt, unreadable or missing."
+                  + " Repair the disk, or start the coordinator with an empty data directory and"
+                  + " restore its backup")
+              .formatted(LOG_FILE, BACKUP_FILE, id));
     }
     long runId = memory == null ? 0 : runtime.random().nextLong();
     witness = new DiskWitness(runtime.disk(), memory, runId, getLogEnd());
-  }
-
-  /** The coordinator then recovers from the sites, as with an empty disk. */
-  private void quarantineFiles(List<String> files) throws IOException {
-    String suffix = ".corrupt-" + Long.toHexString(runtime.random().nextLong());
-    for (String name : files) {
-      runtime.disk().rename(name, name + suffix);
-    }
-    runtime.disk().syncDirectory();
-    LOGGER.error(
-        "State files {} are corrupt and now end in {}. Starting without the membership log, the catalog and saved documents; restore those from a backup",
-        files,
-        suffix);
   }
 
   private RaftPosition getLogEnd() {
     return LogPositions.createPosition(1, 1, revision);
   }
 
-  private void replayFile(String name) throws IOException {
+  /** Returns whether the file starts with an intact snapshot. */
+  private boolean replayFile(String name) throws IOException {
+    long offset = 0;
     try (Disk.File file = runtime.disk().open(name)) {
-      long offset = 0;
-      for (var payload = Frames.readFrame(file, 0);
+      for (var payload = readFrame(name, file, 0);
           payload.isPresent();
-          payload = Frames.readFrame(file, offset)) {
+          payload = readFrame(name, file, offset)) {
         StateChange change = StateChange.parseFrom(payload.get());
         state = state.applyChange(change);
         revision = change.getRevision();
@@ -92,6 +87,20 @@ public final class LocalStateLog implements StateLog {
       file.sync();
     }
     runtime.disk().syncDirectory();
+    return offset > 0;
+  }
+
+  /** The other file has the snapshot, and the sites have the publications. */
+  private static Optional<byte[]> readFrame(String name, Disk.File file, long offset)
+      throws IOException {
+    try {
+      return Frames.readFrame(file, offset);
+    } catch (Frames.UnsupportedFormatException e) {
+      throw e;
+    } catch (IOException e) {
+      LOGGER.warn("Cannot read file {} at offset {}: {}", name, offset, e.toString());
+      return Optional.empty();
+    }
   }
 
   @Override
@@ -118,8 +127,17 @@ public final class LocalStateLog implements StateLog {
                 + change.getConfirmedSitesCount()
                 + change.getLeadershipIdsCount()
             == 0) {
-      return CompletableFuture.completedFuture(null);
+      // A full disk must not fail a request that changes nothing.
+      return undecided
+          ? writeChange(StateChange.getDefaultInstance(), true)
+              .handle((_, _) -> true)
+              .thenAccept(_ -> {})
+          : CompletableFuture.completedFuture(null);
     }
+    return writeChange(change, irreplaceable);
+  }
+
+  private CompletableFuture<Void> writeChange(StateChange change, boolean irreplaceable) {
     return Tasks.runAsync(
         runtime.diskExecutor(),
         () -> {
@@ -134,10 +152,19 @@ public final class LocalStateLog implements StateLog {
             witness.recordProgress(getLogEnd());
           } catch (IOException e) {
             compactionOffset = 0;
+            if (irreplaceable) {
+              undecided = true;
+            }
             throw e;
           }
           state = next;
+          undecided = false;
         });
+  }
+
+  @Override
+  public boolean hasUndecidedChange() {
+    return undecided;
   }
 
   private void writeSnapshot(byte[] snapshot) throws IOException {

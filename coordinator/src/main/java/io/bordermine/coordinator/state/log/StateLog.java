@@ -20,6 +20,19 @@ public interface StateLog {
    */
   CompletableFuture<Void> appendChange(StateChange change);
 
+  /**
+   * Returns whether a change that has failed may still take effect after a restart. Otherwise a
+   * completed {@link #appendChange} decides all earlier changes.
+   */
+  default boolean hasUndecidedChange() {
+    return false;
+  }
+
+  /** Returns whether two of three coordinators have started with empty logs and not caught up. */
+  default boolean hasLostMajority() {
+    return false;
+  }
+
   /** Records how many sites this coordinator reaches. A leader yields to one that reaches more. */
   default void setReachableSiteCount(int siteCount) {}
 

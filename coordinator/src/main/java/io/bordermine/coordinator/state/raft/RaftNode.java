@@ -23,10 +23,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +45,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -50,10 +54,14 @@ public final class RaftNode implements Closeable {
   /** At one check a second, this exceeds two election timeouts. */
   private static final int MAX_CHECKS_WITHOUT_VOTE_REQUEST = 3;
 
+  /** At one check a second, this exceeds the syncs of a slow disk. */
+  private static final int MAX_CHECKS_WITHOUT_SYNC = 10;
+
   /** The leader refuses entries while it transfers leadership. */
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
   private final RaftSettings settings;
+  private final RaftDirectory directory;
   private final LeadershipPolicy policy;
   private final RecoveryGate gate;
   private final RaftTransport transport;
@@ -66,6 +74,9 @@ public final class RaftNode implements Closeable {
   private final AtomicLong nextCallId = new AtomicLong();
   private final AtomicBoolean catchUpEntryInFlight = new AtomicBoolean();
   private final AtomicInteger checksWithoutVoteRequest = new AtomicInteger();
+  private final AtomicInteger checksWithoutSync = new AtomicInteger();
+  private final AtomicLong checkedFlushIndex = new AtomicLong();
+  private final Map<String, Boolean> logLossByPeerId = new ConcurrentHashMap<>();
 
   /** A term in which {@code node} leads and has applied all earlier entries. */
   record Leadership(RaftNode node, long term) {}
@@ -73,19 +84,14 @@ public final class RaftNode implements Closeable {
   RaftNode(NodeRuntime runtime, RaftSettings settings, @Nullable Disk memory, Runnable onRoleChange)
       throws IOException {
     this.settings = settings;
+    directory = new RaftDirectory(settings);
+    long snapshotIndex = directory.prepareFiles();
     policy = new LeadershipPolicy(settings.id());
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
     transport = new RaftTransport(runtime, settings.peers(), gate);
     threads = new RaftThreadGroup(settings.id());
     stateMachine = new RaftStateMachine(onRoleChange);
     Path logDirectory = settings.getLogDirectory();
-    // The stored copy of the group has no checksum, and the group never changes.
-    Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
-    // Ratis empties this file when a write of it fails. The gate makes a lost term harmless.
-    Path termFile = logDirectory.resolve("raft-meta");
-    if (Files.exists(termFile) && !isTermFileValid(termFile)) {
-      writeTerm(termFile, 0);
-    }
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(settings.id()))
@@ -99,14 +105,13 @@ public final class RaftNode implements Closeable {
     try {
       server.start();
       division = server.getDivision(RaftSettings.GROUP_ID);
-      long startIndex = division.getRaftLog().getStartIndex();
-      if (startIndex > getSnapshotEntry().getIndex() + 1) {
-        throw new IOException(
-            "the log starts at index " + startIndex + " after snapshot " + getSnapshotEntry());
+      if (stateMachine.getLastAppliedTermIndex().getIndex() < snapshotIndex) {
+        throw new IOException("Ratis has not loaded the snapshot at index " + snapshotIndex);
       }
       witness =
           new DiskWitness(runtime.disk(), memory, new SecureRandom().nextLong(), readPosition());
     } catch (IOException | RuntimeException e) {
+      transport.close();
       server.close();
       throw e;
     }
@@ -118,14 +123,18 @@ public final class RaftNode implements Closeable {
       // No candidate could pass the fence from such a term. The next instance has its log's term.
       long term = getLastEntry().getTerm();
       server.close();
-      writeTerm(termFile, term);
+      writeTerm(logDirectory.resolve("raft-meta"), term);
     }
   }
 
   /** An unreadable term must not cost the log, which has checksums of its own. */
-  public static boolean isTermFileValid(Path termFile) throws IOException {
-    return Files.readString(termFile, StandardCharsets.ISO_8859_1)
-        .matches("(#[ -~]*\n)*term=[0-9]{1,9}\nvotedFor=[\\w-]*\n");
+  public static boolean isTermFileValid(Path termFile) {
+    try {
+      return Files.readString(termFile, StandardCharsets.ISO_8859_1)
+          .matches("(#[ -~]*\n)*term=[0-9]{1,9}\nvotedFor=[\\w-]*\n");
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   public static void writeTerm(Path termFile, long term) throws IOException {
@@ -152,6 +161,11 @@ public final class RaftNode implements Closeable {
         || !division.getInfo().isAlive();
   }
 
+  /** Ratis may close itself on another thread, and {@link #close} then returns at once. */
+  boolean hasReleasedFiles() {
+    return division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED;
+  }
+
   /**
    * Lets {@link #hasFailed} cover a candidate that could not persist its term, whose next election
    * Ratis never starts. Must be called once a second.
@@ -159,6 +173,30 @@ public final class RaftNode implements Closeable {
   void checkElection() {
     boolean stalled = !transport.takeVoteActivity() && division.getInfo().isCandidate();
     checksWithoutVoteRequest.updateAndGet(count -> stalled ? count + 1 : 0);
+  }
+
+  /**
+   * Returns whether this leader should leave the group to its two followers. Ratis keeps a leader
+   * whose disk is stalled, or full beyond its preallocated segment. Must be called once a second.
+   */
+  boolean checkLeaderDisk(boolean diskFull) {
+    long flushIndex = division.getRaftLog().getFlushIndex();
+    boolean stalled =
+        checkedFlushIndex.getAndSet(flushIndex) == flushIndex
+            && (flushIndex < getLastEntry().getIndex() || directory.isSyncing());
+    int checkCount = checksWithoutSync.updateAndGet(count -> stalled ? count + 1 : 0);
+    return division.getInfo().isLeader()
+        && settings.getPeerIds().stream()
+            .allMatch(peerId -> gate.findStatus(peerId).filter(PeerStatus::getCaughtUp).isPresent())
+        && (checkCount > MAX_CHECKS_WITHOUT_SYNC || diskFull);
+  }
+
+  boolean hasLostMajority() {
+    return Collections.frequency(logLossByPeerId.values(), true) + (isLogLost() ? 1 : 0) >= 2;
+  }
+
+  private boolean isLogLost() {
+    return directory.isLogLost() && !isCaughtUp();
   }
 
   void setReachableSiteCount(int siteCount) {
@@ -226,13 +264,15 @@ public final class RaftNode implements Closeable {
                         "the entry was not committed in term " + change.getTerm(),
                         reply.getException());
                   }
-                  updateWitness();
+                  prepareAcknowledgement();
                 }));
   }
 
-  private void updateWitness() throws IOException {
+  private void prepareAcknowledgement() throws IOException {
+    RaftPosition position = readPosition();
+    directory.syncSegmentNames(position.getLastEntryTerm());
     if (getProof() != LogProof.POSSIBLY_STALE) {
-      witness.recordProgress(readPosition());
+      witness.recordProgress(position);
     }
   }
 
@@ -244,7 +284,10 @@ public final class RaftNode implements Closeable {
         PeerReply.newBuilder()
             .setProof(getProof())
             .setPayload(transport.handleRequest(server, request));
-    updateWitness();
+    if (request.hasInstallSnapshot()) {
+      directory.syncSnapshots();
+    }
+    prepareAcknowledgement();
     return reply;
   }
 
@@ -257,12 +300,16 @@ public final class RaftNode implements Closeable {
     return policy.describeStatus(
         gate.answerStatusRequest(request, this::readPosition)
             .setLeader(leaderId)
+            .setLogLost(isLogLost())
             .setCaughtUp(isCaughtUp()),
         System.nanoTime());
   }
 
   /** Asks {@code peerId} for its status and acts on the result. */
   void pollPeer(String peerId, PeerChannel channel) throws IOException {
+    if (isCaughtUp()) {
+      directory.recordCatchUp();
+    }
     PeerStatusRequest.Builder request = gate.createStatusRequest(peerId).toBuilder();
     // A new leader may need long to send an earlier entry before it is ready.
     long term = division.getInfo().getCurrentTerm();
@@ -275,6 +322,7 @@ public final class RaftNode implements Closeable {
       return;
     }
     RaftPosition position = readPosition();
+    logLossByPeerId.put(peerId, status.getLogLost());
     gate.recordStatus(peerId, status, position);
     long nowNanos = System.nanoTime();
     policy.recordStatus(peerId, status, nowNanos);

@@ -76,8 +76,8 @@ public record RaftSettings(String id, List<NodeEndpoint> peers, Path directory) 
 
     // Logging the commit index would double the syncs of a publication.
     Log.setLogMetadataEnabled(properties, false);
-    // A torn or corrupt tail is dropped, which the recovery gate handles like an old disk.
-    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    // The other policy truncates a segment at a failed read. RaftDirectory drops a torn tail.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setBufferByteLimit(

@@ -1,11 +1,16 @@
 package io.bordermine.coordinator.state.raft;
 
+import io.bordermine.coordinator.state.io.Attachments;
 import io.bordermine.coordinator.state.io.Frames;
 import io.bordermine.coordinator.state.io.PeerChannel;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.raft.RaftDirectory.DamagedLogException;
 import io.bordermine.coordinator.state.wire.LogProof;
+import io.bordermine.coordinator.state.wire.PeerRequest;
+import io.bordermine.coordinator.state.wire.PeerStatus;
+import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Cancellable;
@@ -19,15 +24,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +55,12 @@ public final class RaftStateLog implements StateLog {
   private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(3, THREADS);
   private final List<Cancellable> resources = new ArrayList<>();
   private volatile Optional<RaftNode> node = Optional.empty();
+  private Optional<RaftNode> stoppedNode = Optional.empty();
+  private volatile boolean logDamaged;
+
+  /** The peers that answered their last poll while {@link #logDamaged}. */
+  private final Map<String, PeerStatus> peerStatuses = new ConcurrentHashMap<>();
+
   private volatile String failure = "the Raft server is starting";
   private volatile @Nullable RoleListener listener;
   private Optional<RaftNode.Leadership> reportedLeadership = Optional.empty();
@@ -74,33 +86,58 @@ public final class RaftStateLog implements StateLog {
       PeerChannel channel = new PeerChannel(runtime, peer, PeerChannel.RAFT_SERVICE, POLL_TIMEOUT);
       resources.add(channel::close);
       Tasks.repeatTask(
-          scheduler,
-          "poll " + peer.getId(),
-          POLL_INTERVAL,
-          () -> getNode().pollPeer(peer.getId(), channel));
+          scheduler, "poll " + peer.getId(), POLL_INTERVAL, () -> pollPeer(peer.getId(), channel));
     }
     Tasks.repeatTask(
         scheduler, "run the Raft server", MAINTENANCE_INTERVAL, this::ensureNodeRunning);
   }
 
+  private void pollPeer(String peerId, PeerChannel channel) throws IOException {
+    if (!logDamaged) {
+      peerStatuses.remove(peerId);
+      getNode().pollPeer(peerId, channel);
+      return;
+    }
+    var request = PeerStatusRequest.newBuilder().setSender(settings.id()).setRecovering(true);
+    try {
+      peerStatuses.put(
+          peerId, channel.call(PeerRequest.newBuilder().setStatus(request)).getStatus());
+    } catch (IOException e) {
+      peerStatuses.remove(peerId);
+    }
+  }
+
   private void ensureNodeRunning() throws IOException {
     node.ifPresent(RaftNode::checkElection);
+    if (node.filter(current -> current.checkLeaderDisk(isDiskFull())).isPresent()) {
+      LOGGER.warn("Leaving the group, because the disk of {} is full or stalled", settings.id());
+      stopNode("the disk of " + settings.directory() + " is full or stalled");
+    }
     if (node.filter(RaftNode::hasFailed).isPresent()) {
       stopNode("the Raft server has failed and is restarting");
     }
-    if (node.isEmpty()) {
+    if (node.isEmpty() && stoppedNode.stream().allMatch(RaftNode::hasReleasedFiles)) {
+      stoppedNode = Optional.empty();
       startNode();
     }
     reportRole();
   }
 
+  /** A failed start changes no entry, and is repeated. */
   private void startNode() throws IOException {
     Path directory = Files.createDirectories(settings.directory());
     if (!checkWritable(directory)) {
       return;
     }
     try {
+      if (!new RaftDirectory(settings).exists() && Attachments.existOn(runtime.disk())) {
+        throw new DamagedLogException(
+            directory + " is empty, although the disk has saved results", null);
+      }
       node = Optional.of(new RaftNode(runtime, settings, memory, this::reportRole));
+      logDamaged = false;
+    } catch (DamagedLogException e) {
+      replaceDamagedLog(e);
     } catch (IOException | RuntimeException e) {
       if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
           .anyMatch(cause ->
@@ -108,20 +145,40 @@ public final class RaftStateLog implements StateLog {
                   || cause instanceof AccessDeniedException)) {
         throw e;
       }
-      if (!checkWritable(directory)) {
-        return;
-      }
-      Path target = directory.resolveSibling(directory.getFileName() + ".corrupt");
-      LOGGER.error(
-          "Cannot read {}; moving it to {} and recovering from the peers", directory, target, e);
-      FileUtils.deleteFully(target);
-      Files.move(directory, target);
+      reportFailure("the Raft server cannot start, and tries again: " + e);
     }
   }
 
-  /** Distinguishes a full disk from a corrupt one. Free space does not reflect a quota. */
+  private void replaceDamagedLog(DamagedLogException damage) throws IOException {
+    logDamaged = true;
+    if (!RecoveryGate.isLogReplaceable(damage.findLogEnd(), List.copyOf(peerStatuses.values()))) {
+      reportFailure(
+          damage.getMessage()
+              + ". This coordinator waits for a peer that has all of its entries. If none has, "
+              + "repair the disk, or accept their loss by starting it with an empty data directory");
+      return;
+    }
+    var directory = new RaftDirectory(settings);
+    Path target = directory.quarantineFiles(runtime.random().nextLong());
+    LOGGER.error("{}. Moved the log to {}; copying it from the peers", damage.getMessage(), target);
+    directory.prepareFiles();
+  }
+
+  private void reportFailure(String message) {
+    if (!message.equals(failure)) {
+      LOGGER.error("{}", message);
+    }
+    failure = message;
+  }
+
+  private boolean isDiskFull() {
+    return Math.min(settings.directory().toFile().getUsableSpace(), runtime.disk().getFreeBytes())
+        < MIN_FREE_BYTES;
+  }
+
+  /** Keeps a failing disk from starting a server. Free space does not reflect a quota. */
   private boolean checkWritable(Path directory) throws IOException {
-    if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES) {
+    if (isDiskFull()) {
       failure = "the disk of " + directory + " has fewer than " + MIN_FREE_BYTES + " free bytes";
       return false;
     }
@@ -141,6 +198,7 @@ public final class RaftStateLog implements StateLog {
     node = Optional.empty();
     reportRole();
     if (stopped.isPresent()) {
+      stoppedNode = stopped;
       stopped.get().close();
     }
   }
@@ -191,6 +249,11 @@ public final class RaftStateLog implements StateLog {
   }
 
   @Override
+  public boolean hasLostMajority() {
+    return node.filter(RaftNode::hasLostMajority).isPresent();
+  }
+
+  @Override
   public boolean isPeerSilent(String peerId) {
     return node.filter(current -> current.isPeerSilent(peerId)).isPresent();
   }
@@ -207,7 +270,7 @@ public final class RaftStateLog implements StateLog {
 
   @Override
   public void close() {
-    // An interrupt would close the file channels of a starting server, which looks like corruption.
+    // An interrupt would close the file channels of a starting server.
     scheduler.shutdown();
     resources.forEach(Cancellable::cancel);
     try {

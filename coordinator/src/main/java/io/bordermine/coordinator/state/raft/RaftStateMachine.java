@@ -10,9 +10,11 @@ import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -86,6 +88,8 @@ public final class RaftStateMachine extends BaseStateMachine {
       }
       openDirectory(path).syncDirectory();
       setLastAppliedTermIndex(snapshot.getTermIndex());
+    } else if (paused) {
+      throw new IOException("the snapshot from the leader cannot be loaded");
     }
     paused = false;
   }
@@ -121,9 +125,18 @@ public final class RaftStateMachine extends BaseStateMachine {
     Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
     Frames.replaceFile(
         openDirectory(path), path.getFileName().toString(), state.toSnapshot().toByteArray());
-    FileInfo file = new FileInfo(path, MD5FileUtil.computeAndSaveMd5ForFile(path.toFile()));
+    FileInfo file = new FileInfo(path, writeDigest(path));
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(file, applied));
     return applied.getIndex();
+  }
+
+  /** Ratis would install an empty digest file after a failed write, and then load no snapshot. */
+  static MD5Hash writeDigest(Path snapshot) throws IOException {
+    var digest = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(Files.readAllBytes(snapshot)));
+    FileDisk.replaceFile(
+        MD5FileUtil.getDigestFileForFile(snapshot.toFile()).toPath(),
+        digest + " *" + snapshot.getFileName() + "\n");
+    return digest;
   }
 
   private static Disk openDirectory(Path file) throws IOException {

@@ -7,11 +7,13 @@ import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +169,27 @@ public final class RecoveryGate {
       // The fence's entry is on no disk any more, so no candidate could ever pass it.
       fence = highest.toBuilder().setTerm(fence.getTerm()).build();
     }
+  }
+
+  /**
+   * Returns whether the peers have every committed entry of a damaged log.
+   *
+   * @param logEnd the last entry of that log; empty if it is unknown
+   * @param statuses the replies of the peers that run with readable logs
+   */
+  static boolean isLogReplaceable(Optional<RaftPosition> logEnd, List<PeerStatus> statuses) {
+    for (PeerStatus status : statuses) {
+      Stream<RaftPosition> upperBounds =
+          Stream.concat(
+              logEnd.stream(),
+              status.getHeldPromise() == 0 ? Stream.empty() : Stream.of(status.getPromisedFence()));
+      if (upperBounds.anyMatch(
+          bound -> LogPositions.LAST_ENTRY_ORDER.compare(status.getPosition(), bound) >= 0)) {
+        return true;
+      }
+    }
+    // Each committed entry is on a second disk.
+    return statuses.size() == 2 && statuses.stream().noneMatch(PeerStatus::getLogLost);
   }
 
   /** Returns whether Raft messages may pass to and from {@code peerId}. */

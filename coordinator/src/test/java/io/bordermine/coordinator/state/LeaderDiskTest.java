@@ -1,0 +1,60 @@
+package io.bordermine.coordinator.state;
+
+import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import java.nio.file.Path;
+import org.apache.ratis.server.raftlog.segmented.LogWorkerStall;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A leader whose disk does not work leaves the group to its followers. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LeaderDiskTest {
+  @TempDir private Path directory;
+
+  private static void assertReplaced(RaftGroupFixture group, Member leader)
+      throws InterruptedException {
+    waitUntil(() -> leader.findState().isEmpty());
+    group.publishNextCut();
+    assertNotEquals(leader, group.waitForLeader());
+    assertFalse(leader.isReady());
+  }
+
+  @Test
+  void leaderWithAFullDiskLeavesButTheLastTwoStay() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      leader.faults.noFreeSpace = true;
+      assertReplaced(group, leader);
+
+      group.members.forEach(member -> member.faults.noFreeSpace = true);
+      Thread.sleep(3000);
+      assertEquals(2, group.members.stream().filter(Member::isReady).count());
+      group.members.forEach(member -> member.faults.noFreeSpace = false);
+      group.waitUntilReady();
+    }
+  }
+
+  @Test
+  void leaderWithAStalledDiskLeavesAndReturns() throws Exception {
+    try (var stall = new LogWorkerStall();
+        var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      try {
+        stall.stallServer(leader.id);
+        var _ = leader.getStore().getDocuments().confirmLeadership();
+        assertReplaced(group, leader);
+      } finally {
+        stall.endStall();
+      }
+      group.waitUntilReady();
+    }
+  }
+}
