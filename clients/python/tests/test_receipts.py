@@ -9,6 +9,7 @@ from conftest import ROOT, run_command
 
 from bordermine import Client, InvalidInputError, PartialInsertError
 from bordermine.dates import read_date_column
+from bordermine.writes import Bodies, encode_batches, plan_inserts
 
 
 def test_receipts_of_the_command_line_count_once(
@@ -113,3 +114,31 @@ def test_catalog_that_matches_no_item_is_reported(
         assert expected in subprocess.run(command, capture_output=True, text=True).stderr
     client.run_query(min_count=1, scope={"level": "category"})
     assert "the catalog lacks" in caplog.text
+
+
+def test_undated_receipt_keeps_its_earlier_date(client: Client) -> None:
+    insert_frame = partial(
+        client.insert_receipts, site="site-000", basket_column="receipt", item_column="item"
+    )
+    frame = pd.DataFrame({"receipt": [1, 2], "item": "fig"})
+    insert_frame(frame[:1].assign(date="2026-06-01"), batch_id="monday")
+    with pytest.raises(InvalidInputError, match="on 2026-06-01 with other items"):
+        insert_frame(frame.assign(item="nut"), batch_id="tuesday")
+    for duplicate in (False, True):
+        replies = insert_frame(frame, batch_id="tuesday")
+        assert [(reply.batch_id, reply.basket_count, reply.duplicate) for reply in replies] == [
+            ("tuesday.2026-06-01", 0, duplicate),
+            ("tuesday", 1, duplicate),
+        ]
+    assert client.count_itemsets([["fig"]], allow_lag="none").basket_count == 2
+
+
+def test_receipt_with_unnormalized_stored_id_is_refused(client: Client) -> None:
+    receipt_id, date = "A\u00a01", datetime.date(2026, 6, 2)
+    bodies: Bodies = {("site-000", date): encode_batches([(receipt_id, ["fig"])])}
+    client._send_inserts(plan_inserts(bodies, "unnormalized", dated_ids=False))
+    frame = pd.DataFrame({"receipt": [receipt_id], "item": "fig", "date": date})
+    with pytest.raises(InvalidInputError, match="expire that batch"):
+        client.insert_receipts(
+            frame, batch_id="again", site="site-000", basket_column="receipt", item_column="item"
+        )

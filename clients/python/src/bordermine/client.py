@@ -6,7 +6,7 @@ import logging
 import os
 import ssl
 import time
-from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
 from functools import partial
 from itertools import repeat
@@ -27,7 +27,8 @@ from bordermine.errors import (
     convert_errors,
     create_input_error,
 )
-from bordermine.receipts import ReceiptOptions, read_receipts
+from bordermine.lookup import assign_dates
+from bordermine.receipts import ReceiptOptions, has_non_ascii_ids, read_receipts
 from bordermine.records import (
     Change,
     ComparisonOptions,
@@ -45,7 +46,7 @@ from bordermine.records import (
 )
 from bordermine.spellings import has_level, resolve_fields, resolve_item
 from bordermine.transport import KEEPALIVE_OPTIONS, NodeGroup, iter_json_lines
-from bordermine.writes import Insert, encode_batches, plan_date_replacements, plan_inserts
+from bordermine.writes import Bodies, Insert, encode_batches, plan_date_replacements, plan_inserts
 
 _DEFAULT_QUERY_TIMEOUT_MS = 300_000
 _DEFAULT_RETRY_SECONDS = 60.0
@@ -185,7 +186,8 @@ class Client(DocumentClient):
         A receipt is the rows with equal site, date and ``basket_column``. One that is in the window
         is skipped if it has the same items. Otherwise it is a conflict, or with ``replace`` a
         correction, which removes a receipt that has no items left. With a date column, each date
-        is its own batch, ``BATCH_ID.YYYY-MM-DD``.
+        is its own batch, ``BATCH_ID.YYYY-MM-DD``. Without one, a receipt that the site has keeps
+        its date, and a new one gets the day of its arrival.
 
         With ``replace_dates``, the frame becomes the whole content of each site and date that it
         has. ``additional`` says that its receipts are not among those dates' baskets without ids.
@@ -197,9 +199,28 @@ class Client(DocumentClient):
         bodies = {key: encode_batches(receipts) for key, receipts in groups.items()}
         if replace_dates:
             return self._send_inserts(plan_date_replacements(bodies, batch_id))
-        return self._send_inserts(
-            plan_inserts(bodies, batch_id, dated_ids=True, replace=replace, additional=additional)
-        )
+        plan = partial(plan_inserts, batch_id=batch_id, replace=replace, additional=additional)
+        dates_by_site: dict[str, list[datetime.date | None]] = {}
+        for site, date in groups:
+            dates_by_site.setdefault(site, []).append(date)
+        may_be_unnormalized = has_non_ascii_ids(frame, basket_columns)
+
+        def iter_inserts(site: str) -> Iterator[Insert]:
+            """Run in the site's own thread, so that its lookups delay no other site."""
+            nodes = self._get_site(site)
+            for date in dates_by_site[site] if may_be_unnormalized else ():
+                if date:
+                    assign_dates(nodes, site, batch_id, date, groups[site, date])
+            for date in dates_by_site[site]:
+                if date:
+                    yield from plan({(site, date): bodies[site, date]}, dated_ids=True)[site]
+                    continue
+                own_date, dated = assign_dates(nodes, site, batch_id, None, groups[site, None])
+                for stored_date, receipts in dated.items():
+                    parts: Bodies = {(site, stored_date): encode_batches(receipts)}
+                    yield from plan(parts, dated_ids=stored_date != own_date)[site]
+
+        return self._send_inserts({site: iter_inserts(site) for site in dates_by_site})
 
     @convert_errors()
     def expire_batch(self, site: str, batch_id: str, *, force: bool = False) -> WriteReply:
@@ -367,7 +388,7 @@ class Client(DocumentClient):
             raise InvalidInputError("NOT_FOUND", f"the cluster has no site {site!r}")
         return self._sites[site]
 
-    def _send_inserts(self, inserts: Mapping[str, list[Insert]]) -> list[WriteReply]:
+    def _send_inserts(self, inserts: Mapping[str, Iterable[Insert]]) -> list[WriteReply]:
         """Send each site's requests in order. A site that fails stops no other."""
         for site in inserts:
             self._get_site(site)
@@ -385,13 +406,11 @@ class Client(DocumentClient):
                 if not is_rejected:
                     changed_sites.add(site)
 
+        def iter_calls(site: str) -> Iterator[Callable[[], WriteReply]]:
+            return (partial(send_insert, site, insert) for insert in inserts[site])
+
         try:
-            return run_sequences(
-                [
-                    [partial(send_insert, site, insert) for insert in site_inserts]
-                    for site, site_inserts in inserts.items()
-                ]
-            )
+            return run_sequences([iter_calls(site) for site in inserts])
         except InvalidInputError as error:
             if not changed_sites:
                 raise

@@ -1,6 +1,6 @@
 """Concurrent requests to several sites."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
 from threading import Event
 from typing import TypeVar
@@ -9,13 +9,13 @@ _MAX_THREADS = 32
 _Result = TypeVar("_Result")
 
 
-def run_sequences(sequences: list[list[Callable[[], _Result]]]) -> list[_Result]:
+def run_sequences(sequences: list[Iterable[Callable[[], _Result]]]) -> list[_Result]:
     """Run the calls of each sequence in order. A failure is raised after the others have ended."""
     if len(sequences) == 1:
         return [call() for call in sequences[0]]
     interrupted = Event()
 
-    def run_calls(calls: list[Callable[[], _Result]]) -> list[_Result]:
+    def run_calls(calls: Iterable[Callable[[], _Result]]) -> list[_Result]:
         return [call() for call in calls if not interrupted.is_set()]
 
     with ThreadPoolExecutor(_MAX_THREADS) as executor:
