@@ -228,15 +228,41 @@ public final class BasketReader {
       throws IOException {
     openFile = file;
     FileLayout layout = detectLayout(file);
+    SuspectedTitle title = layout.suspectedTitle();
+    if (title == null) {
+      readContent(file, layout, datesUsed, grouper, consumer);
+      return;
+    }
+    try {
+      readContent(file, layout, datesUsed, grouper, consumer);
+    } catch (InputException e) {
+      // A title also causes other errors, whose advice would mislead.
+      title.checkRefuted();
+      throw e;
+    }
+    title.checkRefuted();
+  }
+
+  private void readContent(
+      InputFile file,
+      FileLayout layout,
+      boolean datesUsed,
+      ReceiptGrouper grouper,
+      Consumer<BasketChunk> consumer)
+      throws IOException {
     ItemCheck itemCheck = new ItemCheck(settings, layout.grammar());
     ItemGrammar grammar = layout.grammar();
     boolean checksLabels = grammar != null && grammar.kind() != ItemGrammar.ItemKind.INTEGER;
-    var labelCheck = new InnerLabelCheck(layout.format());
+    var labelCheck = new InnerLabelCheck(layout.format(), settings.headerRows() == null);
+    var lineLayouts = new LineLayouts(file.getStream(), layout.separator());
     boolean hasColumns = hasColumns(file, layout);
     Consumer<BasketChunk> target =
         hasColumns ? consumer : new BasketLines(file, grammar, datesUsed, grouper, consumer);
     ChunkBuilder output =
         new ChunkBuilder(chunk -> {
+          if (layout.suspectedTitle() != null) {
+            layout.suspectedTitle().addBatch(chunk.baskets());
+          }
           itemCheck.checkBatch(chunk.baskets());
           if (checksLabels) {
             labelCheck.addBatch(chunk.baskets());
@@ -252,6 +278,7 @@ public final class BasketReader {
     String details =
         parseContent(
             file,
+            checksLabels ? lineLayouts : file.getStream(),
             layout,
             output,
             header -> createTable(file.getPath(), header, settings, datesUsed, grouper, output));
@@ -262,6 +289,7 @@ public final class BasketReader {
       throw new InputException("--where needs a table with named columns");
     }
     labelCheck.checkLastBatch(settings.footerRows() == null);
+    labelCheck.checkLayouts(lineLayouts);
     report.add(
         reportIndex,
         InputFile.getName(file.getPath())
@@ -371,12 +399,12 @@ public final class BasketReader {
   /** Returns the description of a table, or an empty string. */
   private String parseContent(
       InputFile file,
+      InputStream input,
       FileLayout layout,
       ChunkBuilder output,
       Function<List<String>, TableReader> tableFactory)
       throws IOException {
     file.skipLines(layout.skippedLines());
-    InputStream input = file.getStream();
     long firstLineNumber = layout.skippedLines() + 1;
     return switch (layout.format()) {
       case FIMI -> {
@@ -433,7 +461,8 @@ public final class BasketReader {
           List.of(),
           format == null
               ? new ItemGrammar(InputFormat.FIMI, "", ItemGrammar.ItemKind.INTEGER)
-              : null);
+              : null,
+          null);
     }
     return format == InputFormat.JSONL || format == InputFormat.PARQUET
         ? new FileLayout(format, ' ', 0, List.of())

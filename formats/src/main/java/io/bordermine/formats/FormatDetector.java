@@ -43,9 +43,10 @@ final class FormatDetector {
       char separator,
       long skippedLines,
       List<String> header,
-      @Nullable ItemGrammar grammar) {
+      @Nullable ItemGrammar grammar,
+      @Nullable SuspectedTitle suspectedTitle) {
     FileLayout(InputFormat format, char separator, long skippedLines, List<String> header) {
-      this(format, separator, skippedLines, header, null);
+      this(format, separator, skippedLines, header, null, null);
     }
   }
 
@@ -278,15 +279,17 @@ final class FormatDetector {
       ShapeCheck.checkBaskets(
           rows, describeSeparator(separator), settings.itemSeparator() != null, format);
     }
-    if (settings.headerRows() == null) {
-      LabelCheck.checkHeader(rows, stated || format == InputFormat.FIMI);
-    }
+    SuspectedTitle title =
+        settings.headerRows() == null
+            ? LabelCheck.checkHeader(rows, stated || format == InputFormat.FIMI)
+            : null;
     return new FileLayout(
         format,
         separator,
         headerRows,
         List.of(),
-        stated ? null : ItemGrammar.createGrammar(format, rows));
+        stated ? null : ItemGrammar.createGrammar(format, rows),
+        title);
   }
 
   /**

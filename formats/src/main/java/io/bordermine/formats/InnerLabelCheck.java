@@ -1,10 +1,13 @@
 package io.bordermine.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.counting.BasketBatch;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +17,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class InnerLabelCheck {
   private static final double MAX_CHANCE = 0.05;
+  private static final double MAX_LAYOUT_CHANCE = 0.25;
   private static final int SIGNIFICANT_COUNT = 20;
+  private static final int MAX_ISOLATED_LINE_COUNT = 1 << 18;
 
   private final InputFormat format;
+  private final boolean checksHeader;
   private @Nullable BasketBatch lastBatch;
   private int firstBasket = 1;
+  private long basketCount;
+  private long isolatedCount;
 
-  InnerLabelCheck(InputFormat format) {
+  /** The first item of each line outside the largest component, by the hash of the line. */
+  private final Map<Long, String> isolatedLines = new HashMap<>();
+
+  /** Takes true for {@code checksHeader} unless the user has stated the number of header rows. */
+  InnerLabelCheck(InputFormat format, boolean checksHeader) {
+    this.checksHeader = checksHeader;
     this.format = format;
   }
 
@@ -38,11 +51,44 @@ final class InnerLabelCheck {
     }
   }
 
+  /** Rejects a rare layout if half of its lines are isolated, and chance is unlikely to do that. */
+  void checkLayouts(LineLayouts layouts) {
+    double isolatedShare = isolatedCount / (basketCount + 1.0);
+    for (LineLayouts.LineGroup group : layouts.findRareLayouts().toList()) {
+      List<String> items =
+          group.hashes.longStream().mapToObj(isolatedLines::get).filter(Objects::nonNull).toList();
+      if (2 * items.size() >= group.hashes.size()
+          && Math.pow(2 * isolatedShare, items.size()) < MAX_LAYOUT_CHANCE) {
+        throw new ItemException(
+            items.getFirst(),
+            ("the line with %s has no item in common with the others and differs in its %s, like a title; remove"
+                    + " such lines, pass --header-rows N or --footer-rows N, or pass --input-format %s if it is a basket")
+                .formatted(CellValues.quoteValue(items.getFirst()), group.featureName, format));
+      }
+    }
+  }
+
+  private void addIsolatedLine(List<String> items) {
+    isolatedCount++;
+    long hash = 0;
+    for (byte character : String.join("", items).getBytes(UTF_8)) {
+      hash = LineLayouts.addToHash(hash, character);
+    }
+    if (isolatedLines.size() < MAX_ISOLATED_LINE_COUNT) {
+      isolatedLines.put(hash, items.getFirst());
+    }
+  }
+
   private void checkBaskets(BasketBatch batch, int end, int footer) {
     var components = new Components(batch);
-    for (int basket = firstBasket; basket < end; basket++) {
-      if (components.isLabel(basket, basket == footer)) {
-        List<String> items = Preview.decodeItems(batch, basket);
+    basketCount += end;
+    for (int basket = checksHeader ? 0 : firstBasket; basket < end; basket++) {
+      if (!components.isIsolated(basket)) {
+        continue;
+      }
+      List<String> items = Preview.decodeItems(batch, basket);
+      addIsolatedLine(items);
+      if (basket >= firstBasket && components.isLabel(basket, items, basket == footer)) {
         throw new ItemException(
             items.getFirst(),
             "%s has no item in common with the other lines, like a title or footer; %s, or pass --input-format %s if it is a basket"
@@ -91,15 +137,21 @@ final class InnerLabelCheck {
       }
     }
 
-    boolean isLabel(int basket, boolean last) {
-      int root = parents[batch.items()[batch.offsets()[basket]]];
-      if (root == main || 4L * sizes[root] > totalSize) {
-        return false;
-      }
-      List<String> items = Preview.decodeItems(batch, basket);
+    int getRoot(int basket) {
+      return parents[batch.items()[batch.offsets()[basket]]];
+    }
+
+    boolean isIsolated(int basket) {
+      return getRoot(basket) != main && 4L * sizes[getRoot(basket)] <= totalSize;
+    }
+
+    /** Takes an isolated basket. */
+    boolean isLabel(int basket, List<String> items, boolean last) {
+      int root = getRoot(basket);
       double rareShare = (rareCount - sizes[root] + 1.0) / (totalSize + 2);
       double chance = batch.getBasketCount() * Math.pow(rareShare, Math.min(2, items.size()));
       if ((last && LabelCheck.hasLabelWords(new TextRow(basket, items)))
+          || LabelCheck.isWordedLikeNoProduct(items)
           || (items.size() > 1
               && chance < MAX_CHANCE
               && parents.length >= SIGNIFICANT_COUNT + items.size()

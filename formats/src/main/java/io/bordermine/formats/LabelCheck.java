@@ -18,6 +18,11 @@ final class LabelCheck {
       Pattern.compile(
           "(?i)\\b(report|export|exported|generated|summary|sales|baskets|transactions|receipts|orders|purchases|dataset|total|rows)\\b");
 
+  /** The label words that product names lack, unlike the beer "Export". */
+  private static final Pattern REPORT_WORD =
+      Pattern.compile(
+          "(?i)\\b(report|exported|generated|summary|transactions|receipts|purchases|dataset|subtotal)\\b|^(total|sales)$");
+
   /** A letter, a number, a capitalized word, a capital initial and a space. */
   static final List<Pattern> FEATURES =
       List.of(
@@ -29,8 +34,12 @@ final class LabelCheck {
 
   private LabelCheck() {}
 
-  /** Takes true for {@code headerUnlikely} to require more rows as evidence. */
-  static void checkHeader(List<TextRow> rows, boolean headerUnlikely) {
+  /**
+   * Takes true for {@code headerUnlikely} to require more rows as evidence. Returns a line that is
+   * suspect only because its values are rare, which the rest of the file may refute.
+   */
+  static @Nullable SuspectedTitle checkHeader(List<TextRow> rows, boolean headerUnlikely) {
+    SuspectedTitle suspect = null;
     int leadingCount = 0;
     while (leadingCount < Math.min(rows.size() - 1, TextSample.MAX_HEADER_ROWS)
         && isIsolatedText(rows, leadingCount)) {
@@ -40,9 +49,6 @@ final class LabelCheck {
       TextRow row = rows.get(index);
       List<TextRow> rowsBelow = rows.subList(index + 1, rows.size());
       String evidence = index < leadingCount ? findContrast(row, rowsBelow) : null;
-      if (index == leadingCount - 1 && evidence == null) {
-        evidence = findRarity(row, rowsBelow, headerUnlikely);
-      }
       if (evidence == null && isIsolatedText(rows, index)) {
         evidence =
             hasLabelWords(row)
@@ -50,13 +56,27 @@ final class LabelCheck {
                 : isOnlyPaddedRow(row, rows) ? "only it ends with empty cells" : null;
       }
       if (evidence != null) {
-        throw new InputException(
-            ("line %d, %s, may be a header or a title, because %s and its values do not recur; pass"
-                    + " --header-rows %1$d if no line up to it is a basket, --header-rows 0 if it is a"
-                    + " basket, or --basket-column and --item-column for a file with one item a row")
-                .formatted(row.lineNumber(), CellValues.formatValues(row.getValues()), evidence));
+        // The later line decides the number of header rows.
+        throw suspect != null ? suspect.getError() : createError(row, evidence);
+      }
+      if (index == leadingCount - 1 && isRare(row, rowsBelow, headerUnlikely)) {
+        suspect =
+            new SuspectedTitle(
+                rows.subList(0, leadingCount).stream()
+                    .flatMap(line -> line.getValues().stream())
+                    .toList(),
+                createError(row, "the other lines have items in common"));
       }
     }
+    return suspect;
+  }
+
+  private static InputException createError(TextRow row, String evidence) {
+    return new InputException(
+        ("line %d, %s, may be a header or a title, because %s and its values do not recur; pass"
+                + " --header-rows %1$d if no line up to it is a basket, --header-rows 0 if it is a"
+                + " basket, or --basket-column and --item-column for a file with one item a row")
+            .formatted(row.lineNumber(), CellValues.formatValues(row.getValues()), evidence));
   }
 
   private static boolean isOnlyPaddedRow(TextRow row, List<TextRow> rows) {
@@ -73,6 +93,11 @@ final class LabelCheck {
     return !words.isEmpty()
         && (2 * words.stream().filter(TableLayout::isColumnName).count() >= row.getValues().size()
             || LABEL_WORD.matcher(String.join(" ", words)).find());
+  }
+
+  static boolean isWordedLikeNoProduct(List<String> values) {
+    return REPORT_WORD.matcher(String.join(" ", values)).find()
+        || (values.size() > 1 && values.stream().allMatch(TableLayout::isColumnName));
   }
 
   private static @Nullable String findContrast(TextRow row, List<TextRow> others) {
@@ -95,8 +120,7 @@ final class LabelCheck {
   }
 
   /** A header is at least as wide as most rows, and wide baskets are rarely isolated. */
-  private static @Nullable String findRarity(
-      TextRow row, List<TextRow> others, boolean headerUnlikely) {
+  private static boolean isRare(TextRow row, List<TextRow> others, boolean headerUnlikely) {
     int width = Math.min(2, row.getValues().size());
     boolean isPhrase = width == 1 && row.getValues().getFirst().contains(" ");
     long isolatedCount =
@@ -105,10 +129,8 @@ final class LabelCheck {
                 others.get(index).getValues().size() >= width && isIsolatedText(others, index))
             .count();
     return others.stream().map(TextRow::cells).distinct().count()
-                >= (headerUnlikely ? SIGNIFICANT_ROW_COUNT : MIN_ROW_COUNT)
-            && isolatedCount <= (others.size() + 1) / (isPhrase ? 2 : 50)
-        ? "the other lines have items in common"
-        : null;
+            >= (headerUnlikely ? SIGNIFICANT_ROW_COUNT : MIN_ROW_COUNT)
+        && isolatedCount <= (others.size() + 1) / (isPhrase ? 2 : 50);
   }
 
   /** Returns whether a row has text, and none of its values occurs in another row. */

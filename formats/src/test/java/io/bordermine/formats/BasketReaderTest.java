@@ -272,6 +272,54 @@ final class BasketReaderTest {
     assertEquals(247, readBaskets(file, InputSettings.DEFAULT).size());
   }
 
+  /** A case has the pattern of a basket's line, and the title with its line end. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          `%s~` | `~afternoon~`
+          `%s~` | `corner bakery~~`
+          `%s~` | `    afternoon~`
+          `%s ~` | `afternoon~`
+          `%s^~` | `afternoon~`
+          `%s~` | `afternoon^~`
+          `%s~` | `summary~`
+          `%s~` | `receipt item~`
+          """)
+  void rejectsTitleThatOnlyItsLayoutOrWordsShow(String pattern, String title) throws IOException {
+    StringBuilder baskets = new StringBuilder();
+    NAMED_BASKETS.repeat(100).lines().forEach(line -> baskets.append(pattern.formatted(line)));
+    Path file = writeFile("a", (baskets + title + baskets).replace('~', '\n').replace('^', '\r'));
+    assertRejected("like a title", () -> readBaskets(file, InputSettings.DEFAULT));
+    assertEquals(1201, readBaskets(file, createSettings(InputFormat.FIMI, null)).size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tea,jam,rye\ntea,,\njam,rye,\n",
+        "\"tea\",\"jam\"\n\"tea\"\n\"rye\",\"jam\",\"tea\"\n"
+      })
+  void rejectsTitleWithoutThePaddingOrQuotesOfOtherLines(String lines) throws IOException {
+    Path file = writeFile("a.csv", lines.repeat(20) + "afternoon\n" + lines.repeat(20));
+    assertRejected("line 61: ", () -> readBaskets(file, InputSettings.DEFAULT));
+  }
+
+  @Test
+  void rareFirstLineIsBasketIfLaterBasketHasItsItems() throws IOException {
+    String lines = "green tea\n" + "tea,jam\ntea\njam,rye,tea\nrye\n".repeat(200);
+    assertEquals(
+        802,
+        readBaskets(
+                writeFile("a.csv", lines.replace("rye", "rye loaf") + "green tea,jam\n"),
+                InputSettings.DEFAULT)
+            .size());
+    Path repeatedTitle = writeFile("a.csv", lines.replace("rye", "rye loaf") + "green tea\njam\n");
+    assertRejected("--header-rows 1", () -> readBaskets(repeatedTitle, InputSettings.DEFAULT));
+  }
+
   @Test
   void optionsResolveAmbiguity() throws IOException {
     Path titled = writeFile("a.csv", "Items\ntea,jam\n");
