@@ -22,6 +22,9 @@ site sees both. Before it sends baskets without ids, a spread load now writes an
 boundaries. It now also tries the stored block size. Trying every offset made two existing tests insert the right baskets where they expect a refusal, so
 that is done only with `--additional`, where no refusal would follow.
 
+A review found that another client's batch named `v1.till` counted for the condition but not for the listed sequence, so every plan was outdated.
+Both now use the same prefixes (`otherClientsBatchWithAPrefixOfIngestDoesNotOutdateEveryPlan`).
+
 **What remains.** Commands that give one file *different* `--site` values at the same moment write to different sites, and both succeed; in turn, the second is
 refused. Two spread loads with ids that run at once with different lists of sites can send a new receipt to two sites. A command that loses the race may be refused
 after it has inserted some batches, and says so.

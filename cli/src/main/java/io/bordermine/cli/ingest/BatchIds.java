@@ -31,7 +31,7 @@ final class BatchIds {
   InsertCondition createCondition(List<StoredBatch> listing) {
     long listedSequence =
         listing.stream()
-            .filter(StoredBatch::hasSource)
+            .filter(StoredBatch::hasIngestPrefix)
             .mapToLong(batch -> batch.entry().sequence())
             .max()
             .orElse(0);

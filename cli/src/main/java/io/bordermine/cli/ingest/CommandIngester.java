@@ -147,7 +147,7 @@ final class CommandIngester {
     // Without ids, and after --spread, the other sites reveal an earlier run with other options.
     if (hasIds && listings.values().stream().flatMap(List::stream).anyMatch(StoredBatch::spread)) {
       List<String> otherSites = sites.stream().filter(site -> !targetSites.contains(site)).toList();
-      listings.putAll(collectReplies(otherSites, Set.of(), deadlineNanos, this::listBatches));
+      listings.putAll(requests.collectReplies(otherSites, COMPARISON_TIMEOUT, this::listBatches));
     }
     Map<FileIngester, Resolution> resolutions =
         resolveInputs(listings.values().stream().flatMap(List::stream).toList());
@@ -204,8 +204,7 @@ final class CommandIngester {
   }
 
   private List<StoredBatch> listBatches(BordermineClient siteClient, String site) {
-    List<StoredBatch> batches =
-        new ArrayList<>(StoredBatch.listBatches(siteClient, site, Map.of()));
+    List<StoredBatch> batches = new ArrayList<>(StoredBatch.listPrefixedBatches(siteClient, site));
     List<Partition> compared =
         inputs.stream()
             .filter(FileIngester::needsBatchesOfOtherClients)

@@ -315,7 +315,6 @@ final class FileIngester {
     if (!input.hasIds()) {
       return replies;
     }
-    var planner = new BatchPlanner(input, sites, resolution.getSkippedBaskets());
     for (Partition partition : getPartitions(site)) {
       LocalDate date = partition.date();
       if (listing.stream()
@@ -324,6 +323,7 @@ final class FileIngester {
               date == null
                   || (batch.entry().date().equals(date)
                       && (batch.earlierRelease() || (settings.spread && batch.spread()))))) {
+        var planner = new BatchPlanner(input, sites, resolution.present());
         for (BatchPlanner.Batch request : planner.planBatches(partition.withTarget(site, date))) {
           replies.add(
               new StoredReceipts.Reply(

@@ -85,9 +85,15 @@ record StoredBatch(
     return parseEntries(client, site, parameters).filter(StoredBatch::hasSource).toList();
   }
 
+  /** Lists all batches that {@link #hasIngestPrefix}, which another client may use too. */
+  static List<StoredBatch> listPrefixedBatches(BordermineClient client, String site) {
+    return parseEntries(client, site, Map.of("prefix", ID_PREFIXES)).toList();
+  }
+
+  /** Lists the batches that {@link #listPrefixedBatches} omits. */
   static List<StoredBatch> listBatchesOfOtherClients(
       BordermineClient client, String site, Map<String, ?> filters) {
-    return parseEntries(client, site, filters).filter(batch -> !batch.hasSource()).toList();
+    return parseEntries(client, site, filters).filter(batch -> !batch.hasIngestPrefix()).toList();
   }
 
   private static Stream<StoredBatch> parseEntries(
@@ -122,6 +128,10 @@ record StoredBatch(
 
   int size() {
     return entry.requestCount();
+  }
+
+  boolean hasIngestPrefix() {
+    return ID_PREFIXES.stream().anyMatch(entry.batchId()::startsWith);
   }
 
   boolean hasSource() {

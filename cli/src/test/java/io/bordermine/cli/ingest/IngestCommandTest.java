@@ -267,6 +267,17 @@ final class IngestCommandTest {
   }
 
   @Test
+  @Timeout(30)
+  void otherClientsBatchWithAPrefixOfIngestDoesNotOutdateEveryPlan() throws IOException {
+    sites
+        .getClient()
+        .insertBatch("a", "v1.till", DATE.plusDays(1), RequestBody.ofText("9".getBytes(UTF_8)));
+    writeFile("x.dat", "1\n");
+    runIngest("x.dat " + DATED);
+    assertBaskets("1\n9");
+  }
+
+  @Test
   void spreadReceiptsStayAtTheirSiteAfterASiteIsAdded() throws IOException {
     writeClusterFile("cluster.json", sites.getUrl(), "a", "b");
     writeFile("x.csv", HEADER + formatReceipts(0, 300));
