@@ -12,3 +12,18 @@ It leaves only while both followers run and have caught up. Otherwise it would t
 stop although their segments have room. Transferring the leadership was rejected: the coordinator would stay ready, and could be elected again.
 
 Cost: a sync of over 10 s on the leader causes a failover. Test: `LeaderDiskTest`.
+
+## A restart on a full disk
+
+Each start unpacked the Zstandard library into a new file, so no node started if its temporary directory was on the full disk too. On Linux a site node now keeps a copy in
+`native/zstd/` (0.9 MB), compares it with the jar's at each start, and loads it if unpacking fails. A data directory that is mounted `noexec` still needs a temporary
+directory with space. Test: `NativeLibrariesTest`.
+
+The first version kept the copy on every node. `LocalityTest` decodes each Zstandard frame on a coordinator's disk, and failed on the magic number inside the library.
+Only sites are promised a restart without space, so coordinators and aggregators keep no copy.
+
+## Open: both copies full, beside a spare
+
+The leader starts a replacement, neither copy can store the new epoch, and the leader ignores copies below the membership's epoch. Exact answers wait until there is space.
+Two fixes were considered, and neither was tried. A reserved file covers one epoch, but a replacement takes two or more. Overwriting `assignment` in place can tear the only
+record of the epoch when it grows. The likely fix is a record of fixed size in two slots, which is a new format.

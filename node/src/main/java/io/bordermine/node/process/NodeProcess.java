@@ -45,7 +45,7 @@ public final class NodeProcess {
           dataDirectory, cluster.listProcesses(Role.COORDINATOR).size());
       cluster = new RetirementMarkers(file, cluster).removeRetiredSites(cluster);
     }
-    NativeLibraries.selectDirectory(dataDirectory.resolve("native"));
+    NativeLibraries.selectDirectory(dataDirectory.resolve("native"), process.role() == Role.SITE);
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::haltProcess);
 
     PrometheusMeterRegistry metrics = createMetrics(dataDirectory);
