@@ -30,3 +30,4 @@ one. The same holds for old disks, and for a single coordinator.
   within one leadership, and would allow a refusal in just those cases. It needs a new stored record at the sites, and was not attempted.
 
 Tests: `RaftDamageTest`, `SingleDiskErrorTest`, and `UncertainSitesTest`, whose case for two corrupt files asserted the empty start and now asserts the refusal.
+`FaultHistoryTest` corrupts both files of a single coordinator in some runs, and relied on the empty start. In just those runs `ProcessFaults` now removes the state as an operator would; its seed, workload and checks are unchanged.

@@ -2,6 +2,11 @@ package io.bordermine.systemtests.faults;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.coordinator.state.io.Attachments;
+import io.bordermine.coordinator.state.io.Frames;
+import io.bordermine.coordinator.state.log.LocalStateLog;
+import io.bordermine.runtime.Disk;
+import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.systemtests.ClusterFixture;
 import io.bordermine.systemtests.Commands;
 import io.bordermine.systemtests.faults.LinkProxy.Direction;
@@ -114,6 +119,30 @@ final class ProcessFaults {
           bytes[offset] ^= (byte) (1 << random.nextInt(8));
           Files.write(file, choice == 1 ? Arrays.copyOf(bytes, offset) : bytes);
         }
+      }
+    }
+    acceptLossOfState(fixture.getDataDirectory(processId).resolve("state"));
+  }
+
+  /**
+   * A single coordinator refuses to start without an intact state file, until an operator removes
+   * the state. Its other corrupt files stay.
+   */
+  private static void acceptLossOfState(Path stateDirectory) throws IOException {
+    if (!Files.exists(stateDirectory.resolve(LocalStateLog.LOG_FILE))) {
+      return;
+    }
+    Disk disk = new FileDisk(stateDirectory);
+    for (String name : List.of(LocalStateLog.LOG_FILE, LocalStateLog.BACKUP_FILE)) {
+      try (Disk.File file = disk.open(name)) {
+        if (Frames.readFrame(file, 0).isPresent()) {
+          return;
+        }
+      }
+    }
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(LocalStateLog.LOG_FILE) || name.startsWith(Attachments.FILE_PREFIX)) {
+        disk.delete(name);
       }
     }
   }
