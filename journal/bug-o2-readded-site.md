@@ -11,7 +11,7 @@ was refused. In a deployment it got its revoked certificates back. Exact answers
 `cluster.json`, which clients read, is unchanged. A local `add-site` also takes the ports of the coordinator's reply, which covers unpacked sites that 0.3.0 retired. It
 restarts a shared process that answers 404 for the site.
 
-`cluster init` issues new certificates for a process that returns, also to a former host (bug-keep-newest-after-return.md), and replaces the revoked ingestion token of a site that returns. Replacing every revoked credential was
+`cluster init` issues new certificates for a process that returns, also to a former host (bug-s11-keep-newest-after-return.md), and replaces the revoked ingestion token of a site that returns. Replacing every revoked credential was
 rejected: a run for another site would then give a compromised host a valid key again. The old files are deleted before `cluster.json` is written, so a repeat after an interrupt completes the work.
 
 **Not covered.** For a packed local site that 0.3.0 retired, nothing has the process ids but the error of `add-site`. Put its entry back into `cluster.json` first.

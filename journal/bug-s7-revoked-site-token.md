@@ -14,6 +14,6 @@
 
 The list is signed and holds only serial numbers, so a revoked peer learns nothing else from it.
 
-A related find is in bug-restored-authority.md.
+A related find is in bug-s12-restored-authority.md.
 
 **Cost.** A revoked peer causes a whole handshake. **Test.** `MutualTlsTest.revokedPeerReceivesTheListAndDeliversNoMessage`, connected and reconnecting.

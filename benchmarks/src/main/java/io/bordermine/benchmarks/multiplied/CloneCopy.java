@@ -84,7 +84,8 @@ final class CloneCopy implements Uplink.Listener {
     if (real == null) {
       return Heartbeat.getDefaultInstance();
     }
-    CopyStatus.Builder status = real.toBuilder().clearAddress().setSite(clone.name).setNode(node);
+    CopyStatus.Builder status =
+        real.toBuilder().clearAddress().clearProcessId().setSite(clone.name).setNode(node);
     if (real.hasCommitted()) {
       status.setCommitted(clone.getHead()).setLoggedSequence(clone.getHead().getSequence());
     }

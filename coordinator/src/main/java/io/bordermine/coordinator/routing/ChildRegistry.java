@@ -47,6 +47,7 @@ public final class ChildRegistry {
   private final Function<String, Optional<SiteAssignment>> memberships;
   private final Function<String, Optional<SiteAssignment>> assignments;
   private final CommittedReports committedReports = new CommittedReports();
+  private final SupersededProcesses supersededProcesses = new SupersededProcesses();
   private @Nullable Listener listener;
 
   /** Receives the children's messages on the event loop. */
@@ -213,6 +214,9 @@ public final class ChildRegistry {
                   : now);
       committedReports.recordStatus(status);
       copies.put(key, copy);
+      supersededProcesses.recordStatus(status);
+      copies.replaceAll((_, other) -> supersededProcesses.withdrawIfSuperseded(other));
+      copy = copies.getOrDefault(key, copy);
       SiteAssignment membership =
           memberships.apply(status.getSite()).orElse(SiteAssignment.getDefaultInstance());
       copiesBySite.put(
@@ -226,7 +230,7 @@ public final class ChildRegistry {
           .forEach(ChildRegistry.this::sendAssignmentIfNeeded);
       if (listener != null
           && !isDisplaced(status, membership)
-          && (previous == null || !sameLink || !previous.status().equals(status))) {
+          && (previous == null || !sameLink || !previous.status().equals(copy.status()))) {
         listener.onCopyChanged(copy);
       }
     }

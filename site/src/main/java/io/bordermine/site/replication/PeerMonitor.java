@@ -32,6 +32,10 @@ final class PeerMonitor implements Cancellable {
     }
   }
 
+  boolean isSilent() {
+    return silent;
+  }
+
   @Override
   public void cancel() {
     timer.cancel();

@@ -27,6 +27,7 @@ final class PrimaryRole implements Cancellable {
   private static final long MAX_RETRY_MILLIS = 400;
 
   private final Copy copy;
+  private final ProcessIds processIds;
   private final PeerConnections peers;
   private final EventLoop loop;
   private final WriteQueue writes;
@@ -41,12 +42,14 @@ final class PrimaryRole implements Cancellable {
 
   PrimaryRole(
       Copy copy,
+      ProcessIds processIds,
       WriteQueue writes,
       SiteAssignment assignment,
       Supplier<RecordId> publishedRecord,
       BooleanSupplier sparesSurveyed) {
     this.sparesSurveyed = sparesSurveyed;
     this.copy = copy;
+    this.processIds = processIds;
     peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     this.writes = writes;
     this.assignment = assignment;
@@ -67,7 +70,7 @@ final class PrimaryRole implements Cancellable {
   private void openSession() {
     Session opened = new Session();
     session = opened;
-    opened.sendRequest(ReplicationRequest.newBuilder());
+    opened.sendRequest(ReplicationRequest.newBuilder().setProcessId(processIds.getOwnId()));
   }
 
   private void closeSession(String problem) {
@@ -132,6 +135,9 @@ final class PrimaryRole implements Cancellable {
       awaitingReply = false;
       timer.cancel();
       if (!reply.getError().isEmpty()) {
+        if (reply.getOtherPrimary()) {
+          copy.state().setReconciled(false);
+        }
         failSession(reply.getError());
         return;
       }
@@ -201,6 +207,7 @@ final class PrimaryRole implements Cancellable {
       }
       if (!reconciled && request.getReconciled()) {
         reconciled = true;
+        processIds.recordPeer(reply.getProcessId(), assignment.getEpoch());
         retryMillis = MIN_RETRY_MILLIS;
         writes.resumeWrites(reply.getTailSequence(), this::resumeExchange);
         copy.state().setReconciled(true);

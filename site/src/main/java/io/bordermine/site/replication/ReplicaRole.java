@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The replica's side of replication during one epoch. A new connection fences all earlier ones. */
 final class ReplicaRole implements Cancellable {
   private final Copy copy;
+  private final ProcessIds processIds;
   private final PeerConnections peers;
   private final SiteAssignment assignment;
   private final RecordTransfer transfers;
@@ -24,8 +25,9 @@ final class ReplicaRole implements Cancellable {
   private @Nullable Session session;
   private boolean cancelled;
 
-  ReplicaRole(Copy copy, SiteAssignment assignment) {
+  ReplicaRole(Copy copy, ProcessIds processIds, SiteAssignment assignment) {
     this.copy = copy;
+    this.processIds = processIds;
     peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     this.assignment = assignment;
     transfers = copy.createTransfer();
@@ -84,6 +86,7 @@ final class ReplicaRole implements Cancellable {
   private final class Session implements Connection.Handler {
     private final Connection connection;
     private final Exchange.Builder expected = Exchange.newBuilder().setNumber(1);
+    private long primaryProcessId;
 
     Session(Connection connection) {
       this.connection = connection;
@@ -128,6 +131,19 @@ final class ReplicaRole implements Cancellable {
                     request.getEpoch()));
         return;
       }
+      primaryProcessId = request.getProcessId();
+      // A session that has had only its first request may be a dead process's delayed message.
+      if (session != null
+          && session.primaryProcessId != primaryProcessId
+          && session.expected.getNumber() > 2
+          && !peerMonitor.isSilent()) {
+        sendReply(
+            request.getExchange(),
+            ReplicationReply.newBuilder()
+                .setOtherPrimary(true)
+                .setError("another process replicates as node " + request.getPrimaryNode()));
+        return;
+      }
       closeSession();
       session = this;
       expected.setPrimaryIncarnation(request.getExchange().getPrimaryIncarnation());
@@ -148,6 +164,7 @@ final class ReplicaRole implements Cancellable {
               () -> executeRequest(request),
               reply -> {
                 if (session == this && request.getReconciled()) {
+                  processIds.recordPeer(primaryProcessId, assignment.getEpoch());
                   copy.state().setReconciled(true);
                   copy.state().setStage(CopyHealth.REPLICATING, "");
                 } else {
@@ -166,7 +183,10 @@ final class ReplicaRole implements Cancellable {
       copy.clocks()
           .estimateTime(ClockReadings.Source.TRUSTED)
           .ifPresent(reply::setTrustedTimeMillis);
-      reply.setExchange(exchange).setTimeMillis(copy.runtime().loop().currentTimeMillis());
+      reply
+          .setExchange(exchange)
+          .setProcessId(processIds.getOwnId())
+          .setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());
     }
   }

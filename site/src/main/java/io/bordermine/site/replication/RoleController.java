@@ -28,6 +28,7 @@ final class RoleController {
   private final WriteQueue writes;
   private final AssignmentFile file;
   private final NodeSurvey survey;
+  private final ProcessIds processIds;
   private final LeadershipRecord leadership;
   private final Optional<CommitWitness> witness;
   private Cancellable surveyListener = () -> {};
@@ -60,6 +61,7 @@ final class RoleController {
     this.copy = copy;
     this.writes = writes;
     settings = copy.settings();
+    processIds = new ProcessIds(copy.runtime().loop());
     file = new AssignmentFile(copy.runtime().disk());
     leadership =
         new LeadershipRecord(
@@ -219,6 +221,7 @@ final class RoleController {
     status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
     status.setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
     leadership.describeLeadership(status);
+    processIds.describeProcesses(status);
     if (!status.hasCommitted()
         && phase != Phase.UPDATING_DISK
         && hasHistory()
@@ -306,11 +309,12 @@ final class RoleController {
       return () -> {};
     }
     if (settings.isLocal(stored.getReplica())) {
-      return new ReplicaRole(copy, stored);
+      return new ReplicaRole(copy, processIds, stored);
     }
     var spares = new SpareSurvey(copy, survey, stored);
     var primary =
-        new PrimaryRole(copy, writes, stored, this::getPublishedRecord, spares::isComplete);
+        new PrimaryRole(
+            copy, processIds, writes, stored, this::getPublishedRecord, spares::isComplete);
     return () -> List.of(spares, primary).forEach(Cancellable::cancel);
   }
 

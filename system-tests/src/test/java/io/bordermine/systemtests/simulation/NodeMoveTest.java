@@ -3,11 +3,13 @@ package io.bordermine.systemtests.simulation;
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.core.BordermineException;
 import io.bordermine.node.NodeContext;
 import io.bordermine.node.SiteNode;
 import io.bordermine.node.SiteServices;
@@ -199,6 +201,35 @@ class NodeMoveTest {
     assertFalse(test.startNode(SPARE, test.getMachine(SPARE)).getNotReadyReason().isEmpty());
   }
 
+  @Test
+  void replacedMachineThatBootsDoesNotBecomeASecondPrimary() throws IOException {
+    var test = new Fixture(FLAT, false);
+    SiteNode former = test.startNode(PRIMARY, test.simulation.addNode("former-machine"));
+    for (int count = 0; count < 20; count++) {
+      test.client.insertBatch(0, "tea");
+      assertNull(former.getIngestion().getLog().getState().committed());
+    }
+    assertEquals(Map.of("tea", 21L), test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void replacedMachineThatResumesGivesNoOutdatedAnswer() throws IOException {
+    var test = new Fixture(FLAT, false);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    test.getMachine(PRIMARY).pause();
+    SimulatedNode machine = test.simulation.addNode("new-machine");
+    SiteNode successor = test.startNode(PRIMARY, machine);
+    // The leader must not learn of the write, only of the new process.
+    List<SimulatedNode> copies = List.of(machine, test.getMachine(REPLICA));
+    copies.forEach(copy -> test.simulation.getNetwork().cutLink(copy.getHost(), "coordinator-0"));
+    assertTrue(successor.getIngestion().getLog().isReplicating());
+    test.simulation.waitFor(successor.getIngestion().expireBatch(test.firstBatchId), TIMEOUT);
+    copies.forEach(SimulatedNode::pause);
+    test.getMachine(PRIMARY).resume();
+    test.runForSeconds(15);
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
   private static void assertRefused(String expectedMessagePart, Runnable command) {
     String message = assertThrows(CompletionException.class, command::run).toString();
     assertTrue(message.contains(expectedMessagePart), message);
@@ -210,6 +241,7 @@ class NodeMoveTest {
     final Simulation simulation;
     final RecordingClient client;
     final SimulatedCluster.Site site;
+    final String firstBatchId;
     ClusterConfiguration configuration;
 
     Fixture(Shape shape, boolean spares) {
@@ -218,7 +250,7 @@ class NodeMoveTest {
       client = new RecordingClient(cluster);
       site = cluster.sites.getFirst();
       configuration = site.cluster().get();
-      client.insertBatch(0, "tea");
+      firstBatchId = client.insertBatch(0, "tea");
       runForSeconds(5);
     }
 

@@ -1,4 +1,4 @@
-# A copy with an empty disk was ready
+# O23: a copy with an empty disk was ready
 
 **Found by** the independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# `revoke --keep-newest` revoked the certificate in use
+# S11: `revoke --keep-newest` revoked the certificate in use
 
 **Found by** the independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# An upgrade undid the `restore-site` of an earlier release
+# W33: an upgrade undid the `restore-site` of an earlier release
 
 **Found by** the independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# A restored deployment directory undid a revocation
+# S12: a restored deployment directory undid a revocation
 
 **Found by** the independent test of the operator's tools, from a lead in the list of known bugs.
 

@@ -1,4 +1,4 @@
-# Declaring a copy lost discarded the records of a stopped spare
+# L21: declaring a copy lost discarded the records of a stopped spare
 
 **Found by** the independent test of the operator's tools, from a lead in the list of known bugs.
 

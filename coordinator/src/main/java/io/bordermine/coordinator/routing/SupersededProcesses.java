@@ -1,0 +1,42 @@
+package io.bordermine.coordinator.routing;
+
+import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.wire.CopyStatus;
+import java.util.Map;
+
+/**
+ * The processes whose peer has since reconciled with another process of the same node. One that
+ * still runs, as on a machine that was replaced under its host name, misses acknowledged writes.
+ */
+final class SupersededProcesses {
+  /** Each restart of a copy adds an entry. */
+  private static final int CAPACITY = 1 << 16;
+
+  private final Map<Key, Boolean> processes = new RecentMap<>(CAPACITY);
+
+  private record Key(String site, long processId) {}
+
+  void recordStatus(CopyStatus status) {
+    processes.remove(new Key(status.getSite(), status.getPeerProcessId()));
+    if (status.getSupersededProcessId() != 0) {
+      processes.put(new Key(status.getSite(), status.getSupersededProcessId()), true);
+    }
+  }
+
+  /** Returns {@code copy}, or a copy that does not serve if its process is superseded. */
+  SiteCopy withdrawIfSuperseded(SiteCopy copy) {
+    CopyStatus status = copy.status();
+    if (!status.hasCommitted()
+        || !processes.containsKey(new Key(status.getSite(), status.getProcessId()))) {
+      return copy;
+    }
+    return new SiteCopy(
+        status.toBuilder()
+            .clearCommitted()
+            .setProblem("another process has replaced this one; stop the former machine")
+            .build(),
+        copy.link(),
+        copy.heardNanos(),
+        copy.servingSinceNanos());
+  }
+}

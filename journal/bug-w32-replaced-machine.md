@@ -1,0 +1,35 @@
+# W32: a machine that was replaced under its host name gave a stale exact answer
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** A primary's machine was replaced under the same name. The old machine booted again, and the replica accepted the two in turn. The old one
+paused during a write, both copies paused during the next query, and an exact answer had 200 of 300 acknowledged baskets.
+
+**Cause.** A reconciled copy keeps serving without its peer, which is safe only while its node has one process. Both had the same id, address, certificate and epoch.
+
+| Option | Result |
+|---|---|
+| A new epoch when a copy starts empty | The old machine gets that epoch too, as any old disk does |
+| A node checks that its address leads to itself | A host often resolves its own name to loopback, and a paused process has passed the check |
+| The leader prefers the newest process | The old machine boots last |
+| **The other copy decides** | Chosen: every acknowledged write passes through it |
+
+**Fix.** Each start of a node has a process id.
+
+| Case | State |
+|---|---|
+| The old machine boots while the new primary replicates | The replica refuses it, so it never serves or acknowledges |
+| It boots while the new one is silent | It takes over, as after a restart. The new one stops serving when the replica refuses it. |
+| The old process was only paused or cut off, and cannot reach its peer | The peer has reported it as superseded, and each coordinator withdraws its position until the peer names it again |
+| The same for a replica | The primary reports it. A replica that boots is never dialled, so it never serves. |
+
+The id comes from the clocks and not from the random generator, which keeps the seeds of the simulations.
+
+**Not covered.** The leader must have heard the peer after the change. If both current copies have been cut off from it since the replacement, or a restarted coordinator
+has heard neither, while the old process has kept running without reaching its peer, that process looks exactly like a survivor whose peer is down, which must answer. Closing
+that needs the leader's consent for every start of a copy, but a copy may restart without a coordinator. For two primaries behind one aggregator that does not hear the
+replica, a request can also reach the old one between two heartbeats.
+
+**Cost.** Up to 30 bytes in each heartbeat. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
+
+**Tests.** `NodeMoveTest`: `replacedMachineThatBootsDoesNotBecomeASecondPrimary`, `replacedMachineThatResumesGivesNoOutdatedAnswer`.
