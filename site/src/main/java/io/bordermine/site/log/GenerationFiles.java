@@ -31,6 +31,16 @@ final class GenerationFiles {
     return readOldestFirst().getLast().generation;
   }
 
+  /** A torn write damages only one file, so this disk has had a generation. */
+  boolean areBothCorrupt() throws IOException {
+    for (StateFile file : files) {
+      if (!file.exists() || file.readContent() != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void writeGeneration(Generation generation) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES).putLong(generation.number);
     content.putLong(generation.committed.sequence()).putLong(generation.committed.chainHash());

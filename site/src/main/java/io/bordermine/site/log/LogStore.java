@@ -113,6 +113,11 @@ public final class LogStore implements Closeable {
     return generation;
   }
 
+  /** Returns whether this disk has completed no reconciliation, as opposed to having lost it. */
+  public boolean hasNeverReconciled() throws IOException {
+    return generation == 0 && !generationFiles.areBothCorrupt();
+  }
+
   /** Durably records that reconciliation {@code number} ended at the committed record. */
   public void startGeneration(long number) throws IOException {
     RecordId committed = index.getCommitted();

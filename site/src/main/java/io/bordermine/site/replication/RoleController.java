@@ -82,7 +82,7 @@ final class RoleController {
         "recover the log",
         () -> {
           copy.store().recoverIndex();
-          if (copy.store().getGeneration() == 0) {
+          if (copy.store().hasNeverReconciled()) {
             // This disk has never accepted a write, so its records were copied or restored.
             copy.getIndex().advanceCommitted(RecordId.of(copy.getIndex().getTail()));
           }

@@ -66,6 +66,23 @@ class RecoveryTest {
     assertBothLogs(List.of("b"));
   }
 
+  @Test
+  void corruptGenerationFilesCommitNoRecord() throws IOException {
+    replica.machine.losePower();
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("uncommitted"));
+    SimulatedDisk.Snapshot old = primary.disk.takeSnapshot();
+    primary.restartWith(SimulatedDisk::wipe);
+    replica.start();
+    site.waitUntilWritable();
+    site.insertBatch("b");
+    primary.restartWith(disk -> {
+      disk.restoreSnapshot(old);
+      disk.corruptFile("generation-1", 0);
+      disk.corruptFile("generation-2", 0);
+    });
+    assertBothLogs(List.of("b"));
+  }
+
   /** Refutes "truncate to the last acknowledgement". */
   @Test
   void unacknowledgedRecordThatReplicaServedKeepsItsSequence() throws IOException {

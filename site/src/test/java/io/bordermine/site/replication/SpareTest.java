@@ -186,6 +186,20 @@ class SpareTest {
     assertTrue(first.getProblem().contains("restore the uplink"), first.getProblem());
   }
 
+  @Test
+  void corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary() {
+    leaveUncommittedRecordOnFirst();
+    sendAssignment(createAssignment(1, second, third));
+    insertBatches(second, "later", 1);
+    first.disk.corruptFile("generation-1", 0);
+    first.disk.corruptFile("generation-2", 0);
+    first.start();
+    site.runSeconds(10);
+    insertBatches(second, "last", 1);
+    site.runSeconds(10);
+    assertEquals(second.getCommitted(), getTail(first));
+  }
+
   private void leaveUncommittedRecordOnFirst() {
     insertBatches(first, "common", 1);
     network.isolateHost("primary");
