@@ -59,6 +59,15 @@ final class DirectRouter extends Handler.Wrapper {
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) throws Exception {
+    // Jetty accepts this escape, on which the decoders of both routers fail.
+    if (String.valueOf(request.getHttpURI().getPath()).contains("%u")) {
+      var exchange = new JsonExchange(request, response, Map.of());
+      guard.addResponseHeaders(request, response.getHeaders()::put);
+      exchange.setError(Requests.createEncodingError("path", request.getHttpURI().getPath()));
+      exchange.sendReply();
+      callback.succeeded();
+      return true;
+    }
     for (Target target : targets) {
       Map<String, String> parameters = target.matchRequest(request);
       if (parameters != null) {

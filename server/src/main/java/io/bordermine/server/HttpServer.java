@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Loopback;
+import io.bordermine.runtime.transport.ConnectionLimit;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -24,6 +25,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.LocalConnector;
@@ -48,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
   private final Options options;
   private final Routes routes = new Routes();
   private final RequestLatencies latencies;
+  private final ConnectionLimit<EndPoint> connections;
   private final RequestGuard guard;
   private final Javalin javalin;
 
@@ -75,7 +79,12 @@ public final class HttpServer implements AutoCloseable {
   }
 
   public HttpServer(Options options, Consumer<Routes> registration) {
+    this(options, registration, ConnectionLimit.computeCapacity());
+  }
+
+  HttpServer(Options options, Consumer<Routes> registration, int maxConnectionCount) {
     this.options = options;
+    connections = new ConnectionLimit<>(maxConnectionCount, EndPoint::close);
     routes.get("/health/ready", Access.PUBLIC, this::serveReadiness);
     routes.get("/metrics", Access.MONITORING, this::serveMetrics);
     routes.get("/v1/endpoints", Access.MONITORING, this::serveEndpoints);
@@ -83,7 +92,7 @@ public final class HttpServer implements AutoCloseable {
     Gauge.builder("bordermine.ready", () -> options.notReadyReason().get().isEmpty() ? 1 : 0)
         .register(options.metrics());
     latencies = new RequestLatencies(options.metrics());
-    guard = new RequestGuard(options.credentials(), options.trustedOrigins());
+    guard = new RequestGuard(options.credentials(), options.trustedOrigins(), connections);
     javalin = Javalin.start(this::configureJavalin);
     Server server = javalin.jettyServer().server();
     initializeJavalin(server);
@@ -212,7 +221,8 @@ public final class HttpServer implements AutoCloseable {
       tls.setSslContext(credentials.getSslContext());
       http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     }
-    // Jetty's header cache would otherwise confuse tokens that differ only in letter case.
+    // Jetty's header cache takes 100 KB for each connection.
+    http.setHeaderCacheSize(0);
     http.setHeaderCacheCaseSensitive(true);
     http.addCustomizer((request, _) -> {
       if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
@@ -221,7 +231,20 @@ public final class HttpServer implements AutoCloseable {
       return request;
     });
     http.setInputBufferSize(INPUT_BUFFER_BYTES);
-    var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+    var factory = new HttpConnectionFactory(http);
+    factory.addEventListener(
+        new Connection.Listener() {
+          @Override
+          public void onOpened(Connection connection) {
+            connections.addConnection(connection.getEndPoint());
+          }
+
+          @Override
+          public void onClosed(Connection connection) {
+            connections.removeConnection(connection.getEndPoint());
+          }
+        });
+    var connector = new ServerConnector(server, tls, factory);
     connector.setHost(options.host());
     connector.setPort(options.port());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);

@@ -6,6 +6,7 @@ import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Loopback;
 import io.bordermine.runtime.security.RevocationList;
 import io.bordermine.runtime.security.Token;
+import io.bordermine.runtime.transport.ConnectionLimit;
 import io.javalin.http.Header;
 import java.net.URI;
 import java.time.Duration;
@@ -27,9 +28,14 @@ final class RequestGuard {
 
   private final @Nullable Credentials credentials;
   private final List<String> trustedOrigins;
+  private final ConnectionLimit<EndPoint> connections;
   private final Map<EndPoint, Token> activeTokens = new ConcurrentHashMap<>();
 
-  RequestGuard(@Nullable Credentials credentials, List<URI> trustedOrigins) {
+  RequestGuard(
+      @Nullable Credentials credentials,
+      List<URI> trustedOrigins,
+      ConnectionLimit<EndPoint> connections) {
+    this.connections = connections;
     this.credentials = credentials;
     this.trustedOrigins = trustedOrigins.stream().map(URI::toString).toList();
   }
@@ -52,9 +58,13 @@ final class RequestGuard {
       checkPermission(request, access, token, pathParameters);
       activeTokens.put(socket, token);
     }
+    if (access != Access.PUBLIC) {
+      connections.beginUse(socket);
+    }
     try {
       action.run(token);
     } finally {
+      connections.endUse(socket);
       activeTokens.remove(socket);
     }
   }

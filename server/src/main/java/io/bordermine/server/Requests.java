@@ -43,7 +43,7 @@ public final class Requests {
     Map<String, List<String>> parameters = new LinkedHashMap<>();
     // Jetty has already replaced unescaped bytes that are not UTF-8.
     if (query.contains("\uFFFD")) {
-      throw createEncodingError(query);
+      throw createEncodingError("query string", query);
     }
     try {
       UrlEncoded.decodeUtf8To(
@@ -52,16 +52,15 @@ public final class Requests {
           query.length(),
           (name, value) -> parameters.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
     } catch (IllegalArgumentException e) {
-      throw createEncodingError(query);
+      throw createEncodingError("query string", query);
     }
     parameters.remove("", List.of(""));
     return parameters;
   }
 
-  private static BordermineException createEncodingError(String query) {
+  static BordermineException createEncodingError(String urlPart, String text) {
     return Validation.createError(
-        "the query string '%.200s' is not percent-encoded UTF-8; write %% as %%25"
-            .formatted(query));
+        "the %s '%.200s' is not percent-encoded UTF-8; write %% as %%25".formatted(urlPart, text));
   }
 
   /** Fails if the URL has a parameter. */

@@ -18,6 +18,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -127,7 +128,8 @@ final class HttpServerTest {
         "a?include=M\u00fcsli",
         "M%FCsli",
         "M\u00fcsli",
-        "2%+milk"
+        "2%+milk",
+        "a?include=%u0041"
       })
   void rejectsUrlThatIsNotUtf8(String target) throws IOException {
     assertResponse(sendGet("/echo/" + target), "HTTP/1.1 400");
@@ -149,6 +151,50 @@ final class HttpServerTest {
       for (Future<String> response : executor.invokeAll(Collections.nCopies(16, request))) {
         assertResponse(response.get(), "HTTP/1.1 200", "/metrics");
       }
+    }
+  }
+
+  @Test
+  void closesOldestUnusedConnectionsAtTheLimit() throws IOException {
+    int maxConnectionCount = 8;
+    List<Socket> sockets = new ArrayList<>();
+    try (var limited =
+        new HttpServer(createOptions("127.0.0.1"), this::addRoutes, maxConnectionCount)) {
+      Socket streaming = openKeptConnection(limited, "/waiting", "\r\n1\r\na");
+      for (int count = 0; count < 3 * maxConnectionCount; count++) {
+        sockets.add(openKeptConnection(limited, "/health/ready", "catching up\"}}\n"));
+      }
+      for (Socket evicted : sockets.subList(0, 2 * maxConnectionCount + 1)) {
+        assertEquals(-1, evicted.getInputStream().read());
+      }
+      sockets.add(streaming);
+      firstByteRead.countDown();
+      readUntil(streaming, "\r\n0\r\n\r\n");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static Socket openKeptConnection(HttpServer target, String path, String expectedEnd)
+      throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), target.getUrl().getPort());
+    // Below Jetty's idle timeout, which would also close the connection.
+    socket.setSoTimeout(20_000);
+    socket
+        .getOutputStream()
+        .write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
+    readUntil(socket, expectedEnd);
+    return socket;
+  }
+
+  private static void readUntil(Socket socket, String expectedEnd) throws IOException {
+    var text = new StringBuilder();
+    while (!text.toString().endsWith(expectedEnd)) {
+      int value = socket.getInputStream().read();
+      assertTrue(value >= 0, text::toString);
+      text.append((char) value);
     }
   }
 
@@ -177,6 +223,18 @@ final class HttpServerTest {
           output.flush();
         };
     routes.get("/download", Access.ANALYST, download);
+    routes.get(
+        "/waiting",
+        Access.ANALYST,
+        context -> {
+          download.handle(context);
+          firstByteRead.await();
+        });
+    routes.addDirect(
+        "GET",
+        "/direct/{name}",
+        Access.ANALYST,
+        exchange -> exchange.setReply(exchange.getPathParameter("name")));
     routes.get(
         "/stream-error",
         Access.ANALYST,
@@ -227,5 +285,11 @@ final class HttpServerTest {
     for (String expected : expectedParts) {
       assertTrue(response.contains(expected), response);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/echo/%u0041", "/direct/%u0041", "/direct/M%FCsli"})
+  void rejectsPathThatIsNotUtf8(String path) throws IOException {
+    assertResponse(sendGet(path), "HTTP/1.1 400");
   }
 }

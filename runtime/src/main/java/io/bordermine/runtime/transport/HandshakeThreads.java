@@ -1,8 +1,6 @@
 package io.bordermine.runtime.transport;
 
 import io.bordermine.runtime.system.ProcessExecutors;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -13,11 +11,17 @@ import java.util.concurrent.TimeUnit;
  * When all sites reconnect at once, the handshakes for consensus do not queue behind theirs.
  */
 final class HandshakeThreads implements AutoCloseable {
-  private final ExecutorService priorityThreads =
-      createPool(2, createFactory("priority-handshake-"));
-  private final ExecutorService otherThreads;
+  /** A longer queue could outlast the silence timeout, and then no handshake would complete. */
+  private static final int MAX_QUEUED_TASKS_PER_THREAD = 256;
 
-  HandshakeThreads(int threadCount) {
+  private final int maxQueuedTaskCount;
+  private final ThreadPoolExecutor priorityThreads =
+      createPool(2, createFactory("priority-handshake-"));
+  private final ThreadPoolExecutor otherThreads;
+
+  HandshakeThreads(int threadCount, int maxQueuedTaskCount) {
+    this.maxQueuedTaskCount =
+        Math.min(maxQueuedTaskCount, MAX_QUEUED_TASKS_PER_THREAD * threadCount);
     ThreadFactory factory = createFactory("handshake-");
     otherThreads =
         createPool(
@@ -29,7 +33,7 @@ final class HandshakeThreads implements AutoCloseable {
     return Thread.ofPlatform().name(name, 0).daemon().factory();
   }
 
-  private static ExecutorService createPool(int threadCount, ThreadFactory factory) {
+  private static ThreadPoolExecutor createPool(int threadCount, ThreadFactory factory) {
     var pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -43,7 +47,12 @@ final class HandshakeThreads implements AutoCloseable {
     return pool;
   }
 
-  Executor getExecutor(boolean priority) {
+  /** Returns whether a peer may start another handshake. */
+  boolean hasCapacity(boolean priority) {
+    return getExecutor(priority).getQueue().size() < maxQueuedTaskCount;
+  }
+
+  ThreadPoolExecutor getExecutor(boolean priority) {
     return priority ? priorityThreads : otherThreads;
   }
 

@@ -64,7 +64,17 @@ final class MutualTls implements PeerSecurity {
     if (!engine.getUseClientMode()) {
       pipeline.addLast(new PriorityDetector());
     }
-    var handler = new SslHandler(engine, task -> threads.getExecutor(priority).execute(task));
+    var handler =
+        new SslHandler(
+            engine,
+            task ->
+                threads
+                    .getExecutor(priority)
+                    .execute(() -> {
+                      if (pipeline.channel().isOpen()) {
+                        task.run();
+                      }
+                    }));
     // The silence timeout of the connection also covers the handshake.
     handler.setHandshakeTimeoutMillis(0);
     pipeline.addLast(handler);
@@ -121,8 +131,14 @@ final class MutualTls implements PeerSecurity {
           ByteBufUtil.indexOf(
                   Unpooled.wrappedBuffer(PRIORITY_PROTOCOL.getBytes(UTF_8)), (ByteBuf) message)
               >= 0;
-      context.pipeline().remove(this);
-      context.fireChannelRead(message);
+      if (threads.hasCapacity(priority)) {
+        context.pipeline().remove(this);
+        context.fireChannelRead(message);
+      } else {
+        // The peer connects again after its backoff.
+        ((ByteBuf) message).release();
+        var _ = context.close();
+      }
     }
   }
 }

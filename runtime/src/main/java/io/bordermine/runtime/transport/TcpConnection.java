@@ -263,6 +263,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       throw new ProtocolException("expected exactly one side to request a service");
     }
     helloReceived = true;
+    network.endHandshake(channel);
     security.identifyPeer(hello.revocationHash());
     if (security.isPeerRevoked()) {
       closeRevokedPeer();

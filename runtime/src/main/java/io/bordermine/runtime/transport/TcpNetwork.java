@@ -42,6 +42,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final Duration tickInterval;
   private final EventLoopGroup threads;
   private final HandshakeThreads handshakeThreads;
+  private final ConnectionLimit<Channel> unidentifiedPeers;
   private final ProtocolMismatches mismatches = new ProtocolMismatches();
   private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
 
@@ -54,10 +55,23 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   TcpNetwork(
       String clusterId, @Nullable Credentials credentials, int threadCount, Duration tickInterval) {
+    this(clusterId, credentials, threadCount, tickInterval, ConnectionLimit.computeCapacity());
+  }
+
+  /** {@code maxHandshakeCount} limits the accepted connections whose {@link Hello} is pending. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The channel's handler reports the close.
+  TcpNetwork(
+      String clusterId,
+      @Nullable Credentials credentials,
+      int threadCount,
+      Duration tickInterval,
+      int maxHandshakeCount) {
     this.clusterId = clusterId;
     this.credentials = credentials;
     this.tickInterval = tickInterval;
-    handshakeThreads = new HandshakeThreads(threadCount);
+    unidentifiedPeers = new ConnectionLimit<>(maxHandshakeCount, channel -> channel.close());
+    // The other half is for handshakes that wait for their peer, so that a burst evicts none.
+    handshakeThreads = new HandshakeThreads(threadCount, maxHandshakeCount / 2);
     threads =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -79,6 +93,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     createConnection(channel, null).installHandlers();
+                    unidentifiedPeers.addConnection(channel);
+                    var _ = channel.closeFuture().addListener(_ -> endHandshake(channel));
                   }
                 })
             .bind(host, port)
@@ -134,6 +150,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   HandshakeThreads getHandshakeThreads() {
     return handshakeThreads;
+  }
+
+  void endHandshake(Channel channel) {
+    unidentifiedPeers.removeConnection(channel);
   }
 
   String getClusterId() {

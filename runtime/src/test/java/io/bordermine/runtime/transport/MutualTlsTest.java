@@ -11,13 +11,18 @@ import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import io.bordermine.runtime.transport.TransportFixture.Endpoint;
+import java.io.OutputStream;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -174,5 +179,59 @@ final class MutualTlsTest {
     } finally {
       release.complete(true);
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void refusesHandshakesBeyondTheQueueAndCompletesTheOthers() throws Exception {
+    TcpNetwork server = createLimitedNetwork(16);
+    Address limited = fixture.startListening(server);
+    ThreadPoolExecutor executor = server.getHandshakeThreads().getExecutor(false);
+    var release = new CompletableFuture<Boolean>();
+    try {
+      executor.execute(release::join);
+      for (int count = 1; count <= 8; count++) {
+        fixture.openConnection(siteNetwork, limited);
+        while (executor.getQueue().size() < count) {
+          Thread.sleep(10);
+        }
+      }
+      assertClosedWithoutTimeout(fixture.openConnection(siteNetwork, limited));
+      assertEquals(8, executor.getQueue().size());
+    } finally {
+      release.complete(true);
+    }
+    for (int count = 0; count < 8; count++) {
+      fixture.takeAccepted();
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void evictsSilentPeersButNoIdentifiedOne() throws Exception {
+    Address limited = fixture.startListening(createLimitedNetwork(2));
+    Endpoint identified = fixture.openConnection(siteNetwork, limited);
+    Connection accepted = fixture.takeAccepted().connection();
+    try (var oldest = new Socket(InetAddress.ofLiteral(limited.host()), limited.port());
+        var _ = new Socket(InetAddress.ofLiteral(limited.host()), limited.port())) {
+      fixture.openConnection(siteNetwork, limited);
+      fixture.takeAccepted();
+      oldest.setSoTimeout(30_000);
+      // The bytes are a TLS alert.
+      oldest.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+    accepted.send(new byte[3]);
+    assertEquals(3, identified.takeMessage().length);
+  }
+
+  private TcpNetwork createLimitedNetwork(int maxHandshakeCount) {
+    return fixture.addNetwork(
+        new TcpNetwork(
+            TransportFixture.CLUSTER_ID, coordinator, 1, Duration.ofMinutes(1), maxHandshakeCount));
+  }
+
+  private static void assertClosedWithoutTimeout(Endpoint endpoint) throws InterruptedException {
+    String reason = endpoint.takeCloseReason();
+    assertFalse(reason.contains("silent"), reason);
   }
 }
