@@ -46,7 +46,7 @@ public final class NodeProcess {
       cluster = new RetirementMarkers(file, cluster).removeRetiredSites(cluster);
     }
     NativeLibraries.selectDirectory(dataDirectory.resolve("native"), process.role() == Role.SITE);
-    Thread.setDefaultUncaughtExceptionHandler(NodeProcess::haltProcess);
+    Thread.setDefaultUncaughtExceptionHandler(new CrashHandler());
 
     PrometheusMeterRegistry metrics = createMetrics(dataDirectory);
     Credentials credentials =
@@ -116,15 +116,5 @@ public final class NodeProcess {
             new DiskSpaceMetrics(dataDirectory.toFile()))
         .forEach(binder -> binder.bindTo(metrics));
     return metrics;
-  }
-
-  /** A task that failed halfway may have left counts inconsistent; a restart recomputes them. */
-  private static void haltProcess(Thread thread, Throwable failure) {
-    try {
-      LoggerFactory.getLogger(NodeProcess.class)
-          .error("halting after an uncaught exception in thread {}", thread.getName(), failure);
-    } finally {
-      Runtime.getRuntime().halt(1);
-    }
   }
 }
