@@ -144,6 +144,7 @@ final class ClusterInitTest {
           "countAhead"            | "windowdays": 9, "countAhead"    | settings.windowdays: unknown setting
           "countAhead"            | "windowDays": 0, "countAhead"    | windowDays is 0
           "countAhead"            | "windowDays": 1.5, "countAhead"  | settings.windowDays
+          "countAhead"            | "windowDays": "9", "countAhead"  | settings.windowDays
           "countAhead"            | "countAhead": true, "countAhead" | countAhead
           "role" : "coordinator", | ''                               | processes[0].role: missing setting
           "coordinator",          | "leader",                        | processes[0].role
