@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.core.Validation;
 import io.bordermine.core.WeakCache;
 import io.bordermine.core.analysis.CatalogSearch;
@@ -41,17 +42,28 @@ final class CatalogEndpoints {
       new WeakCache<>(CatalogSearch::new);
   private VersionedCatalog decoded = new VersionedCatalog(0, ItemCatalog.EMPTY);
 
+  /** A group that has lost changes uses their versions again, but not their ids. */
+  private long decodedId;
+
   CatalogEndpoints(DocumentStore store) {
     this.store = store;
   }
 
   synchronized VersionedCatalog getCatalog() {
-    store
-        .findDocument(DocumentStore.CATALOG_NAME)
-        .filter(document -> document.version() != decoded.version())
-        .ifPresent(document ->
-            decoded = new VersionedCatalog(document.version(), decodeCatalog(document)));
+    Optional<DocumentStore.Document> current = store.findDocument(DocumentStore.CATALOG_NAME);
+    // The store also has no catalog while its Raft server restarts.
+    if (current.isEmpty() && LossNotice.findWarning(store).isPresent()) {
+      decoded = new VersionedCatalog(0, ItemCatalog.EMPTY);
+    }
+    current
+        .filter(document -> document.version() != decoded.version() || document.id() != decodedId)
+        .ifPresent(document -> cacheCatalog(document, decodeCatalog(document)));
     return decoded;
+  }
+
+  private synchronized void cacheCatalog(DocumentStore.Document document, ItemCatalog catalog) {
+    decoded = new VersionedCatalog(document.version(), catalog);
+    decodedId = document.id();
   }
 
   static ItemCatalog decodeCatalog(DocumentStore.Document document) {
@@ -63,7 +75,8 @@ final class CatalogEndpoints {
 
   void handleGet(Context context) {
     Requests.rejectQueryParameters(context);
-    context.json(Map.of("items", describeItems(getCatalog().items().getItems().stream())));
+    JsonReplies.streamReply(
+        context, Map.of("items", describeItems(getCatalog().items().getItems().stream())));
   }
 
   void handleLevels(Context context) {
@@ -98,7 +111,8 @@ final class CatalogEndpoints {
             .filter(item -> codes.isEmpty() || codes.contains(item.code()))
             .toList();
     record Reply(long catalogVersion, int matchCount, Iterator<Map<String, Object>> items) {}
-    context.json(
+    JsonReplies.streamReply(
+        context,
         new Reply(catalog.version(), matches.size(), describeItems(matches.stream().limit(limit))));
   }
 
@@ -127,15 +141,12 @@ final class CatalogEndpoints {
     Validation.checkRange(
         "the number of levels", catalog.getLevelNames().size(), 0, MAX_LEVEL_COUNT);
     byte[] content = Documents.encodeContent(new StoredCatalog(FORMAT_VERSION, catalog.getItems()));
-    long version =
+    DocumentStore.Document document =
         ClientConnection.of(context)
-            .awaitResult(store.saveDocument(DocumentStore.CATALOG_NAME, content))
-            .version();
-    synchronized (this) {
-      decoded = new VersionedCatalog(version, catalog);
-    }
+            .awaitResult(store.saveDocument(DocumentStore.CATALOG_NAME, content));
+    cacheCatalog(document, catalog);
     record Reply(int itemCount, long catalogVersion) {}
-    context.json(new Reply(catalog.getItemCount(), version));
+    context.json(new Reply(catalog.getItemCount(), document.version()));
   }
 
   private static ItemCatalog.Item readItem(String description, JsonNode json) {

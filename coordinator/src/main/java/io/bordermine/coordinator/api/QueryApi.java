@@ -32,6 +32,7 @@ public final class QueryApi implements AutoCloseable {
   private final AuditLog audit;
   private final ResultStore results;
   private final ResultWorkspace workspace;
+  private final ResourceLimit requestMemory;
   private Supplier<List<String>> warningSource = List::of;
   private final ScheduledExecutorService reclaimer =
       Executors.newSingleThreadScheduledExecutor(
@@ -42,7 +43,8 @@ public final class QueryApi implements AutoCloseable {
    *
    * @param maxConcurrentRequests applies to each endpoint separately
    * @param resultMemoryBytes for retained results, outside the heap
-   * @param workingMemoryBytes for replies that are being computed or sent
+   * @param workingMemoryBytes for replies that are being computed or sent; the parameters of
+   *     requests take another quarter of it
    * @param minDisclosedCount the lowest count that an analyst token is shown
    */
   public record Limits(
@@ -53,7 +55,7 @@ public final class QueryApi implements AutoCloseable {
       int minDisclosedCount) {
     public static final int DEFAULT_MIN_DISCLOSED_COUNT = 5;
 
-    /** Returns limits that leave three quarters of the heap to the engine. */
+    /** Returns limits that leave about two thirds of the heap to the engine. */
     public static Limits createDefault() {
       long heapBytes = Runtime.getRuntime().maxMemory();
       return new Limits(
@@ -87,6 +89,8 @@ public final class QueryApi implements AutoCloseable {
         new ResultStore(
             dataDirectory.resolve("results"), limits.resultMemoryBytes(), limits.resultRetention());
     workspace = new ResultWorkspace(limits.workingMemoryBytes());
+    requestMemory =
+        new ResourceLimit(limits.workingMemoryBytes() / 4, "bytes for running requests");
     metrics.gauge("bordermine.result.memory.bytes", results, ResultStore::getResidentBytes);
     var _ =
         reclaimer.scheduleWithFixedDelay(
@@ -168,12 +172,18 @@ public final class QueryApi implements AutoCloseable {
         "/v1/saved-results",
         Access.ANALYST,
         documentRouter.requireCurrentLeader(limitConcurrency("listings", saved::handleList)));
-    routes.get(path, Access.ANALYST, documentRouter.requireCurrentLeader(saved::handleGet));
+    routes.get(
+        path,
+        Access.ANALYST,
+        documentRouter.requireCurrentLeader(limitConcurrency("descriptions", saved::handleGet)));
     routes.put(
         path,
         Access.ANALYST,
         documentRouter.requireCurrentLeader(limitConcurrency("saves", saved::handlePut)));
-    routes.delete(path, Access.ANALYST, documentRouter.requireCurrentLeader(saved::handleDelete));
+    routes.delete(
+        path,
+        Access.ANALYST,
+        documentRouter.requireCurrentLeader(limitConcurrency("deletions", saved::handleDelete)));
     registerBackupRoutes(routes, saved);
   }
 
@@ -198,7 +208,11 @@ public final class QueryApi implements AutoCloseable {
     routes.get(
         "/v1/site-groups", Access.ANALYST, documentRouter.requireCurrentLeader(groups::handleList));
     routes.get(path, Access.ANALYST, documentRouter.requireCurrentLeader(groups::handleGet));
-    routes.put(path, Access.ADMINISTRATOR, documentRouter.requireCurrentLeader(groups::handlePut));
+    routes.put(
+        path,
+        Access.ADMINISTRATOR,
+        documentRouter.requireCurrentLeader(
+            limitConcurrency("site group changes", groups::handlePut)));
     routes.delete(
         path, Access.ADMINISTRATOR, documentRouter.requireCurrentLeader(groups::handleDelete));
   }
@@ -214,7 +228,10 @@ public final class QueryApi implements AutoCloseable {
         documentRouter.requireCurrentLeader(
             limitConcurrency("catalog searches", catalog::handleSearch)));
     routes.get(
-        "/v1/catalog", Access.ANALYST, documentRouter.requireCurrentLeader(catalog::handleGet));
+        "/v1/catalog",
+        Access.ANALYST,
+        documentRouter.requireCurrentLeader(
+            limitConcurrency("catalog downloads", catalog::handleGet)));
     routes.put(
         "/v1/catalog",
         Access.ADMINISTRATOR,
@@ -224,7 +241,7 @@ public final class QueryApi implements AutoCloseable {
 
   private Handler limitConcurrency(String description, Handler handler) {
     return new ResourceLimit(limits.maxConcurrentRequests(), "concurrent " + description)
-        .limitHandler(handler);
+        .limitHandler(RequestMemory.limitHandler(requestMemory, handler));
   }
 
   @Override

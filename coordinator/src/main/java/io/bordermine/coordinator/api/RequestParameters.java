@@ -9,6 +9,7 @@ import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.io.PushbackInputStream;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -27,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The validated fields of a JSON object, or parameters of a URL. A null field is absent. */
 final class RequestParameters {
   private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int SMALL_BODY_BYTES = 4096;
 
   /** Parsing a decimal takes quadratic time. */
   private static final int MAX_SCALAR_LENGTH = 4096;
@@ -57,11 +59,7 @@ final class RequestParameters {
     if (!Requests.getQueryParameters(context).isEmpty()) {
       throw createError(context.path() + " takes its parameters in the JSON body, not in the URL");
     }
-    byte[] body = ClientConnection.of(context).readBytes(context.bodyInputStream(), maxBytes + 1);
-    if (body.length > maxBytes) {
-      throw new BordermineException(
-          ErrorCode.LIMIT_EXCEEDED, "the request body exceeds the limit of " + maxBytes + " bytes");
-    }
+    byte[] body = readReservedBytes(context, maxBytes);
     try {
       return new RequestParameters("the request body", JSON.readTree(body));
     } catch (JacksonException e) {
@@ -69,6 +67,37 @@ final class RequestParameters {
     } catch (NumberFormatException e) {
       throw createError("the request body has a number whose exponent is out of range");
     }
+  }
+
+  /** Reserves the memory for receiving the body, and then that of its parsed form. */
+  private static byte[] readReservedBytes(Context context, int maxBytes) throws IOException {
+    ClientConnection connection = ClientConnection.of(context);
+    RequestMemory memory = RequestMemory.of(context);
+    var body = new PushbackInputStream(context.bodyInputStream(), SMALL_BODY_BYTES);
+    // A chunked body has no length, and is usually small.
+    byte[] start = connection.readBytes(body, SMALL_BODY_BYTES);
+    body.unread(start);
+    long length = context.req().getContentLengthLong();
+    long bufferBytes =
+        start.length < SMALL_BODY_BYTES
+            ? 0
+            : 2 * (length < 0 ? maxBytes : Math.min(length, maxBytes));
+    memory.addBytes(bufferBytes);
+    byte[] bytes = connection.readBytes(body, maxBytes + 1);
+    if (bytes.length > maxBytes) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED, "the request body exceeds the limit of " + maxBytes + " bytes");
+    }
+    long parsedBytes = RequestMemory.estimateParsedBytes(bytes);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (parsedBytes > heapBytes / 2) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "parsing the request body takes about %d bytes; the limit is half of the coordinator's heap of %d bytes"
+              .formatted(parsedBytes, heapBytes));
+    }
+    memory.addBytes(parsedBytes - bufferBytes);
+    return bytes;
   }
 
   static RequestParameters readUrl(Context context) {

@@ -30,7 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The cores and the heap memory with which requests store, filter and encode results. */
@@ -55,7 +55,12 @@ final class ResultWorkspace {
       ItemsetFilter filter,
       ItemsetSort sort,
       ItemCatalog catalog,
-      boolean includeNames) {}
+      boolean includeNames) {
+    /** The key keeps the filter of its result after that has expired. */
+    long estimateByteCount() {
+      return ResultView.estimateByteCount(filter) + result.view().estimateByteCount();
+    }
+  }
 
   private final ResourceLimit tableMemory;
   private final ResourceLimit ruleMemory;
@@ -72,12 +77,16 @@ final class ResultWorkspace {
     tables =
         createCache(
             memoryBytes / 12,
-            itemsets ->
+            (_, itemsets) ->
                 estimateBytes(
                     itemsets.getTable().getRowCount(),
                     itemsets.getTable().bounds() == null,
                     BYTES_PER_ANALYZED_ROW));
-    orders = createCache(memoryBytes / 24, sorted -> (sorted.rows().length + 256L) * Integer.BYTES);
+    orders =
+        createCache(
+            memoryBytes / 24,
+            (key, sorted) ->
+                key.estimateByteCount() + (sorted.rows().length + 256L) * Integer.BYTES);
     ndjsonWriter = new SharedNdjsonWriter(memoryBytes / 24);
     int coreCount = Runtime.getRuntime().availableProcessors();
     Executor threads =
@@ -87,10 +96,14 @@ final class ResultWorkspace {
     analysisScheduler = new FairScheduler(Math.max(1, coreCount / 2), threads);
   }
 
-  private static <K, V> Cache<K, V> createCache(long capacityBytes, ToLongFunction<V> byteCounter) {
+  private static <K, V> Cache<K, V> createCache(
+      long capacityBytes, ToLongBiFunction<K, V> byteCounter) {
     return Caffeine.newBuilder()
         .maximumWeight(capacityBytes)
-        .weigher((K _, V value) -> Math.clamp(byteCounter.applyAsLong(value), 0, Integer.MAX_VALUE))
+        // Evicts before a put returns.
+        .executor(Runnable::run)
+        .weigher((K key, V value) ->
+            Math.clamp(byteCounter.applyAsLong(key, value), 0, Integer.MAX_VALUE))
         .expireAfterAccess(TABLE_IDLE_TIMEOUT)
         .scheduler(Scheduler.systemScheduler())
         .build();

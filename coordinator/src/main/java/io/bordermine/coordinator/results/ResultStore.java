@@ -52,6 +52,7 @@ public final class ResultStore implements AutoCloseable {
   private static final int PACKING_BUDGET_DIVISOR = 3;
 
   private static final int RESULT_OVERHEAD_BYTES = 512;
+  private static final long STORED_BYTES_PER_ROW = 9;
 
   /** The client that a result is charged to, and the threads that store its rows. */
   public record Owner(String clientId, Executor executor) {}
@@ -95,6 +96,9 @@ public final class ResultStore implements AutoCloseable {
 
   /** In order of creation. */
   private final Set<SortedSnapshot> packedSnapshots = new LinkedHashSet<>();
+
+  /** The estimated size of the rows that each client's requests are storing. */
+  private final Map<String, Long> pendingBytesByClient = new HashMap<>();
 
   private long storageCount;
 
@@ -158,9 +162,14 @@ public final class ResultStore implements AutoCloseable {
             snapshot, new IncludedItems(snapshot.getItemNames(), answer.restriction().include()));
     List<BlockStorage> storages = new ArrayList<>(sorted.getStorages());
     storages.add(createStorage());
+    long pendingBytes = 0;
     try {
       int rowCount = sorted.countRows(snapshot, listing.minEstimate());
       if (id != null) {
+        pendingBytes =
+            admitRows(
+                owner.clientId(),
+                sorted.countUnstoredRows(rowCount) + listing.extraIndexes().length);
         startPacking(sorted, snapshot, rowCount, executor);
       }
       sorted.retainRows(snapshot, listing.minEstimate(), executor);
@@ -197,14 +206,46 @@ public final class ResultStore implements AutoCloseable {
           : addEntry(id, new Entry(owner.clientId(), result, description, storages, retention));
     } finally {
       addReferences(storages, -1);
+      addPendingBytes(owner.clientId(), -pendingBytes);
     }
+  }
+
+  /**
+   * Repeats the check of a client's share, which concurrent requests all pass before their sizes
+   * are known. Returns the bytes that are now pending.
+   */
+  private long admitRows(String clientId, int rowCount) {
+    if (rowCount <= RowBlock.MAX_ROW_COUNT) {
+      return 0;
+    }
+    synchronized (this) {
+      checkShare(clientId);
+      addPendingBytes(clientId, STORED_BYTES_PER_ROW * rowCount);
+    }
+    return STORED_BYTES_PER_ROW * rowCount;
+  }
+
+  private synchronized void addPendingBytes(String clientId, long change) {
+    budget.pendingBytes.addAndGet(change);
+    if (pendingBytesByClient.merge(clientId, change, Long::sum) == 0) {
+      pendingBytesByClient.remove(clientId);
+    }
+  }
+
+  private void checkShare(String clientId) {
+    budget.checkRows(() -> countClientBytes(clientId));
+  }
+
+  private synchronized long countClientBytes(String clientId) {
+    return sumClientBytes(clientId, this::getChargedBytes)
+        + pendingBytesByClient.getOrDefault(clientId, 0L);
   }
 
   /**
    * Stores the itemsets of {@code table}, unless {@code id} exists, which must have the same ones.
    */
   public Lease addItemsets(String id, ItemsetTable table, Owner owner) {
-    return addResult(
+    return storeResult(
         id,
         "{}",
         owner,
@@ -224,8 +265,17 @@ public final class ResultStore implements AutoCloseable {
     ResultRows storeTables(String[] itemNames, Iterable<ItemsetTable> tables, boolean exact);
   }
 
-  /** Stores the result that {@code builder} creates, unless {@code id} exists. */
+  /**
+   * Stores the result that {@code builder} creates, unless {@code id} exists. Fails with {@code
+   * OVERLOADED} if the owner has exceeded its share since its request began.
+   */
   public Lease addResult(
+      String id, String description, Owner owner, Function<RowWriter, Result> builder) {
+    checkShare(owner.clientId());
+    return storeResult(id, description, owner, builder);
+  }
+
+  private Lease storeResult(
       String id, String description, Owner owner, Function<RowWriter, Result> builder) {
     Lease existing = findResult(id);
     if (existing != null) {
@@ -269,7 +319,7 @@ public final class ResultStore implements AutoCloseable {
           ErrorCode.OVERLOADED,
           "retained results exceed the memory budget of " + budget.memoryBytes + " bytes");
     }
-    budget.checkRows(() -> sumClientBytes(clientId, this::getChargedBytes));
+    checkShare(clientId);
     if (view.estimateByteCount() > SMALL_VIEW_BYTES) {
       budget.checkViews(
           () -> sumClientBytes(clientId, entry -> entry.result.view().estimateByteCount()));

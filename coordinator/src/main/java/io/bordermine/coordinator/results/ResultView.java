@@ -30,13 +30,18 @@ public record ResultView(ItemsetFilter filter, ItemCatalog catalog, int topK) {
     return topK == NO_TOP_K ? matches : matches.keepTop(topK);
   }
 
-  /** Estimates the heap memory of the filter's lists. */
   public long estimateByteCount() {
+    return estimateByteCount(filter);
+  }
+
+  /** Estimates the heap memory of the filter's lists. */
+  public static long estimateByteCount(ItemsetFilter filter) {
     return Stream.of(
             filter.include(),
             filter.exclude(),
             filter.includeCategories(),
-            filter.excludeCategories())
+            filter.excludeCategories(),
+            List.of(filter.search()))
         .flatMap(List::stream)
         .mapToLong(text -> STRING_OVERHEAD_BYTES + 2L * text.length())
         .sum();

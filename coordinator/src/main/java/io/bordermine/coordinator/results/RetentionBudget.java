@@ -23,6 +23,7 @@ final class RetentionBudget {
   final long memoryBytes;
   final AtomicLong residentBytes = new AtomicLong();
   final AtomicLong spilledBytes = new AtomicLong();
+  final AtomicLong pendingBytes = new AtomicLong();
   final AtomicLong viewBytes = new AtomicLong();
   private final File spillDirectory;
 
@@ -43,7 +44,7 @@ final class RetentionBudget {
   /** Fails with {@code OVERLOADED} if a client with {@code clientBytes} may retain no more rows. */
   void checkRows(LongSupplier clientBytes) {
     long spilled = spilledBytes.get();
-    long usedBytes = residentBytes.get() + spilled;
+    long usedBytes = residentBytes.get() + spilled + pendingBytes.get();
     if (isNearlyFull(usedBytes, memoryBytes)) {
       checkShare(
           "retained results", usedBytes, memoryBytes + spilled + getFreeDiskBytes(), clientBytes);

@@ -71,6 +71,11 @@ final class SortedSnapshot {
         minEstimate, _ -> snapshot.countItemsets(minEstimate, Long.MAX_VALUE));
   }
 
+  /** Returns how many of the first {@code rowCount} rows would take additional space. */
+  int countUnstoredRows(int rowCount) {
+    return packed != null ? 0 : Math.max(0, rowCount - stored.rowCount());
+  }
+
   @Nullable PackedSnapshot getPacked() {
     return packed;
   }

@@ -109,6 +109,28 @@ class OverloadTest {
   }
 
   @Test
+  void concurrentLargeResultsLeaveTheReserveToAnotherClient() throws Exception {
+    int queryCount = 60;
+    try (ApiFixture api = startServerWithoutDisk(queryCount);
+        var executor = Executors.newCachedThreadPool()) {
+      api.onSubmit = _ -> {};
+      List<Future<HttpResponse<String>>> responses =
+          Stream.generate(() -> executor.submit(api::sendQuery)).limit(queryCount).toList();
+      waitUntil(() -> api.listeners.size() == queryCount);
+      api.listeners.forEach(listener -> listener.onAnswer(createAnswer(8000, true)));
+      int refusalCount = 0;
+      for (Future<HttpResponse<String>> response : responses) {
+        refusalCount += response.get().body().contains("OVERLOADED") ? 1 : 0;
+      }
+
+      api.role = Token.Role.ANALYST;
+      api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));
+      assertEquals(200, api.sendQuery().statusCode());
+      assertTrue(refusalCount > 0 && refusalCount < queryCount, "refusalCount is " + refusalCount);
+    }
+  }
+
+  @Test
   void clientWithTheLongestRetainedFiltersIsRefusedBeforeAnother() throws Exception {
     try (ApiFixture api = startServerWithoutDisk()) {
       String query =
@@ -128,9 +150,15 @@ class OverloadTest {
 
   /** Each of its two tokens is a client. */
   private ApiFixture startServerWithoutDisk() throws Exception {
+    return startServerWithoutDisk(8);
+  }
+
+  private ApiFixture startServerWithoutDisk(int maxConcurrentRequests) throws Exception {
     var api =
         ApiFixture.startSecured(
-            directory, new QueryApi.Limits(8, 1 << 20, 64 << 20, Duration.ofMinutes(5), 1));
+            directory,
+            new QueryApi.Limits(
+                maxConcurrentRequests, 1 << 20, 64 << 20, Duration.ofMinutes(5), 1));
     Files.delete(directory.resolve("results"));
     api.role = Token.Role.ADMINISTRATOR;
     api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));

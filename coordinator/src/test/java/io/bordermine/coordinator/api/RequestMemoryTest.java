@@ -1,0 +1,132 @@
+package io.bordermine.coordinator.api;
+
+import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
+import static io.bordermine.coordinator.api.ApiFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.runtime.security.Token;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The heap that requests hold outside the budgets of results. */
+@Timeout(300)
+class RequestMemoryTest {
+  /** That of a heap of 512 MiB. */
+  private static final long WORKING_MEMORY_BYTES = 128 << 20;
+
+  @TempDir Path directory;
+
+  private static QueryApi.Limits createLimits(int maxConcurrentRequests) {
+    return new QueryApi.Limits(
+        maxConcurrentRequests,
+        WORKING_MEMORY_BYTES,
+        WORKING_MEMORY_BYTES,
+        Duration.ofMinutes(5),
+        1);
+  }
+
+  private static String formatCodes(int firstCode, int codeCount) {
+    return IntStream.range(firstCode, firstCode + codeCount)
+        .mapToObj("'%x'"::formatted)
+        .toList()
+        .toString();
+  }
+
+  private static String formatQuery(int codeCount) {
+    return "{'minCount': 1, 'exclude': %s}".formatted(formatCodes(0, codeCount));
+  }
+
+  private static long measureLiveHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  private static void assertOverloaded(HttpResponse<String> response) {
+    assertEquals(503, response.statusCode(), response.body());
+    assertTrue(response.body().contains("bytes for running requests"), response.body());
+  }
+
+  @Test
+  void waitingQueriesWithLongFiltersAreRefusedOnlyWhileOthersHoldTheMemory() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(256))) {
+      String query = formatQuery(100_000);
+      try (Socket _ = api.openSocket("POST", "/v1/queries", query)) {
+        waitUntil(() -> api.listeners.size() == 1);
+        try (Socket _ = api.openSocket("POST", "/v1/queries", query)) {
+          waitUntil(() -> api.listeners.size() == 2);
+          api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));
+          assertOverloaded(api.sendRequest("POST", "/v1/queries", query));
+          assertEquals(200, api.sendQuery().statusCode());
+        }
+      }
+      waitUntil(() -> api.sendRequest("POST", "/v1/queries", query).statusCode() == 200);
+    }
+  }
+
+  @Test
+  void fortyAnalystsWithOrdinaryFiltersAreNotRefused() throws Exception {
+    try (var api = ApiFixture.startSecured(directory, createLimits(256))) {
+      api.role = Token.Role.ANALYST;
+      api.onSubmit = listener -> listener.onAnswer(createAnswer(1, false));
+      List<Iterator<JsonNode>> streams = new ArrayList<>();
+      while (streams.size() < 2 * 40) {
+        streams.add(api.openStream("/v1/queries", formatQuery(1000)));
+        assertEquals("approximate", streams.getLast().next().path("status").asString());
+      }
+    }
+  }
+
+  @Test
+  void cachedPageOrdersAreChargedForTheirFilters() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(256))) {
+      String result = api.createResult(createAnswer(3, true));
+      long initialBytes = measureLiveHeapBytes();
+      // The filters take 150 MB together.
+      for (int index = 0; index < 60; index++) {
+        String body = "{'limit': 50, 'exclude': %s}".formatted(formatCodes(index, 50_000));
+        assertEquals(200, api.sendRequest("POST", result, body).statusCode());
+      }
+      long growthBytes = measureLiveHeapBytes() - initialBytes;
+      assertTrue(growthBytes < WORKING_MEMORY_BYTES / 2, "growthBytes is " + growthBytes);
+    }
+  }
+
+  @Test
+  void stalledCatalogDownloadHoldsASlotAndLosesItToAnotherClient() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(1))) {
+      String name = "n".repeat(4000);
+      List<String> items =
+          IntStream.range(0, 4000)
+              .mapToObj(code -> "{'code': '%d', 'name': '%s'}".formatted(code, name))
+              .toList();
+      assertEquals(
+          200, api.sendRequest("PUT", "/v1/catalog", "{'items': " + items + "}").statusCode());
+      try (Socket stalled = api.openSocket("GET", "/v1/catalog", "")) {
+        assertEquals("HTTP/1.1 200", new String(stalled.getInputStream().readNBytes(12), UTF_8));
+
+        HttpResponse<String> complete = api.sendGet("/v1/catalog");
+        assertEquals(items.size(), ApiFixture.parseLines(complete).getFirst().path("items").size());
+        assertTrue(countRemainingBytes(stalled) < (long) items.size() * name.length());
+      }
+    }
+  }
+
+  private static long countRemainingBytes(Socket socket) throws IOException {
+    return socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+  }
+}
