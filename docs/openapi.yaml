@@ -99,9 +99,12 @@ paths:
         - {name: maxAntecedentLength, in: query, schema: {type: integer, minimum: 1}}
         - {name: maxConsequentLength, in: query, schema: {type: integer, minimum: 1}}
         - {name: sort, in: query, schema: {enum: [support, confidence, lift, leverage, conviction], default: lift}}
+        - {name: exactOnly, in: query, description: Fail with SITE_UNREACHABLE instead of returning intervals, schema: {type: boolean, default: false}}
       responses:
         "200":
           description: Rules in descending order of `sort`
+          headers:
+            X-Result-Status: {description: Whether the rules are intervals, schema: {enum: [exact, approximate]}}
           content:
             application/x-ndjson:
               schema:
@@ -766,6 +769,11 @@ components:
         laggingSites: {type: array, items: {type: string}}
         unreachableSites: {type: array, items: {type: string}}
         siteBasketCounts: {$ref: "#/components/schemas/CountsBySite"}
+        basketCountBounds: {$ref: "#/components/schemas/Interval", description: Only if a date range makes basketCount uncertain}
+        siteBasketCountBounds:
+          description: The sites whose basket count is uncertain
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Interval"}
         itemsets:
           type: array
           items:

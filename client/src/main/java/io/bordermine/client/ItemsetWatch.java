@@ -23,13 +23,21 @@ public final class ItemsetWatch {
   /** The {@code items} arrays of the frequent itemsets; null before the first snapshot. */
   private @Nullable Set<JsonNode> frequent;
 
-  private List<JsonNode> unreachableSites = List.of();
+  /** The sites that the watch waits for, which only heartbeats name. */
+  private List<JsonNode> awaitedSites = List.of();
+
+  private SetState setState = new SetState(List.of(), false, 0);
+
+  /** What the last {@code snapshot} or {@code change} says about the whole set. */
+  private record SetState(
+      List<JsonNode> unreachableSites, boolean converged, long unlistedUpperBound) {}
 
   /**
    * Creates a watch.
    *
    * @param onLine receives at most one {@code snapshot} line, the non-empty {@code change} lines,
-   *     and each line, a heartbeat too, whose {@code unreachableSites} have changed
+   *     each line that changes the set's exactness or {@code unreachableSites}, and each line that
+   *     starts or ends a wait for sites
    */
   public ItemsetWatch(BordermineClient client, Map<String, ?> fields, Consumer<JsonNode> onLine) {
     this.client = client;
@@ -56,7 +64,7 @@ public final class ItemsetWatch {
         lineCount++;
         if (line.has("resumeToken")) {
           applyLine((ObjectNode) line);
-        } else if (updateSites(line)) {
+        } else if (updateAwaitedSites(listUnreachableSites(line))) {
           onLine.accept(line);
         }
       }
@@ -81,7 +89,14 @@ public final class ItemsetWatch {
       frequent.addAll(line.path("added").findValues("items"));
       line.path("removed").findValues("items").forEach(frequent::remove);
     }
-    if (updateSites(line)
+    SetState previousState = setState;
+    setState =
+        new SetState(
+            listUnreachableSites(line),
+            line.has("converged"),
+            line.path("unlistedUpperBound").asLong(0));
+    if (updateAwaitedSites(List.of())
+        || !setState.equals(previousState)
         || firstSnapshot
         || !line.path("added").isEmpty()
         || !line.path("removed").isEmpty()) {
@@ -89,10 +104,14 @@ public final class ItemsetWatch {
     }
   }
 
-  private boolean updateSites(JsonNode line) {
-    List<JsonNode> previous = unreachableSites;
-    unreachableSites = line.path("unreachableSites").valueStream().toList();
-    return !unreachableSites.equals(previous);
+  private boolean updateAwaitedSites(List<JsonNode> sites) {
+    List<JsonNode> previous = awaitedSites;
+    awaitedSites = sites;
+    return !sites.equals(previous);
+  }
+
+  private static List<JsonNode> listUnreachableSites(JsonNode line) {
+    return line.path("unreachableSites").valueStream().toList();
   }
 
   private static void convertToChange(ObjectNode snapshot, Set<JsonNode> previous) {

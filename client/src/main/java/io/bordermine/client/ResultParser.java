@@ -1,5 +1,7 @@
 package io.bordermine.client;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +18,10 @@ import tools.jackson.core.JsonToken;
 public final class ResultParser {
   private ResultParser() {}
 
-  /** Keeps the order of rows, and of the items within a row, as received. */
+  /**
+   * Keeps the order of rows, and of the items within a row, as received. Of a comparison, it reads
+   * the counts in {@code scope}.
+   */
   public static ItemsetTable parseResult(InputStream body) throws IOException {
     Map<String, Integer> codes = new HashMap<>();
     IntStream.Builder offsets = IntStream.builder().add(0);
@@ -37,7 +42,12 @@ public final class ResultParser {
             }
             case "count", "estimate" -> counts.add(parser.getLongValue());
             case "lowerBound" -> lowerBounds.add(parser.getLongValue());
-            case "upperBound" -> upperBounds.add(parser.getLongValue());
+            case "countLowerBound" -> {
+              // A comparison has no estimate.
+              counts.add(parser.getLongValue());
+              lowerBounds.add(parser.getLongValue());
+            }
+            case "upperBound", "countUpperBound" -> upperBounds.add(parser.getLongValue());
             default -> parser.skipChildren();
           }
         }
@@ -51,11 +61,19 @@ public final class ResultParser {
     codes.forEach(
         (name, code) -> ranks[code] = Arrays.binarySearch(names, name, ItemsetTable.ITEM_ORDER));
     long[] lower = lowerBounds.build().toArray();
+    int[] rowOffsets = offsets.build().toArray();
+    long[] rowCounts = counts.build().toArray();
+    if (rowCounts.length != rowOffsets.length - 1) {
+      throw new BordermineException(
+          ErrorCode.INTERNAL,
+          "the result has %d rows, but %d counts"
+              .formatted(rowOffsets.length - 1, rowCounts.length));
+    }
     return new ItemsetTable(
         names,
-        offsets.build().toArray(),
+        rowOffsets,
         items.build().map(code -> ranks[code]).toArray(),
-        counts.build().toArray(),
+        rowCounts,
         lower.length == 0 ? null : new ItemsetTable.Bounds(lower, upperBounds.build().toArray()));
   }
 }

@@ -270,6 +270,21 @@ final class BordermineClientTest {
     assertTrue(requests.get(1).contains("\"resumeToken\":\"t1\""));
   }
 
+  @Test
+  void watchReportsEachChangeOfExactness() throws IOException {
+    String line =
+        "{\"status\":\"change\",\"resumeToken\":\"t\",\"unreachableSites\":[\"s\"],\"added\":[],\"removed\":[]%s}\n";
+    String converged = line.formatted(",\"converged\":true");
+    String body = line.formatted("") + converged + converged + line.formatted("");
+    List<Boolean> flags = new ArrayList<>();
+    try (BordermineClient client =
+        createClient(startServer(createReply(200, body + formatError("RESULT_TOO_LARGE"))))) {
+      var watch = new ItemsetWatch(client, Map.of(), change -> flags.add(change.has("converged")));
+      assertThrows(BordermineException.class, watch::followChanges);
+    }
+    assertEquals(List.of(false, true, false), flags);
+  }
+
   /** Starts a server that uses each handler once, and the last one from then on. */
   private URI startServer(HttpHandler... handlers) throws IOException {
     HttpServer server =

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Threshold;
@@ -8,6 +9,7 @@ import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -202,7 +204,17 @@ public interface QueryEngine {
       AllowLag allowLag,
       Duration timeout,
       Scope scope,
-      @Nullable AnsweredCut cut) {}
+      @Nullable AnsweredCut cut,
+      boolean awaitsSlowSites) {
+    public CountRequest(
+        List<List<String>> itemsets,
+        AllowLag allowLag,
+        Duration timeout,
+        Scope scope,
+        @Nullable AnsweredCut cut) {
+      this(itemsets, allowLag, timeout, scope, cut, false);
+    }
+  }
 
   /**
    * The cut of an earlier answer.
@@ -211,8 +223,21 @@ public interface QueryEngine {
    */
   record AnsweredCut(Cut cut, long membershipVersion) {}
 
-  /** Inclusive bounds on one site's count of each requested itemset, in request order. */
-  record SiteCounts(long[] lower, long[] upper, long basketCount) {}
+  /**
+   * Inclusive bounds on one site's count of each requested itemset, in request order.
+   *
+   * @param basketCountBounds wider than {@code basketCount} if an absent site has baskets of
+   *     unknown dates
+   */
+  record SiteCounts(long[] lower, long[] upper, long basketCount, CountInterval basketCountBounds) {
+    public SiteCounts(long[] lower, long[] upper, long basketCount) {
+      this(lower, upper, basketCount, CountInterval.ofCount(basketCount));
+    }
+
+    public boolean hasIntervals() {
+      return !Arrays.equals(lower, upper);
+    }
+  }
 
   /** The counts at each site of {@code cut}. */
   record ItemsetCounts(

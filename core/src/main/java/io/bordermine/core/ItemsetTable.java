@@ -30,6 +30,11 @@ public record ItemsetTable(
     return bounds == null ? new Bounds(counts, counts) : bounds;
   }
 
+  /** Returns whether the bounds of some row differ. */
+  public boolean hasIntervals() {
+    return bounds != null && !Arrays.equals(bounds.lower(), bounds.upper());
+  }
+
   /** Returns the item names of one row. */
   public List<String> getItems(int row) {
     return Arrays.stream(items, offsets[row], offsets[row + 1])

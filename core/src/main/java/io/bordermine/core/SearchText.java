@@ -10,8 +10,13 @@ public final class SearchText {
 
   private SearchText() {}
 
-  /** Removes case, accents and commas. */
+  /** Removes case, accents and commas. In upper case, no letter depends on its position. */
   public static String normalizeText(String text) {
+    return normalizeToLowerCase(text).toUpperCase(Locale.ROOT);
+  }
+
+  /** Returns the form that the stored filters and tiers of release 0.3.0 compare. */
+  public static String normalizeToLowerCase(String text) {
     return COMBINING_MARKS
         .matcher(Normalizer.normalize(text, Normalizer.Form.NFKD))
         .replaceAll("")

@@ -37,7 +37,7 @@ final class AnswerSummary {
     return "minimum count %s, %s baskets, %s%s"
         .formatted(
             answer.path("minCount"),
-            answer.path("basketCount"),
+            formatCount(answer.optional("basketCountBounds").orElse(answer.path("basketCount"))),
             formatCut(answer.path("cut").properties()),
             formatMissingSites(answer));
   }

@@ -3,11 +3,11 @@ package io.bordermine.cli.client;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.client.ApiRequest;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,10 +50,10 @@ public final class CountCommand implements Runnable {
     OutputOptions.printText(json ? reply + "\n" : formatTable(reply));
   }
 
-  private static String formatTable(JsonNode reply) {
+  static String formatTable(JsonNode reply) {
     JsonNode itemset = reply.path("itemsets").path(0);
     System.err.println(
-        (itemset.has("count") ? "exact: " : "bounds: ")
+        (itemset.has("count") && !reply.has("basketCountBounds") ? "exact: " : "bounds: ")
             + AnswerSummary.formatCut(reply.path("cut").properties())
             + AnswerSummary.formatMissingSites(reply));
     StringBuilder table =
@@ -61,18 +61,36 @@ public final class CountCommand implements Runnable {
     reply
         .path("siteBasketCounts")
         .forEachEntry((site, basketCount) ->
-            table.append(formatRow(site, itemset.path("siteCounts").path(site), basketCount)));
-    return table + formatRow("total", itemset, reply.path("basketCount"));
+            table.append(
+                formatRow(
+                    site,
+                    itemset.path("siteCounts").path(site),
+                    reply.path("siteBasketCountBounds").optional(site).orElse(basketCount))));
+    return table
+        + formatRow(
+            "total",
+            itemset,
+            reply.optional("basketCountBounds").orElse(reply.path("basketCount")));
   }
 
-  /** Takes a {@code count} that is a number, or an object with the bounds of an interval. */
+  /** Takes counts that are numbers, or objects with the bounds of an interval. */
   private static String formatRow(String label, JsonNode count, JsonNode basketCount) {
+    List<JsonNode> counts = AnswerSummary.getBounds(count);
+    List<JsonNode> baskets = AnswerSummary.getBounds(basketCount);
     String support =
-        AnswerSummary.getBounds(count).stream()
-            .map(bound ->
-                String.format(
-                    Locale.ROOT, "%.6f", bound.asDouble() / Math.max(1, basketCount.asLong())))
-            .collect(Collectors.joining(".."));
-    return ROW_FORMAT.formatted(label, AnswerSummary.formatCount(count), basketCount, support);
+        counts.size() == 1 && baskets.size() == 1
+            ? formatSupport(counts.getFirst(), baskets.getFirst(), RoundingMode.HALF_UP)
+            : formatSupport(counts.getFirst(), baskets.getLast(), RoundingMode.FLOOR)
+                + ".."
+                + formatSupport(counts.getLast(), baskets.getFirst(), RoundingMode.CEILING);
+    return ROW_FORMAT.formatted(
+        label, AnswerSummary.formatCount(count), AnswerSummary.formatCount(basketCount), support);
+  }
+
+  private static String formatSupport(JsonNode count, JsonNode basketCount, RoundingMode rounding) {
+    long divisor = Math.max(1, basketCount.asLong());
+    return BigDecimal.valueOf(Math.min(count.asLong(), divisor))
+        .divide(BigDecimal.valueOf(divisor), 6, rounding)
+        .toPlainString();
   }
 }

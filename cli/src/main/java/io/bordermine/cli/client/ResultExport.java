@@ -82,6 +82,9 @@ final class ResultExport {
 
   private @Nullable QueryAnswer lastAnswer;
 
+  /** Whether the last printed summary says "exact". */
+  private boolean reportedExact;
+
   enum RowType {
     ITEMSETS,
     RULES,
@@ -189,7 +192,13 @@ final class ResultExport {
             .formatted(
                 savedName,
                 answer.has("base") ? "compare" : answer.has("item") ? "substitutes" : "query"));
-    System.err.println(AnswerSummary.formatAnswer(QueryAnswer.parseJson(answer)));
+    QueryAnswer parsed = QueryAnswer.parseJson(answer);
+    reportedExact = parsed.isExact();
+    System.err.println(
+        AnswerSummary.formatAnswer(parsed)
+            + (reportedExact && answer.path("hasIntervals").asBoolean(false)
+                ? "; small counts are masked, so the rows have intervals"
+                : ""));
     if (answer.has("view")) {
       System.err.println("saved view: " + answer.path("view"));
       SavedViews.applyView(
@@ -246,7 +255,31 @@ final class ResultExport {
         }
       }
     }
+    if (type == RowType.RULES && reportedExact) {
+      return downloadExactRules(client, path, allParameters);
+    }
     return downloadBlocks(client, path, allParameters);
+  }
+
+  /** The rules of an exact result are intervals if a site cannot count their subsets. */
+  private List<byte[]> downloadExactRules(
+      BordermineClient client, String path, Map<String, Object> parameters) {
+    Map<String, Object> exactParameters = new HashMap<>(parameters);
+    exactParameters.put("exactOnly", true);
+    try {
+      return downloadBlocks(client, path, exactParameters);
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.SITE_UNREACHABLE) {
+        throw e;
+      }
+      System.err.println(
+          "approximate: the rules are intervals, because a site has not counted their subsets");
+      reportedExact = false;
+      if (!stopWhenConverged && !allowLag.equalsIgnoreCase("unreachable")) {
+        throw e;
+      }
+      return downloadBlocks(client, path, parameters);
+    }
   }
 
   /** The download completes before any output, so that a failover never leaves partial output. */
@@ -289,5 +322,6 @@ final class ResultExport {
           "Waiting for the unreachable sites; --stop-when-converged prints these bounds.");
     }
     lastAnswer = answer;
+    reportedExact = answer.isExact();
   }
 }

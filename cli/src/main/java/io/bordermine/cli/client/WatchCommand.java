@@ -73,13 +73,14 @@ public final class WatchCommand implements Runnable {
     }
   }
 
-  private static String formatChange(JsonNode line) {
+  static String formatChange(JsonNode line) {
     StringBuilder text = new StringBuilder();
     text.append(
-        "# %s: %s%n"
+        "# %s: %s%s%n"
             .formatted(
                 line.path("status").asString() + (line.has("converged") ? ", approximate" : ""),
-                AnswerSummary.formatBaskets(line)));
+                AnswerSummary.formatBaskets(line),
+                formatUnlistedBound(line)));
     for (JsonNode itemset : line.path("added")) {
       text.append("+ ")
           .append(getLabels(itemset))
@@ -91,6 +92,13 @@ public final class WatchCommand implements Runnable {
       text.append("- ").append(getLabels(itemset)).append('\n');
     }
     return text.toString();
+  }
+
+  private static String formatUnlistedBound(JsonNode line) {
+    long bound = line.path("unlistedUpperBound").asLong(0);
+    return line.has("converged") && bound >= line.path("minCount").asLong()
+        ? "; frequent itemsets with counts of up to " + bound + " may be missing"
+        : "";
   }
 
   private static JsonNode getLabels(JsonNode itemset) {

@@ -58,8 +58,25 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
             stages,
             request.allowLag(),
             this::getRemainingTime,
-            requireNonNull(permitsByScope.get(scope.engineScope()))::hideUncheckedSites);
+            requireNonNull(permitsByScope.get(scope.engineScope()))::hideUncheckedSites,
+            apiServices.disclosure().getStrictestDisclosure(context),
+            answer.isExact());
     return itemsets -> counter.countItemsets(itemsets, scope.engineScope(), answer.toAnsweredCut());
+  }
+
+  /**
+   * Returns the fields of {@code answer} in a reply, which is {@code exact} only if all its rows
+   * are.
+   */
+  static Map<String, Object> describeAnswer(Answer answer, ResolvedScope scope, boolean exact) {
+    Map<String, Object> fields = ReplyFields.describeAnswer(answer, scope);
+    if (!exact) {
+      fields.put("converged", true);
+      // A lower value could be a small count for a later reader.
+      fields.put(
+          "unlistedUpperBound", Math.max(answer.minCount() - 1, answer.unlistedUpperBound()));
+    }
+    return fields;
   }
 
   private Duration getRemainingTime() {

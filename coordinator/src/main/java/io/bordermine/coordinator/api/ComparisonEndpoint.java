@@ -83,10 +83,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     private Map<String, Object> joinAnswers(Answer answer, Answer base) {
       checkHasBaskets("scope", answer, request.scope());
       checkHasBaskets("baseline", base, request.baseScope());
-      boolean exact = answer.isExact() && base.isExact();
-      Map<String, Object> fields = ReplyFields.createLine(exact ? "exact" : "approximate");
-      fields.putAll(describeAnswer(answer, request.scope(), exact));
-      fields.put("base", describeAnswer(base, request.baseScope(), exact));
+
       try (var session = services.workspace().openSession(connection)) {
         ItemsetSelection matches = selectMatches(answer, request.scope(), 0, session);
         int rowCount = matches.getSource().getTable().getRowCount();
@@ -98,6 +95,14 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
             ItemsetComparison.unionItemsets(matches.toTable(), baseMatches.toTable());
         ItemsetTable table = fillCounts(itemsets, matches, answer, request.scope());
         ItemsetTable baseTable = fillCounts(itemsets, baseMatches, base, request.baseScope());
+        boolean exact =
+            answer.isExact()
+                && base.isExact()
+                && !table.hasIntervals()
+                && !baseTable.hasIntervals();
+        Map<String, Object> fields = ReplyFields.createLine(exact ? "exact" : "approximate");
+        fields.putAll(describeAnswer(answer, request.scope(), exact));
+        fields.put("base", describeAnswer(base, request.baseScope(), exact));
         ResultView allRows = request.scope().createView(ItemsetFilter.NONE, ResultView.NO_TOP_K);
         services
             .results()
@@ -124,27 +129,23 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
                           null));
                 })
             .close();
+        return fields;
       }
-      return fields;
     }
 
     /** Every itemset would otherwise seem to have appeared or vanished. */
     private static void checkHasBaskets(String description, Answer answer, ResolvedScope scope) {
-      Validation.checkArgument(
-          answer.getBasketCountBounds(scope.engineScope()).upperBound() > 0,
-          "the %s has no baskets; choose other sites or dates for it".formatted(description));
-    }
-
-    private static Map<String, Object> describeAnswer(
-        Answer answer, ResolvedScope scope, boolean bothExact) {
-      Map<String, Object> fields = ReplyFields.describeAnswer(answer, scope);
-      if (!bothExact) {
-        fields.put("converged", true);
-        // A lower value could be a small count for a later reader.
-        fields.put(
-            "unlistedUpperBound", Math.max(answer.minCount() - 1, answer.unlistedUpperBound()));
+      boolean hasBaskets = answer.getBasketCountBounds(scope.engineScope()).upperBound() > 0;
+      if (!hasBaskets && !answer.laggingSites().isEmpty()) {
+        throw new BordermineException(
+            ErrorCode.SITE_UNREACHABLE,
+            "the %s has no known baskets, and site %s does not answer"
+                .formatted(description, answer.laggingSites().getFirst()),
+            answer.laggingSites());
       }
-      return fields;
+      Validation.checkArgument(
+          hasBaskets,
+          "the %s has no baskets; choose other sites or dates for it".formatted(description));
     }
 
     private ItemsetSelection selectMatches(

@@ -45,15 +45,19 @@ record CountEndpoint(ApiServices services) {
             connection.awaitResult(services.engine().countItemsets(countRequest)));
 
     Map<String, Long> siteBasketCounts = new TreeMap<>();
+    Map<String, CountInterval> siteBasketBounds = new TreeMap<>();
     counts
         .countsBySite()
-        .forEach((site, values) -> siteBasketCounts.put(site, values.basketCount()));
+        .forEach((site, values) -> {
+          siteBasketCounts.put(site, values.basketCount());
+          siteBasketBounds.put(site, values.basketCountBounds());
+        });
+    Map<String, Long> maxBasketCounts = new TreeMap<>();
+    siteBasketBounds.forEach((site, bounds) -> maxBasketCounts.put(site, bounds.upperBound()));
     List<String> sites = List.copyOf(siteBasketCounts.keySet());
     var mask =
         new PooledCountMask(
-            services.disclosure().getDisclosure(context),
-            siteBasketCounts,
-            permit.getPooledSites());
+            services.disclosure().getDisclosure(context), maxBasketCounts, permit.getPooledSites());
     Map<String, Object> reply =
         ReplyFields.describeCut(
             counts.cut(),
@@ -66,6 +70,13 @@ record CountEndpoint(ApiServices services) {
     reply.put("laggingSites", counts.laggingSites());
     reply.put("unreachableSites", counts.unreachableSites());
     reply.put("siteBasketCounts", siteBasketCounts);
+    CountInterval basketBounds =
+        siteBasketBounds.values().stream().reduce(CountInterval.ofCount(0), CountInterval::add);
+    if (basketBounds.computeWidth() > 0) {
+      siteBasketBounds.values().removeIf(bounds -> bounds.computeWidth() == 0);
+      reply.put("basketCountBounds", basketBounds);
+      reply.put("siteBasketCountBounds", siteBasketBounds);
+    }
     reply.put(
         "itemsets",
         IntStream.range(0, itemsets.size())

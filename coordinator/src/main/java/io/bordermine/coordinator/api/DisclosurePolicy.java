@@ -6,6 +6,7 @@ import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
@@ -43,6 +44,11 @@ final class DisclosurePolicy {
             .isPresent()
         ? restricted
         : Disclosure.UNRESTRICTED;
+  }
+
+  /** Returns the mask for what any token may read later, such as a stored result. */
+  Disclosure getStrictestDisclosure(Context context) {
+    return Requests.findToken(context).isPresent() ? restricted : Disclosure.UNRESTRICTED;
   }
 
   /**
@@ -150,8 +156,10 @@ final class DisclosurePolicy {
             site,
             (_, hidden) -> {
               long[] upper = new long[hidden.upper().length];
-              Arrays.fill(upper, counts.cut().getPosition(site).getBasketCount());
-              return new QueryEngine.SiteCounts(new long[upper.length], upper, 0);
+              long siteSize = counts.cut().getPosition(site).getBasketCount();
+              Arrays.fill(upper, siteSize);
+              return new QueryEngine.SiteCounts(
+                  new long[upper.length], upper, 0, new CountInterval(0, siteSize));
             });
       }
       return new QueryEngine.ItemsetCounts(

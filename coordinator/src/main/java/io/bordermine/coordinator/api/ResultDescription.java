@@ -2,6 +2,10 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.core.CountInterval;
+import io.bordermine.core.analysis.SortOrder;
+import io.bordermine.core.analysis.SubstituteQuery;
+import io.bordermine.core.analysis.Substitutes;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
@@ -31,10 +35,34 @@ final class ResultDescription {
   static ObjectNode describeResult(
       ResultStore.Lease lease, Result disclosed, ResultWorkspace.Session session) {
     ObjectNode fields = JsonMapper.shared().readValue(lease.getDescription(), ObjectNode.class);
-    return fields.setAll(
-        JsonMapper.shared()
-            .<ObjectNode>valueToTree(
-                describeSize(disclosed, session.readPage(disclosed, PageRequest.NO_ROWS))));
+    fields.remove("maskedItemsetCount");
+    Map<String, Object> size =
+        fields.has("item")
+            ? describeSubstitutes(
+                disclosed,
+                SubstitutesEndpoint.readPage(
+                    session,
+                    disclosed,
+                    fields.path("item").asString(),
+                    PageRequest.NO_ROWS,
+                    new SubstituteQuery(null, SubstituteQuery.Key.COUNT, SortOrder.ASC, 0, 0)),
+                fields.has("converged"))
+            : describeSize(disclosed, session.readPage(disclosed, PageRequest.NO_ROWS));
+    return fields.setAll(JsonMapper.shared().<ObjectNode>valueToTree(size));
+  }
+
+  /** Like {@link #describeSize}, for a search for substitutes. */
+  static Map<String, Object> describeSubstitutes(
+      Result result, Substitutes page, boolean approximate) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    CountInterval count = page.targetCount();
+    fields.put("itemBasketCount", count.computeWidth() == 0 ? count.lowerBound() : count);
+    fields.put("itemsetCount", page.matchCount());
+    fields.put("hasIntervals", page.hasIntervals());
+    if (approximate) {
+      fields.put("unlistedUpperBound", result.unlistedUpperBound());
+    }
+    return fields;
   }
 
   /** Takes a {@code page} of {@code result} without further filters. */

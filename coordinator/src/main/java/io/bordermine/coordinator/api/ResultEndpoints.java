@@ -4,10 +4,13 @@ import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetSort;
 import io.bordermine.core.analysis.RuleQuery;
+import io.bordermine.core.analysis.RuleTable;
 import io.bordermine.core.analysis.SubstituteQuery;
 import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.export.OutputFormat;
@@ -26,6 +29,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Serves the itemsets and the rules of a stored result. */
 record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter router) {
@@ -103,15 +107,23 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       RuleQuery query =
           QueryParameters.readRuleQuery(
               parameters, request.catalog(), request.offset(), request.limit());
+      boolean exactOnly = parameters.getBoolean("exactOnly");
       parameters.rejectUnknownNames();
       Validation.checkArgument(
           !download.isComparison(), "a comparison has no rules; query one of its scopes");
-      String metadata = download.findMetadata();
+      ObjectNode description = download.findDescription();
       var counter = new SubsetCounter(services, context, download.disclosure);
-      ResultColumns columns =
-          ResultColumns.ofRules(
-              download.session.generateRules(download.getResult(), request, query, counter),
-              request.getNameCatalog());
+      RuleTable rules =
+          download.session.generateRules(download.getResult(), request, query, counter);
+      if (exactOnly && !rules.isExact()) {
+        throw new BordermineException(
+            ErrorCode.SITE_UNREACHABLE,
+            "the rules are intervals, because the result is approximate or a site has not counted its subsets");
+      }
+      String status = rules.isExact() ? "exact" : "approximate";
+      context.header("X-Result-Status", status);
+      String metadata = description == null ? null : description.put("status", status).toString();
+      ResultColumns columns = ResultColumns.ofRules(rules, request.getNameCatalog());
       request.format().write(columns, metadata, openResponse(context, request.format()));
     }
   }
@@ -169,9 +181,8 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
     }
 
     ItemCatalog getCatalog() {
-      return lease != null && lease.getResult().view().catalog().hasLevelValues()
-          ? lease.getResult().view().catalog()
-          : services.scopes().catalogs().getCatalog().items();
+      ItemCatalog current = services.scopes().catalogs().getCatalog().items();
+      return lease == null ? current : saved.selectCatalog(resultId, lease.getResult(), current);
     }
 
     Result getResult() {
@@ -183,8 +194,13 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
     }
 
     @Nullable String findMetadata() {
+      ObjectNode description = findDescription();
+      return description == null ? null : description.toString();
+    }
+
+    @Nullable ObjectNode findDescription() {
       return includeMetadata
-          ? ResultDescription.describeResult(getLease(), getResult(), session).toString()
+          ? ResultDescription.describeResult(getLease(), getResult(), session)
           : null;
     }
 

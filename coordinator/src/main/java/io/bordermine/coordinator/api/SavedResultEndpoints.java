@@ -9,6 +9,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
@@ -113,6 +114,7 @@ final class SavedResultEndpoints {
     reserveName(name);
     try {
       Optional<DocumentStore.Document> existing = findDocument(name);
+      String sourceResultId = resultId;
       if (existing.isPresent()) {
         ObjectNode description = getDescription(context, existing.get());
         SavedResults.StoredResult stored = SavedResults.decodeDocument(existing.get());
@@ -124,20 +126,31 @@ final class SavedResultEndpoints {
           return;
         }
         Validation.checkArgument(
-            replace,
+            replace || sameRows,
             "saved result '%s' exists; choose another name, or replace it".formatted(name));
         checkEditable(context, description);
+        if (sameRows) {
+          // The source may have expired, and a repeated request still names it.
+          sourceResultId = stored.sourceResultId();
+          resultId = SavedResults.getResultId(existing.get());
+        }
       }
       context.json(
           getDescription(
-              context, saveResult(context, SavedResults.DOCUMENT_PREFIX + name, resultId, view)));
+              context,
+              saveResult(
+                  context, SavedResults.DOCUMENT_PREFIX + name, resultId, sourceResultId, view)));
     } finally {
       releaseName(name);
     }
   }
 
   private DocumentStore.Document saveResult(
-      Context context, String documentName, String resultId, @Nullable JsonNode view)
+      Context context,
+      String documentName,
+      String resultId,
+      String sourceResultId,
+      @Nullable JsonNode view)
       throws IOException, InterruptedException, ExecutionException {
     ClientConnection connection = ClientConnection.of(context);
     try (ResultStore.Lease lease = saved.findResult(resultId, connection);
@@ -146,24 +159,34 @@ final class SavedResultEndpoints {
         throw SavedResults.createExpiredError(resultId);
       }
       Result result = lease.getResult();
-      if (view != null) {
-        SavedView.checkView(view, result, services.scopes().catalogs().getCatalog().items());
-      }
+      ItemCatalog catalog =
+          saved.selectCatalog(resultId, result, services.scopes().catalogs().getCatalog().items());
+      SavedView.StoredMatches viewMatches =
+          view == null ? null : SavedView.resolveView(view, result, catalog);
       ObjectNode description =
           ResultDescription.describeResult(
                   lease,
                   result.applyDisclosure(services.disclosure().getDisclosure(context)),
                   session)
-              .remove(List.of("name", "resultId", "hasIntervals", "view"))
+              .remove(List.of("name", "resultId", "hasIntervals", "itemBasketCount", "view"))
               .put("savedAt", ResultDescription.formatCurrentTime());
+      if (description.has("item")) {
+        // Substitutes have no rows if the item's count is 0, which is a masked count.
+        description.set(
+            "itemsetCount",
+            ResultDescription.describeResult(lease, result, session).path("itemsetCount"));
+        description.put(
+            "maskedItemsetCount", session.readPage(result, PageRequest.NO_ROWS).matchCount());
+      }
       byte[] content =
           Documents.encodeContent(
               new SavedResults.StoredResult(
                   SavedResults.FORMAT_VERSION,
-                  resultId,
+                  sourceResultId,
                   description,
                   Requests.findToken(context).map(SavedResultEndpoints::formatSerial).orElse(null),
-                  view));
+                  view,
+                  viewMatches));
       checkLimits(documentName, content.length);
       Optional<DocumentStore.Document> source = saved.findDocument(resultId);
       if (source.isPresent()) {
@@ -173,10 +196,14 @@ final class SavedResultEndpoints {
       ItemsetTable subsets =
           result.subsetSource() == null
               ? null
-              : session
-                  .selectWithSubsets(result, PageRequest.NO_ROWS, counter)
-                  .getSource()
-                  .getTable();
+              : findSubsets(session, result, PageRequest.NO_ROWS, counter)
+                  .or(() ->
+                      Optional.ofNullable(view)
+                          .map(fields -> SavedView.readRows(fields, catalog))
+                          .flatMap(rows -> findSubsets(session, result, rows, counter)))
+                  .orElseGet(() ->
+                      new ItemsetTable(
+                          result.rows().itemNames(), new int[1], new int[0], new long[0], null));
       // The store reads the leased rows until it completes, even if the client disconnects.
       return store
           .saveDocument(
@@ -184,6 +211,19 @@ final class SavedResultEndpoints {
               content,
               ResultArchive.encodeResult(result, subsets, session.findViewMatches(result)))
           .get();
+    }
+  }
+
+  /** Returns nothing if the rules of {@code rows} are refused, which must not prevent a save. */
+  private static Optional<ItemsetTable> findSubsets(
+      ResultWorkspace.Session session, Result result, PageRequest rows, SubsetCounter counter) {
+    try {
+      return Optional.of(session.selectWithSubsets(result, rows, counter).getSource().getTable());
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.RESULT_TOO_LARGE && e.getCode() != ErrorCode.RESULT_EXPIRED) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 
@@ -229,6 +269,10 @@ final class SavedResultEndpoints {
                         token.role() == Token.Role.ADMINISTRATOR
                             || formatSerial(token).equals(stored.authorSerial()))
                     .orElse(true));
+    JsonNode maskedItemsetCount = description.remove("maskedItemsetCount");
+    if (maskedItemsetCount != null && !disclosure.equals(Disclosure.UNRESTRICTED)) {
+      description.set("itemsetCount", maskedItemsetCount);
+    }
     if (description.has("unlistedUpperBound")) {
       description.put(
           "unlistedUpperBound",

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.analysis.ItemCatalog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
@@ -21,8 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
 record SavedResults(DocumentStore store, ResultStore results) {
   static final String DOCUMENT_PREFIX = "saved-results/";
 
-  /** Version 1 has no author and no view. */
-  static final int FORMAT_VERSION = 2;
+  /** Version 1 has no author and no view, and version 2 has no {@code viewMatches}. */
+  static final int FORMAT_VERSION = 3;
 
   /** No coordinator id has a dot. The document's id follows, so an id never changes its rows. */
   private static final String ID_PREFIX = "saved.";
@@ -33,13 +34,15 @@ record SavedResults(DocumentStore store, ResultStore results) {
    * @param sourceResultId identifies a repeated request
    * @param authorSerial the serial of the token that saved it, if it had one
    * @param view the type of rows and the download parameters that clients show it with
+   * @param viewMatches keeps the rows of {@code view} independent of later catalogs
    */
   record StoredResult(
       int version,
       String sourceResultId,
       ObjectNode description,
       @Nullable String authorSerial,
-      @Nullable JsonNode view) {
+      @Nullable JsonNode view,
+      SavedView.@Nullable StoredMatches viewMatches) {
     StoredResult {
       view = view == null || view.isNull() ? null : view;
     }
@@ -75,6 +78,25 @@ record SavedResults(DocumentStore store, ResultStore results) {
             resultId.equals(
                 isSavedId(resultId) ? getResultId(saved) : decodeDocument(saved).sourceResultId()))
         .findFirst();
+  }
+
+  /**
+   * Returns the catalog that filters and names the rows of {@code result}, which has {@code
+   * resultId}.
+   */
+  ItemCatalog selectCatalog(String resultId, Result result, ItemCatalog currentCatalog) {
+    if (result.view().catalog().hasLevelValues()) {
+      return result.view().catalog();
+    }
+    if (!isSavedId(resultId)) {
+      return currentCatalog;
+    }
+    SavedView.StoredMatches matches =
+        decodeDocument(findDocument(resultId).orElseThrow(() -> createExpiredError(resultId)))
+            .viewMatches();
+    return matches == null
+        ? currentCatalog
+        : currentCatalog.withFixedMatches(matches.decodeMatches(result.rows().itemNames()));
   }
 
   static BordermineException createExpiredError(String resultId) {

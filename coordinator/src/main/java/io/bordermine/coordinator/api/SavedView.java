@@ -2,7 +2,16 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.CatalogMatches;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetSort;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Validates the view of a saved result: a type of rows, and the parameters of their download. */
@@ -13,14 +22,40 @@ final class SavedView {
     SUBSTITUTES
   }
 
+  /** The stored form of {@link CatalogMatches}, with each bit set as {@link BitSet#toByteArray}. */
+  record StoredMatches(Map<String, List<Integer>> categories, Map<String, byte[]> words) {
+    static StoredMatches encodeMatches(CatalogMatches matches) {
+      return new StoredMatches(
+          matches.itemsByCategory(), mapValues(matches.itemsByWord(), BitSet::toByteArray));
+    }
+
+    CatalogMatches decodeMatches(String[] itemNames) {
+      return new CatalogMatches(itemNames, categories, mapValues(words, BitSet::valueOf));
+    }
+
+    private static <A, B> Map<String, B> mapValues(Map<String, A> map, Function<A, B> mapper) {
+      return map.entrySet().stream()
+          .collect(Collectors.toMap(Map.Entry::getKey, entry -> mapper.apply(entry.getValue())));
+    }
+  }
+
   private SavedView() {}
 
-  /** Fails unless a download of {@code result} accepts the parameters of {@code view}. */
-  static void checkView(JsonNode view, Result result, ItemCatalog currentCatalog) {
-    ItemCatalog catalog =
-        result.view().catalog().hasLevelValues() ? result.view().catalog() : currentCatalog;
+  /** Returns a request for the itemsets that a valid {@code view} selects. */
+  static PageRequest readRows(JsonNode view, ItemCatalog catalog) {
+    return PageRequest.readParameters(
+        new RequestParameters("view", view), ItemsetSort.RESULT_DEFAULT, catalog);
+  }
+
+  /**
+   * Fails unless a download of {@code result} accepts the parameters of {@code view}.
+   *
+   * @return what the view's filter matches in {@code catalog}; null if it needs no catalog
+   */
+  static @Nullable StoredMatches resolveView(JsonNode view, Result result, ItemCatalog catalog) {
     var parameters = new RequestParameters("view", view);
-    result.checkKind(QueryParameters.readFilter(parameters, catalog));
+    ItemsetFilter filter = QueryParameters.readFilter(parameters, catalog);
+    result.checkKind(filter);
     switch (parameters.getEnum("type", Type.ITEMSETS)) {
       case ITEMSETS -> PageRequest.readSort(parameters, result.base() != null);
       case RULES -> {
@@ -30,5 +65,8 @@ final class SavedView {
       case SUBSTITUTES -> SubstitutesRequest.readQuery(parameters, PageRequest.NO_ROWS);
     }
     parameters.rejectUnknownNames();
+    return filter.needsCatalog()
+        ? StoredMatches.encodeMatches(filter.computeMatches(result.rows().itemNames(), catalog))
+        : null;
   }
 }

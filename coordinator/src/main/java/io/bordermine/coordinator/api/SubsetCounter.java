@@ -3,7 +3,9 @@ package io.bordermine.coordinator.api;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountInterval;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.javalin.http.Context;
 import java.util.Arrays;
@@ -26,10 +28,12 @@ record SubsetCounter(ApiServices services, Context context, Disclosure disclosur
                       new StageTimer(),
                       QueryEngine.AllowLag.UNREACHABLE,
                       () -> QueryParameters.DEFAULT_TIMEOUT,
-                      services.disclosure().checkSubsets(context, result, sites.scope()))
+                      services.disclosure().checkSubsets(context, result, sites.scope()),
+                      services.disclosure().getStrictestDisclosure(context),
+                      result.rows().exact())
                   .countItemsets(itemsets, sites.scope(), sites.getCut());
           case Result.StoredSubsets stored ->
-              findCounts(itemsets, stored.rows().readTable(), result.basketCount());
+              findCounts(itemsets, stored.rows().readTable(), result);
         };
     return new ItemsetTable.Bounds(
         Arrays.stream(counts.lower()).map(disclosure::maskLowerBound).toArray(),
@@ -40,14 +44,19 @@ record SubsetCounter(ApiServices services, Context context, Disclosure disclosur
    * Masking can change which rows of an approximate result are selected, so a subset can be absent.
    */
   private static ItemsetTable.Bounds findCounts(
-      List<List<String>> itemsets, ItemsetTable table, long basketCount) {
+      List<List<String>> itemsets, ItemsetTable table, Result result) {
     Map<List<String>, CountInterval> countsByItemset = new HashMap<>();
     ItemsetTable.Bounds bounds = table.getIntervals();
     for (int row = 0; row < table.getRowCount(); row++) {
       countsByItemset.put(
           table.getItems(row), new CountInterval(bounds.lower()[row], bounds.upper()[row]));
     }
-    var unknown = new CountInterval(0, basketCount);
+    if (result.rows().exact() && !countsByItemset.keySet().containsAll(itemsets)) {
+      throw new BordermineException(
+          ErrorCode.RESULT_EXPIRED,
+          "the subsets that these rules need could not be counted when the result was saved; repeat the query without include");
+    }
+    var unknown = new CountInterval(0, result.basketCountBounds().upperBound());
     List<CountInterval> counts =
         itemsets.stream().map(items -> countsByItemset.getOrDefault(items, unknown)).toList();
     return new ItemsetTable.Bounds(

@@ -2,7 +2,6 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.results.Result;
-import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.SubstituteQuery;
@@ -76,10 +75,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
     /** Returns the fields of the reply that are the same for every token. */
     Map<String, Object> storePairs(Answer answer) {
       var scope = request.scope().engineScope();
-      Map<String, Object> fields =
-          ReplyFields.createLine(answer.isExact() ? "exact" : "approximate");
-      fields.put("item", request.item());
-      fields.putAll(ReplyFields.describeAnswer(answer, request.scope()));
+
       try (var session = services.workspace().openSession(connection);
           var items =
               services
@@ -91,11 +87,15 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
                     items.getResult().applyDisclosure(disclosure), 0, ItemsetSelection::toTable),
                 request.item(),
                 createCounter(answer, request.scope()));
+        boolean exact = answer.isExact() && !table.hasIntervals();
+        Map<String, Object> fields = ReplyFields.createLine(exact ? "exact" : "approximate");
+        fields.put("item", request.item());
+        fields.putAll(describeAnswer(answer, request.scope(), exact));
         services
             .results()
             .addResult(
                 resultId,
-                ResultDescription.encodeFields(answer.isExact(), request.selection(), fields),
+                ResultDescription.encodeFields(exact, request.selection(), fields),
                 session.getOwner(),
                 writer ->
                     new Result(
@@ -110,8 +110,8 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
                         null,
                         null))
             .close();
+        return fields;
       }
-      return fields;
     }
 
     void writeSubstitutes(Map<String, Object> fields) {
@@ -120,14 +120,9 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
         Result result = lease.getResult().applyDisclosure(disclosure);
         Substitutes page =
             readPage(session, result, request.item(), request.inlinePage(), request.inlineQuery());
-        CountInterval count = page.targetCount();
         fields.put("resultId", resultId);
-        fields.put("itemBasketCount", count.computeWidth() == 0 ? count.lowerBound() : count);
-        fields.put("itemsetCount", page.matchCount());
-        fields.put("hasIntervals", page.hasIntervals());
-        if (fields.containsKey("converged")) {
-          fields.put("unlistedUpperBound", result.unlistedUpperBound());
-        }
+        fields.putAll(
+            ResultDescription.describeSubstitutes(result, page, fields.containsKey("converged")));
         stream.writeLastLine(
             fields,
             Map.of(

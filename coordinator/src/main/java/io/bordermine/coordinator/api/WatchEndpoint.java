@@ -78,6 +78,7 @@ record WatchEndpoint(ApiServices services) {
     private @Nullable List<String> lastUnreachableSites;
 
     private boolean lastExact;
+    private long lastUnlistedBound;
     private boolean needsExactAnswer;
 
     Subscription(Context context, WatchRequest request, JsonLineStream stream) {
@@ -136,9 +137,15 @@ record WatchEndpoint(ApiServices services) {
       }
       Comparison comparison = compareAnswer(answer, scope, session);
       ItemsetDifference difference = comparison.difference();
+      // Below minCount the bound only says that the set is complete.
+      long unlistedBound =
+          exact || answer.unlistedUpperBound() < answer.minCount()
+              ? 0
+              : answer.unlistedUpperBound();
       if (difference == null
           && unreachableSites.equals(lastUnreachableSites)
-          && exact == lastExact) {
+          && exact == lastExact
+          && unlistedBound == lastUnlistedBound) {
         return () -> stream.reportAwaitedSites(List.of());
       }
       if (exact && difference != null && difference.added().bounds() != null) {
@@ -173,6 +180,7 @@ record WatchEndpoint(ApiServices services) {
       resumeToken = comparison.fingerprint();
       lastUnreachableSites = unreachableSites;
       lastExact = exact;
+      lastUnlistedBound = unlistedBound;
 
       line.put("resumeToken", resumeToken);
       line.putAll(ReplyFields.describeAnswer(answer, scope));

@@ -23,8 +23,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The durable form of a result, written and read block by block. See docs/storage-formats.md. */
 public final class ResultArchive {
-  /** Version 1 has no {@code sections}, and ends each section with an empty frame. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Version 1 has no {@code sections}, and ends each section with an empty frame. The filter of
+   * version 2 has no {@code foldsCase}.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int SUBSETS_INDEX = 1;
   private static final int VIEW_MATCHES_INDEX = 2;

@@ -237,6 +237,29 @@ class ConvergedAnswerTest {
   }
 
   @Test
+  void watchReportsThatItsSetHasBecomeIncomplete() throws Exception {
+    Iterator<JsonNode> lines =
+        api.openStream("/v1/watch", "{'minCount': 10, 'allowLag': 'unreachable'}");
+    assertEquals(9, lines.next().get("unlistedUpperBound").asInt());
+    api.listeners
+        .getFirst()
+        .onAnswer(
+            new Answer(
+                CONVERGED.cut(),
+                0,
+                CONVERGED.membership(),
+                10,
+                15,
+                CONVERGED.laggingSites(),
+                CONVERGED.unreachableSites(),
+                CONVERGED.listing(),
+                100,
+                true,
+                QueryEngine.Restriction.NONE));
+    assertEquals(15, lines.next().path("unlistedUpperBound").asInt(0));
+  }
+
+  @Test
   void watchWritesAProvenSetOnlyIfItsAddedCountsAreExact() throws Exception {
     LongFunction<Answer> createProvenSet =
         width -> {

@@ -94,9 +94,8 @@ final class SavedResultsTest {
     parseReply(sendPut(resultId, ", 'view': " + view));
     ApiFixture.assertJson(view, parseReply(api.sendGet(PATH)).path("view"));
 
-    assertEquals(400, sendPut(savedId, ", 'view': {'kind': 'closed'}").statusCode());
-    JsonNode changed =
-        parseReply(sendPut(savedId, ", 'replace': true, 'view': {'kind': 'closed'}"));
+    assertEquals(400, sendPut(createResult(), ", 'view': {'kind': 'closed'}").statusCode());
+    JsonNode changed = parseReply(sendPut(savedId, ", 'view': {'kind': 'closed'}"));
     ApiFixture.assertJson("{'kind': 'closed'}", changed.path("view"));
     assertEquals(savedId, changed.path("resultId").asString());
     assertEquals(10, ApiFixture.parseLines(api.sendGet("/v1/results/" + savedId)).size());

@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.Surrogates;
 import io.bordermine.core.Validation;
 import io.bordermine.core.WeakCache;
 import io.bordermine.core.plan.ItemMapping;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Immutable display names of items, and their values at each level. */
@@ -27,13 +29,13 @@ public final class ItemCatalog {
 
   private static final int MAX_SUGGESTION_COUNT = 5;
 
-  private final Map<String, Item> itemsByCode = new LinkedHashMap<>();
-  private final WeakCache<String[], String[]> namesByCodes =
-      new WeakCache<>(codes -> Arrays.stream(codes).map(this::getName).toArray(String[]::new));
+  private final Map<String, Item> itemsByCode;
+  private final WeakCache<String[], String[]> namesByCodes;
   private final boolean levelValues;
-  private final Set<String> categories = new HashSet<>();
+  private final Set<String> categories;
 
-  private final SortedSet<String> levelNames = new TreeSet<>();
+  private final SortedSet<String> levelNames;
+  private final CatalogMatches fixedMatches;
   private final Map<String, Level> levelsByName = new ConcurrentHashMap<>();
 
   /**
@@ -46,7 +48,17 @@ public final class ItemCatalog {
       String code, @Nullable String name, @Nullable String category, Map<String, String> levels) {
     public Item {
       // The items that release 0.1.0 stored have no levels.
-      levels = levels == null ? Map.of() : Map.copyOf(levels);
+      levels = levels == null ? Map.of() : escapeValues(levels);
+      // Earlier releases stored unpaired surrogates, which cannot be sent to a site.
+      code = Surrogates.escapeUnpaired(code);
+      category = category == null ? null : Surrogates.escapeUnpaired(category);
+    }
+
+    private static Map<String, String> escapeValues(Map<String, String> levels) {
+      return levels.entrySet().stream()
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  Map.Entry::getKey, level -> Surrogates.escapeUnpaired(level.getValue())));
     }
 
     public Item(String code, @Nullable String name, @Nullable String category) {
@@ -73,6 +85,12 @@ public final class ItemCatalog {
   /** With {@code levelValues}, the {@code items} are all values of a level. */
   public ItemCatalog(List<Item> items, boolean levelValues) {
     this.levelValues = levelValues;
+    itemsByCode = new LinkedHashMap<>();
+    namesByCodes =
+        new WeakCache<>(codes -> Arrays.stream(codes).map(this::getName).toArray(String[]::new));
+    categories = new HashSet<>();
+    levelNames = new TreeSet<>();
+    fixedMatches = CatalogMatches.NONE;
     for (Item item : items) {
       if (item.category() != null && !item.category().isEmpty()) {
         categories.add(item.category());
@@ -85,6 +103,40 @@ public final class ItemCatalog {
             "the catalog has two different entries for code '" + item.code() + "'");
       }
     }
+  }
+
+  private ItemCatalog(ItemCatalog source, CatalogMatches fixedMatches) {
+    levelValues = source.levelValues;
+    itemsByCode = source.itemsByCode;
+    namesByCodes = source.namesByCodes;
+    categories = source.categories;
+    levelNames = source.levelNames;
+    this.fixedMatches = fixedMatches;
+  }
+
+  /**
+   * Returns this catalog, except that filters take {@code matches} for its categories and words.
+   */
+  public ItemCatalog withFixedMatches(CatalogMatches matches) {
+    return new ItemCatalog(this, matches);
+  }
+
+  CatalogMatches getFixedMatches() {
+    return fixedMatches;
+  }
+
+  /** Catalogs are cache keys, so their items are compared by identity. */
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean equals(Object other) {
+    return other instanceof ItemCatalog catalog
+        && itemsByCode == catalog.itemsByCode
+        && fixedMatches.equals(catalog.fixedMatches);
+  }
+
+  @Override
+  public int hashCode() {
+    return System.identityHashCode(itemsByCode);
   }
 
   public List<Item> getItems() {
@@ -164,7 +216,7 @@ public final class ItemCatalog {
 
   /** Fails unless an item has {@code category}. */
   public void checkCategory(String parameterName, String category) {
-    if (!categories.contains(category)) {
+    if (!categories.contains(category) && !fixedMatches.itemsByCategory().containsKey(category)) {
       throw Validation.createError(
           "%s is '%.100s', but the catalog has %s"
               .formatted(

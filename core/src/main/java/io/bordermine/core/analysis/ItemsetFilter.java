@@ -5,13 +5,18 @@ import io.bordermine.core.SearchText;
 import io.bordermine.core.Validation;
 import io.bordermine.core.plan.ItemGroup;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param search for each word, the itemset needs an item whose code, name or category contains it
  * @param normalizesSearch whether the search ignores accents and commas. It is null in the filters
  *     that older releases saved, whose rows must not change.
+ * @param foldsCase whether letters with one upper case are equal, such as both sigmas; null
+ *     likewise
  */
 public record ItemsetFilter(
     ItemsetKind kind,
@@ -32,7 +39,8 @@ public record ItemsetFilter(
     List<String> includeCategories,
     List<String> excludeCategories,
     String search,
-    @Nullable Boolean normalizesSearch) {
+    @Nullable Boolean normalizesSearch,
+    @Nullable Boolean foldsCase) {
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   /** Each requirement takes one bit of an item's mask, and the sign bit marks an exclusion. */
@@ -50,7 +58,7 @@ public record ItemsetFilter(
         "the total number of include items, includeCategory values and search words",
         (long) include.size()
             + includeCategories.size()
-            + splitWords(search, normalizesSearch).size(),
+            + splitWords(search, normalizesSearch, foldsCase).size(),
         0,
         MAX_REQUIREMENT_COUNT);
   }
@@ -73,6 +81,7 @@ public record ItemsetFilter(
         includeCategories,
         excludeCategories,
         search,
+        search.isEmpty() ? null : true,
         search.isEmpty() ? null : true);
   }
 
@@ -152,21 +161,65 @@ public record ItemsetFilter(
     List<Predicate<String>> requirements = new ArrayList<>();
     include.forEach(item -> requirements.add(item::equals));
     includeCategories.forEach(category -> requirements.add(matchCategory(category, catalog)));
-    splitWords(search, normalizesSearch)
+    splitWords(search, normalizesSearch, foldsCase)
         .forEach(word -> requirements.add(matchWord(word, catalog)));
     return requirements;
   }
 
+  private static Predicate<String> matchCategories(List<String> names, ItemCatalog catalog) {
+    CatalogMatches fixed = catalog.getFixedMatches();
+    Set<String> categories = new HashSet<>(names);
+    Predicate<String> hadCategory = fixed.createCategoryMatcher(categories);
+    categories.removeIf(fixed.itemsByCategory()::containsKey);
+    return hadCategory.or(code -> categories.contains(catalog.getCategory(code)));
+  }
+
   private static Predicate<String> matchCategory(String category, ItemCatalog catalog) {
-    return code -> catalog.getCategory(code).equals(category);
+    return matchCategories(List.of(category), catalog);
   }
 
   private Predicate<String> matchWord(String word, ItemCatalog catalog) {
-    return code ->
-        foldText(
-                code + " " + catalog.getName(code) + " " + catalog.getCategory(code),
-                normalizesSearch)
-            .contains(word);
+    Predicate<String> fixed = catalog.getFixedMatches().findWordMatcher(word);
+    return fixed != null
+        ? fixed
+        : code ->
+            foldText(
+                    code + " " + catalog.getName(code) + " " + catalog.getCategory(code),
+                    normalizesSearch,
+                    foldsCase)
+                .contains(word);
+  }
+
+  /** Returns those of {@code itemNames} that each of this filter's categories and words matches. */
+  public CatalogMatches computeMatches(String[] itemNames, ItemCatalog catalog) {
+    Map<String, List<Integer>> itemsByCategory =
+        IntStream.range(0, itemNames.length)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    item -> catalog.getCategory(itemNames[item]),
+                    HashMap::new,
+                    Collectors.toList()));
+    itemsByCategory.putAll(catalog.getFixedMatches().itemsByCategory());
+    return new CatalogMatches(
+        itemNames,
+        Stream.concat(includeCategories.stream(), excludeCategories.stream())
+            .distinct()
+            .collect(
+                Collectors.toMap(
+                    category -> category,
+                    category -> itemsByCategory.getOrDefault(category, List.of()))),
+        splitWords(search, normalizesSearch, foldsCase).stream()
+            .distinct()
+            .collect(
+                Collectors.toMap(
+                    word -> word, word -> selectItems(itemNames, matchWord(word, catalog)))));
+  }
+
+  private static BitSet selectItems(String[] itemNames, Predicate<String> matches) {
+    return IntStream.range(0, itemNames.length)
+        .filter(item -> matches.test(itemNames[item]))
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   /** Returns groups from each of which a matching itemset has an item. */
@@ -174,7 +227,7 @@ public record ItemsetFilter(
     return Stream.concat(
             includeCategories.stream()
                 .map(category -> createGroup(matchCategory(category, catalog), "", catalog)),
-            splitWords(search, normalizesSearch).stream()
+            splitWords(search, normalizesSearch, foldsCase).stream()
                 .map(word -> createGroup(matchWord(word, catalog), word, catalog)))
         .filter(group -> group.items().size() <= MAX_GROUP_SIZE)
         .distinct()
@@ -193,12 +246,13 @@ public record ItemsetFilter(
 
   private long[] computeItemMasks(
       String[] codes, List<Predicate<String>> requirements, ItemCatalog catalog) {
-    Set<String> excludedItems = Set.copyOf(exclude);
-    Set<String> excludedCategories = Set.copyOf(excludeCategories);
+    // Set.copyOf probes linearly, which takes quadratic time for many short codes.
+    Set<String> excludedItems = new HashSet<>(exclude);
+    Predicate<String> hasExcludedCategory = matchCategories(excludeCategories, catalog);
     long[] masks = new long[codes.length];
     for (int item = 0; item < codes.length; item++) {
       String code = codes[item];
-      if (excludedItems.contains(code) || excludedCategories.contains(catalog.getCategory(code))) {
+      if (excludedItems.contains(code) || hasExcludedCategory.test(code)) {
         masks[item] = Long.MIN_VALUE;
       }
       for (int bit = 0; bit < requirements.size(); bit++) {
@@ -208,13 +262,19 @@ public record ItemsetFilter(
     return masks;
   }
 
-  private static String foldText(String text, @Nullable Boolean normalizes) {
-    return normalizes == null ? text.toLowerCase(Locale.ROOT) : SearchText.normalizeText(text);
+  private static String foldText(
+      String text, @Nullable Boolean normalizes, @Nullable Boolean foldsCase) {
+    return normalizes == null
+        ? text.toLowerCase(Locale.ROOT)
+        : foldsCase == null
+            ? SearchText.normalizeToLowerCase(text)
+            : SearchText.normalizeText(text);
   }
 
-  private static List<String> splitWords(String text, @Nullable Boolean normalizes) {
+  private static List<String> splitWords(
+      String text, @Nullable Boolean normalizes, @Nullable Boolean foldsCase) {
     return WHITESPACE
-        .splitAsStream(foldText(text, normalizes))
+        .splitAsStream(foldText(text, normalizes, foldsCase))
         .filter(word -> !word.isEmpty())
         .toList();
   }

@@ -5,8 +5,8 @@ import io.bordermine.core.ItemsetTable;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntConsumer;
 
 /**
@@ -84,7 +84,7 @@ public final class RuleGenerator {
 
   private void splitItemsets(ItemsetSelection itemsets, int stride) {
     int requiredItemCount =
-        Set.copyOf(query.antecedent()).size() + Set.copyOf(query.consequent()).size();
+        new HashSet<>(query.antecedent()).size() + new HashSet<>(query.consequent()).size();
     for (int index = 0; index < itemsets.getRowCount(); index += stride) {
       int row = itemsets.getRow(index);
       if (getLength(row) > 1

@@ -1,6 +1,7 @@
 package io.bordermine.core.plan;
 
 import io.bordermine.core.SearchText;
+import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -15,8 +16,15 @@ public record ItemGroup(Set<String> items, String word) {
   }
 
   public boolean containsItem(String item) {
-    return items.contains(item)
-        || (!word.isEmpty() && SearchText.normalizeText(item).contains(word));
+    return items.contains(item) || (!word.isEmpty() && containsWord(item));
+  }
+
+  /** The counts that release 0.3.0 stored are those of a word in lower case. */
+  private boolean containsWord(String item) {
+    return (word.equals(word.toUpperCase(Locale.ROOT))
+            ? SearchText.normalizeText(item)
+            : SearchText.normalizeToLowerCase(item))
+        .contains(word);
   }
 
   /** Scopes are frequent keys, and a group has up to thousands of items. */

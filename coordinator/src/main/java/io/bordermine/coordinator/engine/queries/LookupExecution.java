@@ -12,6 +12,7 @@ import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierCounts;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
@@ -145,6 +146,7 @@ public final class LookupExecution extends Execution {
     return site.isUnreachable()
         ? countRequest.allowLag() == QueryEngine.AllowLag.UNREACHABLE
         : countRequest.allowLag() != QueryEngine.AllowLag.NONE
+            && !countRequest.awaitsSlowSites()
             && !hasAnsweredProbe(site)
             && isPastSlowSiteDelay()
             && site.hasBeenReachableFor(SLOW_SITE_DELAY);
@@ -264,6 +266,9 @@ public final class LookupExecution extends Execution {
       Function<List<String>, SiteReport.Interval> bounds) {
     CutChanges widening = CutChanges.between(counted.position(), position);
     List<SiteReport.Interval> intervals = countRequest.itemsets().stream().map(bounds).toList();
+    long basketCount =
+        Math.min(
+            position.getBasketCount(), widening.adjustBasketCount(counted.basketCount(), scope));
     return new QueryEngine.SiteCounts(
         intervals.stream()
             .mapToLong(interval -> Math.max(0, interval.lower() - widening.expired()))
@@ -272,7 +277,12 @@ public final class LookupExecution extends Execution {
             .mapToLong(interval ->
                 Math.min(position.getBasketCount(), interval.upper() + widening.inserted()))
             .toArray(),
-        widening.adjustBasketCount(counted.basketCount(), scope));
+        basketCount,
+        scope.limitsDates()
+            ? new CountInterval(
+                Math.max(0, counted.basketCount() - widening.expired()),
+                Math.min(position.getBasketCount(), counted.basketCount() + widening.inserted()))
+            : CountInterval.ofCount(basketCount));
   }
 
   @Override

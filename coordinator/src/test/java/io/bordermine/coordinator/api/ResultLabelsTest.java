@@ -1,0 +1,297 @@
+package io.bordermine.coordinator.api;
+
+import static io.bordermine.coordinator.api.ApiFixture.parseLines;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Membership;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.runtime.security.Token;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A reply's status and description agree with the rows that the client gets. */
+@Timeout(120)
+final class ResultLabelsTest {
+  private static final List<String> SOUTH = List.of("south");
+
+  @AutoClose private final ApiFixture api;
+
+  ResultLabelsTest(@TempDir Path directory) throws Exception {
+    api = ApiFixture.startSecured(directory, QueryApi.Limits.createDefault());
+    api.role = Token.Role.ADMINISTRATOR;
+    api.reportedBasketCount = 1000;
+    api.onSubmit = listener -> listener.onAnswer(createAnswer(List.of(), 1000, 60, 50));
+  }
+
+  /** Returns an exact answer with the {@code counts} of {}, {i000000}, {i000001}, ... */
+  private static Answer createAnswer(List<String> include, long... counts) {
+    var listing =
+        ItemsetListing.ofExact(
+            new CountSnapshot(ApiFixture.createPlan(counts.length - 1), counts), 5);
+    Cut cut = new Cut(Map.of("site-000", new SitePosition(7, 0, 1000, 0)));
+    return new Answer(
+        cut,
+        0,
+        Membership.createInitial(cut.positions().keySet()),
+        5,
+        4,
+        List.of(),
+        List.of(),
+        listing,
+        1000,
+        false,
+        new QueryEngine.Restriction(include, Integer.MAX_VALUE));
+  }
+
+  /** North counts each itemset {@code northCount} times, and south 40 times unless it lags. */
+  private static QueryEngine.ItemsetCounts createCounts(
+      QueryEngine.CountRequest request,
+      long northCount,
+      List<String> laggingSites,
+      List<String> unreachableSites) {
+    LongFunction<long[]> repeat =
+        count -> request.itemsets().stream().mapToLong(_ -> count).toArray();
+    var counts =
+        Map.of(
+            "north",
+            new QueryEngine.SiteCounts(repeat.apply(northCount), repeat.apply(northCount), 900),
+            "south",
+            laggingSites.isEmpty()
+                ? new QueryEngine.SiteCounts(repeat.apply(40), repeat.apply(40), 100)
+                : new QueryEngine.SiteCounts(repeat.apply(0), repeat.apply(100), 100));
+    return new QueryEngine.ItemsetCounts(
+        Cut.EMPTY,
+        Membership.createInitial(counts.keySet()),
+        counts,
+        laggingSites,
+        unreachableSites);
+  }
+
+  private void simulateSlowSite() {
+    api.onCount =
+        request ->
+            createCounts(request, 30, request.awaitsSlowSites() ? List.of() : SOUTH, List.of());
+  }
+
+  private JsonNode sendPost(String path, String body) throws Exception {
+    return parseLines(api.sendRequest("POST", path, body)).getLast();
+  }
+
+  private JsonNode saveResult(String name, JsonNode answer, String view) throws Exception {
+    var reply =
+        api.sendRequest(
+            "PUT",
+            "/v1/saved-results/" + name,
+            "{'resultId': %s, 'view': %s}".formatted(answer.get("resultId"), view));
+    assertEquals(200, reply.statusCode(), reply.body());
+    return parseLines(reply).getFirst();
+  }
+
+  private static String getPath(JsonNode answer) {
+    return "/v1/results/" + answer.get("resultId").asString();
+  }
+
+  private JsonNode runIncludeQuery() throws Exception {
+    api.onSubmit = listener -> listener.onAnswer(createAnswer(List.of("tea"), 60, 50));
+    return sendPost("/v1/queries", "{'minCount': 5, 'include': 'tea'}");
+  }
+
+  private JsonNode runComparison(String allowLag) throws Exception {
+    api.queries.clear();
+    api.onSubmit =
+        listener ->
+            listener.onAnswer(
+                api.queries.size() == 1
+                    ? createAnswer(List.of(), 1000, 60, 50)
+                    : createAnswer(List.of(), 1000, 60));
+    return sendPost(
+        "/v1/comparisons",
+        "{'minCount': 5, 'scope': {'sites': ['site-000']}, 'allowLag': '%s'}".formatted(allowLag));
+  }
+
+  @Test
+  void rulesOfAnExactResultWaitForASlowSite() throws Exception {
+    simulateSlowSite();
+    JsonNode answer = runIncludeQuery();
+    for (JsonNode result : List.of(answer, saveResult("tea", answer, "null"))) {
+      assertEquals(
+          70,
+          sendPost(getPath(result) + "/rules", "{'consequent': 'tea'}")
+              .path("antecedentCount")
+              .asInt(0));
+    }
+  }
+
+  @Test
+  void substitutesAndComparisonsWaitForASlowSite() throws Exception {
+    simulateSlowSite();
+    for (JsonNode answer :
+        List.of(
+            sendPost("/v1/substitutes", "{'item': 'tea', 'minCount': 5, 'allowLag': 'slow'}"),
+            runComparison("slow"))) {
+      assertEquals("exact", answer.path("status").asString());
+      assertFalse(answer.path("hasIntervals").asBoolean());
+    }
+  }
+
+  @Test
+  void countsThatLackASiteAreApproximate() throws Exception {
+    api.onCount = request -> createCounts(request, 30, SOUTH, SOUTH);
+    JsonNode substitutes =
+        sendPost("/v1/substitutes", "{'item': 'tea', 'minCount': 5, 'allowLag': 'unreachable'}");
+    assertEquals("approximate", substitutes.path("status").asString());
+    assertEquals("approximate", runComparison("unreachable").path("status").asString());
+
+    JsonNode answer = runIncludeQuery();
+    for (JsonNode result : List.of(answer, saveResult("tea", answer, "null"))) {
+      var rules = api.sendGet(getPath(result) + "/rules?metadata=true");
+      assertEquals("approximate", parseLines(rules).getFirst().at("/metadata/status").asString());
+      assertEquals(Optional.of("approximate"), rules.headers().firstValue("X-Result-Status"));
+      assertEquals(
+          "SITE_UNREACHABLE",
+          sendPost(getPath(result) + "/rules", "{'exactOnly': true}").at("/error/code").asString());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 4})
+  void boundsOfAnAbsentSiteRevealNoSmallCount(long northCount) throws Exception {
+    api.onCount = request -> createCounts(request, northCount, SOUTH, SOUTH);
+    JsonNode answer =
+        sendPost("/v1/substitutes", "{'item': 'tea', 'minCount': 5, 'allowLag': 'unreachable'}");
+    api.role = Token.Role.ANALYST;
+    assertEquals(
+        104, sendPost(getPath(answer) + "/substitutes", "{}").path("countUpperBound").asInt());
+  }
+
+  @Test
+  void substitutesOfAnAbsentItemAreDescribedWithoutRows() throws Exception {
+    api.onCount =
+        request -> {
+          long[] zeros = new long[request.itemsets().size()];
+          var counts = Map.of("north", new QueryEngine.SiteCounts(zeros, zeros, 1000));
+          return new QueryEngine.ItemsetCounts(
+              Cut.EMPTY, Membership.createInitial(counts.keySet()), counts, List.of(), List.of());
+        };
+    JsonNode answer = sendPost("/v1/substitutes", "{'item': 'oil', 'minCount': 5}");
+    JsonNode saved = saveResult("oil", answer, "null");
+    String download = getPath(saved) + "/substitutes?metadata=true";
+    for (JsonNode description :
+        List.of(answer, saved, parseLines(api.sendGet(download)).getLast().path("metadata"))) {
+      assertEquals(0, description.path("itemsetCount").asInt());
+    }
+
+    // The masked count of the item may be above 0.
+    api.role = Token.Role.ANALYST;
+    List<JsonNode> lines = parseLines(api.sendGet(download));
+    assertEquals(3, lines.size());
+    assertEquals(2, lines.getFirst().at("/metadata/itemsetCount").asInt());
+    assertEquals(
+        2,
+        parseLines(api.sendGet("/v1/saved-results/oil")).getFirst().path("itemsetCount").asInt());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'includeCategory': 'Fruit'}",
+        "{'excludeCategory': 'Dairy'}",
+        "{'search': 'fruit'}"
+      })
+  void savedViewKeepsItsRowsAfterACatalogChange(String view) throws Exception {
+    putCatalog("Fruit", "Dairy");
+    JsonNode saved = saveResult("fruit", sendPost("/v1/queries", "{'minCount': 5}"), view);
+    for (List<String> categories : List.of(List.of("Dairy", "Fruit"), List.of("Food", "Food"))) {
+      putCatalog(categories.getFirst(), categories.getLast());
+      for (JsonNode result :
+          List.of(saved, saveResult("copy" + categories.getFirst(), saved, view))) {
+        assertEquals(
+            "{\"items\":[\"i000000\"],\"count\":60}\n",
+            api.sendRequest("POST", getPath(result), view).body());
+      }
+    }
+    assertEquals(2, parseLines(api.sendGet(getPath(saved) + "?includeCategory=Food")).size());
+  }
+
+  @Test
+  void savingAgainChangesOnlyTheView() throws Exception {
+    JsonNode answer = sendPost("/v1/queries", "{'minCount': 5}");
+    JsonNode saved = saveResult("week", answer, "null");
+    for (int length = 1; length <= 3; length++) {
+      JsonNode changed =
+          saveResult("week", length == 2 ? saved : answer, "{'maxLength': " + length + "}");
+      assertEquals(saved.get("resultId"), changed.get("resultId"));
+      assertEquals(length, changed.at("/view/maxLength").asInt());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RESULT_EXPIRED", "RESULT_TOO_LARGE"})
+  void answerWhoseSubsetsAreRefusedCanBeSaved(ErrorCode code) throws Exception {
+    api.onCount =
+        request -> {
+          if (request.itemsets().contains(List.of("i000000"))) {
+            throw new BordermineException(code, "refused");
+          }
+          return createCounts(request, 30, List.of(), List.of());
+        };
+    JsonNode answer = runIncludeQuery();
+    JsonNode saved = saveResult("tea", answer, "null");
+    assertEquals(api.sendGet(getPath(answer)).body(), api.sendGet(getPath(saved)).body());
+    assertEquals(410, api.sendGet(getPath(saved) + "/rules").statusCode());
+
+    String view = "{'exclude': 'i000000'}";
+    assertEquals(
+        200,
+        api.sendRequest(
+                "POST", getPath(saveResult("view", runIncludeQuery(), view)) + "/rules", view)
+            .statusCode());
+  }
+
+  @Test
+  void comparisonNamesASiteThatNeverReportedABasket() throws Exception {
+    var listing =
+        ItemsetListing.ofExact(new CountSnapshot(ApiFixture.createPlan(0), new long[1]), 5);
+    api.onSubmit = listener -> listener.onAnswer(ApiFixture.createAnswer(listing, 0, true));
+    JsonNode reply =
+        sendPost(
+            "/v1/comparisons",
+            "{'minCount': 5, 'scope': {'sites': ['site-000']}, 'allowLag': 'unreachable'}");
+    assertEquals("SITE_UNREACHABLE", reply.at("/error/code").asString());
+  }
+
+  @Test
+  void storedCatalogItemsCanBeEncoded() {
+    var item = new ItemCatalog.Item("a\ud83d", null, "\ude00", Map.of("aisle", "\ud83d\ude00"));
+    assertEquals(
+        List.of("a\\ud83d", "\\ude00", "\ud83d\ude00"),
+        Arrays.asList(item.code(), item.category(), item.levels().get("aisle")));
+  }
+
+  private void putCatalog(String firstCategory, String secondCategory) throws Exception {
+    String body =
+        "{'items': [{'code': 'i000000', 'category': '%s'}, {'code': 'i000001', 'category': '%s'}]}"
+            .formatted(firstCategory, secondCategory);
+    assertEquals(200, api.sendRequest("PUT", "/v1/catalog", body).statusCode());
+  }
+}
