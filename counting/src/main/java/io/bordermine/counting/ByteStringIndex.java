@@ -125,6 +125,11 @@ final class ByteStringIndex {
     return (int) (words[2 * index + 1] >>> 56);
   }
 
+  /** Returns 0 for a packed key. */
+  int getLongKeyLength(int index) {
+    return longKeys[index] == null ? 0 : longKeys[index].length;
+  }
+
   int size() {
     return size;
   }

@@ -22,6 +22,11 @@ public final class ItemDictionary {
   /** The names of one block are looked up together, so that their cache misses overlap. */
   private static final int BLOCK_NAME_COUNT = 256;
 
+  /** A name's entries in the index and in the counts of a plan, without the bytes of a long one. */
+  private static final int BYTES_PER_NAME = 50;
+
+  private static final int ARRAY_HEADER_BYTES = 16;
+
   /** A name's index is its code minus 1. */
   private final ByteStringIndex indexes = new ByteStringIndex(0);
 
@@ -31,10 +36,25 @@ public final class ItemDictionary {
   private final IntArrayList freeCodes = new IntArrayList();
 
   private long revision;
+  private long reusableBytes;
 
   /** Returns a number that changes whenever a name gains or loses its code. */
   synchronized long getRevision() {
     return revision;
+  }
+
+  /** Estimates the heap of the names whose codes are reused. */
+  public synchronized long estimateReusableBytes() {
+    return reusableBytes;
+  }
+
+  private long estimateBytes(int code) {
+    int length = indexes.getLongKeyLength(code - 1);
+    return BYTES_PER_NAME + (length == 0 ? 0L : ARRAY_HEADER_BYTES + length);
+  }
+
+  public boolean containsNames(PackedNames names) {
+    return Arrays.stream(findCodes(names)).noneMatch(code -> code == SEPARATOR);
   }
 
   /** Returns the highest code. */
@@ -69,6 +89,7 @@ public final class ItemDictionary {
         referenceCounts.set(code - FIRST_WIDE_CODE, referenceCount);
         if (referenceCount == 0) {
           revision++;
+          reusableBytes -= estimateBytes(code);
           indexes.removeKey(code - 1);
           freeCodes.add(code);
         }
@@ -94,11 +115,13 @@ public final class ItemDictionary {
     revision++;
     if (!freeCodes.isEmpty()) {
       indexes.setKey(freeCodes.topInt() - 1, bytes, offset, length);
+      reusableBytes += estimateBytes(freeCodes.topInt());
       return freeCodes.popInt();
     }
     indexes.addKey(bytes, offset, length);
     if (size() >= FIRST_WIDE_CODE) {
       referenceCounts.add(0);
+      reusableBytes += estimateBytes(size());
     }
     return size();
   }

@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 
 /** The running site nodes of one process. */
-public record SiteServices(List<SiteNode> nodes) {
+public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
   public static SiteServices start(NodeContext context) throws IOException {
     List<SiteConfiguration> sites = context.cluster().listHostedSites(context.processId());
     var shared = new SharedResources(context.tuning().border());
@@ -29,7 +29,7 @@ public record SiteServices(List<SiteNode> nodes) {
       node.start();
       nodes.add(node);
     }
-    return new SiteServices(List.copyOf(nodes));
+    return new SiteServices(List.copyOf(nodes), shared);
   }
 
   /** Returns an empty string once every node has caught up. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.InputSettings;
@@ -40,7 +41,7 @@ final class InProcessSites implements AutoCloseable {
   private final BordermineClient client;
 
   private static final class Host {
-    final SiteRoutes routes = new SiteRoutes();
+    final SiteRoutes routes = new SiteRoutes(new ItemDictionary());
     final HttpServer server = HttpServer.startOnLoopback(routes::registerRoutes);
     final TcpNetwork network = new TcpNetwork("cluster", null, 1);
     final Map<String, IngestionService> services = new HashMap<>();

@@ -79,7 +79,7 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
 
   static RoleEndpoints startSites(NodeContext context) throws IOException {
     var services = SiteServices.start(context);
-    var routes = new SiteRoutes();
+    var routes = new SiteRoutes(services.shared().getDictionary());
     services.nodes().forEach(node -> routes.addSite(node.getIngestion()));
     return new RoleEndpoints(routes::registerRoutes, services::getNotReadyReason);
   }

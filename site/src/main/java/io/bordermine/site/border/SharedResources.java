@@ -38,6 +38,10 @@ public final class SharedResources {
     updates = new ScanScheduler(NodeRuntime::workers, false, tuning);
   }
 
+  public ItemDictionary getDictionary() {
+    return dictionary;
+  }
+
   /** Has an effect only for the first copy. */
   void registerMeters(MeterRegistry meters) {
     if (!metersRegistered.getAndSet(true)) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import io.bordermine.counting.ItemDictionary;
 import io.bordermine.server.Access;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.server.Requests;
@@ -47,6 +48,7 @@ public final class SiteRoutes {
 
   private final Map<String, IngestionService> sites = new ConcurrentHashMap<>();
   private final BatchReader batches;
+  private final ItemLimit itemLimit;
   private final ReceiptFinder receipts = new ReceiptFinder();
 
   /** A request that only the primary serves. */
@@ -55,11 +57,13 @@ public final class SiteRoutes {
         throws InterruptedException;
   }
 
-  public SiteRoutes() {
-    this(Runtime.getRuntime().maxMemory());
+  /** {@code dictionary} has the items of all windows in the process. */
+  public SiteRoutes(ItemDictionary dictionary) {
+    this(dictionary, Runtime.getRuntime().maxMemory());
   }
 
-  SiteRoutes(long heapBytes) {
+  SiteRoutes(ItemDictionary dictionary, long heapBytes) {
+    itemLimit = new ItemLimit(dictionary, heapBytes / 4);
     batches = new BatchReader(heapBytes);
   }
 
@@ -132,8 +136,12 @@ public final class SiteRoutes {
             "except");
     LocalDate date = parameters.parseDate("date");
     InsertOptions options = parseInsertOptions(parameters, date != null);
-    return site.insertBatch(batchId, date, readBatch(exchange), options)
-        .thenApply(SiteRoutes::formatReply);
+    EncodedBatch batch = readBatch(exchange);
+    // A repeat gets its first reply.
+    if (site.getLog().getIndex().findInsert(batchId) == null) {
+      itemLimit.checkBatch(batch);
+    }
+    return site.insertBatch(batchId, date, batch, options).thenApply(SiteRoutes::formatReply);
   }
 
   private CompletableFuture<?> findReceipts(IngestionService site, JsonExchange exchange)

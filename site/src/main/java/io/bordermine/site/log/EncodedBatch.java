@@ -3,7 +3,9 @@ package io.bordermine.site.log;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.PackedNames;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,14 @@ public record EncodedBatch(BatchSummary summary, byte[] payload, @Nullable Baske
     return index < basketCount
         ? requireNonNull(content.ids()).getStrings()[index]
         : content.absentIds().getStrings()[index - basketCount];
+  }
+
+  public PackedNames decodeItemNames() {
+    try {
+      return BatchCodec.decodeBatch(payload, false).baskets().packedNames();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public long getHeapBytes() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.counting.ItemDictionary;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.system.FileDisk;
@@ -35,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,7 +57,8 @@ class SiteRoutesTest {
 
   private static final class Host {
     final String id;
-    final SiteRoutes routes = new SiteRoutes(32L * MAX_BODY_BYTES);
+    final ItemDictionary dictionary = new ItemDictionary();
+    final SiteRoutes routes = new SiteRoutes(dictionary, 32L * MAX_BODY_BYTES);
     final HttpServer server = HttpServer.startOnLoopback(routes::registerRoutes);
     final TcpNetwork network = new TcpNetwork("cluster", null, 1);
     final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -125,6 +128,22 @@ class SiteRoutesTest {
     assertReply(200, "\"duplicate\":true", putText("load.2-mine" + condition, "3\n"));
     assertReply(200, "\"sequence\":5", putText("load.3-mine?ifNoneAfter=4", "6\n"));
     assertReply(400, "ifNoneAfter", putText("other?prefix=load.", "7\n"));
+  }
+
+  @Test
+  void newItemsAreRefusedWhileTheWindowHasTooMany() throws Exception {
+    assertReply(200, "\"sequence\":1", putText("repeated", "expired-item\n"));
+    String[] names =
+        IntStream.range(0, 300_000).mapToObj("item-%d"::formatted).toArray(String[]::new);
+    int[] codes = primary.dictionary.encodeNames(names);
+
+    assertReply(413, "distinct items", putText("new", "item-1 milk\n"));
+    assertReply(200, "\"sequence\":2", putText("known", "item-1 item-299999\n"));
+    assertReply(200, "\"duplicate\":true", putText("repeated", "expired-item\n"));
+
+    primary.dictionary.addReferences(codes, -1);
+    assertEquals(0, primary.dictionary.estimateReusableBytes());
+    assertReply(200, "\"sequence\":3", putText("new", "item-1 milk\n"));
   }
 
   @Test
