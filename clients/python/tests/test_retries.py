@@ -1,4 +1,4 @@
-"""Retries against a scripted coordinator. No test needs a cluster."""
+"""Retries and replies of a scripted coordinator. No test needs a cluster."""
 
 import json
 import threading
@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import islice
 from typing import Any
 
 import pytest
@@ -88,3 +89,29 @@ def test_answer_has_basket_count_bounds() -> None:
     with connect_client([ANSWER | bounds | {"status": "approximate"}, ANSWER]) as client:
         answers = client.iter_answers(min_count=1)
         assert [answer.basket_count_bounds for answer in answers] == [Interval(5, 9), None]
+
+
+def test_float_timeout_survives_a_retry() -> None:
+    options: dict[str, Any] = {"min_count": 1, "timeout_ms": 60e3}
+    with connect_client([], [ANSWER]) as client:
+        assert client.run_query(**options).is_exact
+
+
+def test_comparison_reports_what_its_base_lacks() -> None:
+    base = ANSWER | {"laggingSites": ["a"], "unreachableSites": ["b"], "unlistedUpperBound": 800}
+    with connect_client([ANSWER | {"base": base, "hasIntervals": True}]) as client:
+        answer = client.compare_scopes(min_count=1)
+    assert (answer.lagging_sites, answer.unreachable_sites) == (["a"], ["b"])
+    assert answer.has_intervals
+    assert answer.base is not None
+    assert (answer.base.unreachable_sites, answer.base.unlisted_upper_bound) == (["b"], 800)
+
+
+def test_change_reports_lagging_sites_and_incomplete_set() -> None:
+    line = ANSWER | {"resumeToken": "a", "added": [], "removed": [], "converged": True}
+    snapshot = line | {"status": "snapshot", "unlistedUpperBound": 0}
+    change = line | {"status": "change", "unlistedUpperBound": 9, "laggingSites": ["a"]}
+    with connect_client([snapshot, change]) as client:
+        changes = islice(client.watch_itemsets(min_count=1), 2)
+        states = [(change.unlisted_upper_bound, change.lagging_sites) for change in changes]
+    assert states == [(0, []), (9, ["a"])]

@@ -21,6 +21,7 @@ from bordermine.records import (
     SubstituteOptions,
     decode_names,
     encode_options,
+    parse_basket_count_bounds,
     to_snake_case,
 )
 from bordermine.spellings import resolve_fields
@@ -41,6 +42,10 @@ class ComparisonBase:
     basket_count: int
     min_count: int
     cut: dict[str, int] = field(repr=False)
+    lagging_sites: list[str] = field(default_factory=list)
+    unreachable_sites: list[str] = field(default_factory=list)
+    unlisted_upper_bound: int | None = None
+    basket_count_bounds: Interval | None = None
 
 
 @dataclass(frozen=True)
@@ -71,6 +76,8 @@ class Answer:
     view: dict[str, Any] = field(default_factory=dict)
     #: Only if a date range makes ``basket_count`` uncertain.
     basket_count_bounds: Interval | None = None
+    #: Whether the rows of a comparison or of substitutes have bounds in place of counts.
+    has_intervals: bool = False
 
     def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> pd.DataFrame:
         """Download the itemsets, by default by descending count.
@@ -136,8 +143,7 @@ class Answer:
 
 @convert_reply_errors()
 def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
-    base = line.get("base")
-    bounds = line.get("basketCountBounds")
+    base = _parse_base(line["base"]) if "base" in line else None
     return Answer(
         is_exact=line["status"] == "exact",
         is_converged=line.get("converged", False),
@@ -146,18 +152,19 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         min_count=line["minCount"],
         itemset_count=line["itemsetCount"],
         unlisted_upper_bound=line.get("unlistedUpperBound"),
-        lagging_sites=line["laggingSites"],
-        unreachable_sites=line["unreachableSites"],
+        lagging_sites=sorted({*line["laggingSites"], *(base.lagging_sites if base else ())}),
+        unreachable_sites=sorted(
+            {*line["unreachableSites"], *(base.unreachable_sites if base else ())}
+        ),
         cut=line["cut"],
         _coordinators=coordinators,
         scope=_parse_scope(line),
         catalog_version=line.get("catalogVersion"),
-        base=ComparisonBase(_parse_scope(base), base["basketCount"], base["minCount"], base["cut"])
-        if base
-        else None,
+        base=base,
         view=decode_names(line.get("view", {})),
         progress=parse_progress(line),
-        basket_count_bounds=bounds and Interval(bounds["lowerBound"], bounds["upperBound"]),
+        basket_count_bounds=parse_basket_count_bounds(line),
+        has_intervals=line.get("hasIntervals", False),
         stage_millis=line.get("stageMillis", {}),
     )
 
@@ -168,6 +175,19 @@ def parse_progress(line: dict[str, Any]) -> Progress | None:
     if fields is None:
         return None
     return Progress(fields["stage"], fields["completedSiteCount"], fields["siteCount"])
+
+
+def _parse_base(fields: dict[str, Any]) -> ComparisonBase:
+    return ComparisonBase(
+        _parse_scope(fields),
+        fields["basketCount"],
+        fields["minCount"],
+        fields["cut"],
+        fields["laggingSites"],
+        fields["unreachableSites"],
+        fields.get("unlistedUpperBound"),
+        parse_basket_count_bounds(fields),
+    )
 
 
 def _parse_scope(line: dict[str, Any]) -> Scope:

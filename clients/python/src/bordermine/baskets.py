@@ -19,6 +19,15 @@ def format_items(basket: Iterable[Any]) -> list[str]:
     return sorted(set(map(format_value, _check_list(basket))) - {""})
 
 
+@convert_errors()
+def format_named_items(name: str, values: Iterable[Any]) -> list[str]:
+    """Return the items of the parameter ``name``. Skipping one would change the request."""
+    items = list(_check_list(values))
+    if "" in map(format_value, items):
+        raise create_input_error(f"{name} has an empty or missing value: {items!r}")
+    return format_items(items)
+
+
 def read_baskets(
     baskets: Baskets | pd.DataFrame,
     *,

@@ -18,7 +18,7 @@ import httpx
 import pandas as pd
 
 from bordermine.answer import Answer, parse_answer, parse_progress
-from bordermine.baskets import Baskets, format_items, read_baskets
+from bordermine.baskets import Baskets, format_named_items, read_baskets
 from bordermine.concurrency import run_sequences
 from bordermine.documents import DocumentClient
 from bordermine.errors import (
@@ -42,6 +42,7 @@ from bordermine.records import (
     WatchOptions,
     WriteReply,
     encode_options,
+    parse_basket_count_bounds,
     parse_count,
 )
 from bordermine.spellings import has_level, resolve_fields, resolve_item
@@ -260,9 +261,7 @@ class Client(DocumentClient):
 
     def find_substitutes(self, item: Item, **options: Unpack[SubstituteSearchOptions]) -> Answer:
         """Count each frequent item together with ``item``, for ``fetch_substitutes``."""
-        if not (items := format_items([item])):
-            raise create_input_error(f"item must not be empty, but is {item!r}")
-        fields = encode_options(options) | {"item": items[0]}
+        fields = encode_options(options) | {"item": format_named_items("item", [item])[0]}
         (answer,) = self._stream_answers("/v1/substitutes", fields)
         return answer
 
@@ -270,7 +269,7 @@ class Client(DocumentClient):
     def count_itemsets(self, itemsets: Baskets, **options: Unpack[CountOptions]) -> ItemsetCounts:
         """Count itemsets, frequent or not, in total and per site."""
         request = {"timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | encode_options(options)
-        named = [format_items(itemset) for itemset in itemsets]
+        named = [format_named_items("itemsets", itemset) for itemset in itemsets]
         stored = {
             item: item if has_level(request) else resolve_item(self._coordinators, item)
             for item in set().union(*named)
@@ -303,7 +302,7 @@ class Client(DocumentClient):
         request = resolve_fields(self._coordinators, encode_options(options))
         frequent: set[frozenset[str]] = set()
         awaited_sites: list[str] = []
-        last_state: tuple[bool, list[str]] | None = None
+        last_state: tuple[bool, list[str], bool] | None = None
         for line in self._coordinators.stream_values(
             "POST", "/v1/watch", lambda: {"json": request}, iter_json_lines
         ):
@@ -319,10 +318,22 @@ class Client(DocumentClient):
             frequent.difference_update(removed)
             frequent.update(added)
             request["resumeToken"] = line["resumeToken"]
-            state = ("converged" not in line, line["unreachableSites"])
+            is_exact = "converged" not in line
+            is_complete = line.get("unlistedUpperBound", -1) < line["minCount"]
+            state = (is_exact, line["unreachableSites"], is_complete)
             if state != last_state or added or removed:
                 last_state = state
-                yield Change(line["cut"], added, removed, *state)
+                yield Change(
+                    line["cut"],
+                    added,
+                    removed,
+                    is_exact,
+                    line["unreachableSites"],
+                    line["laggingSites"],
+                    line["minCount"],
+                    line.get("unlistedUpperBound"),
+                    parse_basket_count_bounds(line),
+                )
 
     def get_status(self) -> dict[str, Any]:
         """Return the reply of ``GET /v1/status``."""

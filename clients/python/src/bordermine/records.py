@@ -10,8 +10,8 @@ from typing import Any, Literal, TypedDict
 
 import pandas as pd
 
-from bordermine.baskets import format_items
-from bordermine.errors import convert_errors
+from bordermine.baskets import format_named_items
+from bordermine.errors import convert_errors, create_input_error
 
 Item = str | int
 AllowLag = Literal["none", "slow", "unreachable"]
@@ -131,11 +131,15 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
         if value is None:
             continue
         if name in _LIST_OPTIONS:
-            fields[field] = format_items([value] if isinstance(value, Item) else value)
+            fields[field] = format_named_items(name, [value] if isinstance(value, Item) else value)
         elif isinstance(value, Mapping):
             fields[field] = encode_options(value)
         elif isinstance(value, datetime.date):
             fields[field] = f"{value:%Y-%m-%d}"
+        elif isinstance(value, bytes) or pd.api.types.is_list_like(value):
+            raise create_input_error(f"{name} takes one value, but is a {type(value).__name__}")
+        elif name == "timeout_ms":
+            fields[field] = int(value)
         elif name == "sort":
             fields[field] = _to_camel_case(value)
         elif isinstance(value, Integral):
@@ -194,6 +198,11 @@ class Interval:
     upper_bound: int
 
 
+def parse_basket_count_bounds(line: Mapping[str, Any]) -> Interval | None:
+    bounds = line.get("basketCountBounds")
+    return Interval(bounds["lowerBound"], bounds["upperBound"]) if bounds else None
+
+
 def parse_count(value: int | Mapping[str, Any]) -> int | Interval:
     """Convert a number, an object with ``count``, or an object with bounds."""
     if isinstance(value, int):
@@ -214,6 +223,11 @@ class Change:
     removed: set[frozenset[str]]
     is_exact: bool = True
     unreachable_sites: list[str] = field(default_factory=list)
+    lagging_sites: list[str] = field(default_factory=list)
+    min_count: int | None = None
+    #: Unless ``is_exact``, the highest count that an itemset outside the set may have.
+    unlisted_upper_bound: int | None = None
+    basket_count_bounds: Interval | None = None
 
 
 @dataclass(frozen=True, eq=False)
