@@ -174,7 +174,8 @@ class UnusedColumn:
         ):
             raise self._create_error(
                 "separates rows that have the same basket id",
-                f"basket_column={[self._name, *basket_columns]} if they are different receipts",
+                f"basket_column={[self._name, *basket_columns]} if they are different receipts"
+                " (if the frame has been loaded, expire its batches first)",
             )
 
     def check_not_flag(self) -> None:

@@ -233,7 +233,7 @@ final class UnusedColumnCheck {
         throw createError(
             column,
             "separates rows that have the same basket id",
-            "--basket-column '%s,%s' if they are different baskets"
+            "--basket-column '%s,%s' if they are different baskets (if the file has been loaded, expire its source first)"
                 .formatted(column.name, layout.formatBasketColumns()));
       }
     }

@@ -362,6 +362,19 @@ final class SourceResolver {
         .orElseThrow();
   }
 
+  /** Finds a batch in which an earlier release has joined the partition directories of a site. */
+  private boolean startsAtSomeDate(StoredBatch batch) {
+    return !input.hasIds()
+        && batch.earlierRelease()
+        && batch.size() >= MIN_IDENTIFYING_BASKETS
+        && partitions.values().stream()
+            .mapToLong(Partition::start)
+            .filter(start -> start + batch.size() <= wholeInput.size())
+            .anyMatch(start ->
+                input.sumColumn(SpooledInput.CONTENT_HASH, start, start + batch.size())
+                    == batch.getHash(SpooledInput.CONTENT_HASH));
+  }
+
   /** Refuses an input that contains what {@code source} has at another site or date. */
   private void checkOtherTargets(String source, List<StoredBatch> batches, boolean related) {
     List<StoredBatch> others =
@@ -376,6 +389,7 @@ final class SourceResolver {
             && batches.stream().anyMatch(batch -> batch.spread() && findPartition(batch) != null);
     if ((related && partlySpread)
         || countEqualBaskets(Map.of(wholeInput, others)) > 0
+        || others.stream().anyMatch(this::startsAtSomeDate)
         || groups.stream().anyMatch(group -> contentMatcher.equalsPartition(group, wholeInput))) {
       throw createConflictError(
           "with another --site, --spread or --date, the input repeats", source);

@@ -278,6 +278,17 @@ final class IngestCommandTest {
   }
 
   @Test
+  void renamedDirectoryWithAnEarlierPartitionIsRefusedAfterUpgrade() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 200).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
+    writeFile("days/date=2024-03-01/x.dat", formatBaskets(200, 230));
+    writeFile("days/date=2024-03-02/x.dat", formatBaskets(0, 90));
+    writeFile("days/date=2024-03-03/x.dat", formatBaskets(90, 200));
+    assertRefused("expire --source old", () -> runIngest("days/ --site=a --input-format=fimi"));
+    assertBaskets(formatBaskets(0, 200));
+  }
+
+  @Test
   void spreadReceiptsStayAtTheirSiteAfterASiteIsAdded() throws IOException {
     writeClusterFile("cluster.json", sites.getUrl(), "a", "b");
     writeFile("x.csv", HEADER + formatReceipts(0, 300));
