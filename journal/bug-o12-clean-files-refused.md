@@ -1,0 +1,17 @@
+# Short clean files are refused
+
+**Found by** the developers (input-grammar.md). **Open for short files.**
+
+**How it shows.** Of 300 random slices of groceries, 14.7% with 10 lines, 5.3% with 50 and 0.7% with 400 exit with 2 and ask for `--header-rows`.
+
+**Cause.** 37 of the 44 refusals at 10 lines, and 12 of 16 at 50, are a leading line whose items do not recur, such as `bottled beer`. That is byte for
+byte the form of `corner shop` above the same baskets, which this rule refuses in 91% and 99% of the slices. Any rule that accepts the first reads the
+second as a basket, so the refusal stays: it costs one option, and a miss changes every support. Most others are a line with `UHT-milk` or
+`Instant food products`, the only capitals in the slice, which is the form of `Second till`.
+
+**Fixed.** The rule saw only 400 lines, so a long file was refused although its later baskets had the item. `SuspectedTitle` now defers that refusal, and
+drops it once each value of the leading lines has occurred beside another item. A repeated title does not satisfy that.
+
+**Cost.** Such a file is refused only after it has been read.
+
+**Test.** `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`.
