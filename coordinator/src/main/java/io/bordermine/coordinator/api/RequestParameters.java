@@ -4,6 +4,7 @@ import static io.bordermine.core.Validation.createError;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Surrogates;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.server.Requests;
@@ -123,7 +124,7 @@ final class RequestParameters {
   }
 
   Optional<JsonNode> findField(String name) {
-    knownNames.add(name);
+    knownNames.add(Surrogates.checkPaired("a name", name));
     return Optional.ofNullable(fields.get(name)).filter(value -> !value.isNull());
   }
 
@@ -135,7 +136,7 @@ final class RequestParameters {
             throw createTypeError(
                 name, "one value of at most " + MAX_SCALAR_LENGTH + " characters", value);
           }
-          return value.asString();
+          return Surrogates.checkPaired(name, value.asString());
         });
   }
 
@@ -206,7 +207,7 @@ final class RequestParameters {
   /** Returns an array of strings, or a single string as a list; empty if absent. */
   List<String> getStrings(String name) {
     return findField(name)
-        .map(value -> value.isString() ? List.of(value.asString()) : toStrings(name, value))
+        .map(value -> toStrings(name, value.isString() ? JSON.createArrayNode().add(value) : value))
         .orElse(List.of());
   }
 
@@ -222,7 +223,10 @@ final class RequestParameters {
     if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isString)) {
       throw createTypeError(name, "an array of strings", array);
     }
-    return array.valueStream().map(JsonNode::asString).toList();
+    return array
+        .valueStream()
+        .map(value -> Surrogates.checkPaired(name, value.asString()))
+        .toList();
   }
 
   private static BordermineException createTypeError(String name, String type, JsonNode actual) {
