@@ -277,7 +277,9 @@ final class ResultWorkspace {
                 new SortedRows(
                     sorted.copyRows(0, (int) Math.min(sorted.getRowCount(), rowLimit)),
                     selected.getRowCount(),
-                    matches.getUpperBoundOutside(top),
+                    result.view().topK() == ResultView.NO_TOP_K || result.rows().exact()
+                        ? 0
+                        : matches.computeStableBoundOutside(top),
                     comparison != null && comparison.hasIntervals()),
                 side -> side.equals(result) ? table : baseTable);
           });

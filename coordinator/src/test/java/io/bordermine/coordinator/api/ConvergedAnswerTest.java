@@ -237,6 +237,30 @@ class ConvergedAnswerTest {
   }
 
   @Test
+  void unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced() throws Exception {
+    LongFunction<Answer> createWithEstimate =
+        estimate ->
+            createAnswer(
+                new ItemsetListing(
+                    new CountSnapshot(
+                        PLAN,
+                        new long[] {100, 50, estimate, 1},
+                        new long[] {100, 30, estimate, 1},
+                        new long[] {100, 89, 72, 1}),
+                    10,
+                    new int[0],
+                    false),
+                100,
+                false);
+    api.onSubmit = listener -> listener.onAnswer(createWithEstimate.apply(40));
+    Iterator<JsonNode> lines = api.openStream("/v1/queries", "{'minCount': 10, 'topK': 1}");
+    long firstBound = lines.next().get("unlistedUpperBound").asLong();
+    api.listeners.getFirst().onAnswer(createWithEstimate.apply(60));
+    assertEquals(89, lines.next().get("unlistedUpperBound").asLong());
+    assertEquals(89, firstBound);
+  }
+
+  @Test
   void watchReportsThatItsSetHasBecomeIncomplete() throws Exception {
     Iterator<JsonNode> lines =
         api.openStream("/v1/watch", "{'minCount': 10, 'allowLag': 'unreachable'}");

@@ -57,6 +57,10 @@ public final class FrequentItemsets {
     return basketCount;
   }
 
+  long getUnlistedUpperBound() {
+    return unlistedUpperBound;
+  }
+
   public long getMinCount() {
     return minCount;
   }

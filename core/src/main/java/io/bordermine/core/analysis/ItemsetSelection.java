@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,23 @@ public final class ItemsetSelection {
       }
     }
     return maximum;
+  }
+
+  /**
+   * Bounds every match outside {@code top}, and each of its rows that narrower intervals could
+   * displace. The bound therefore does not rise while the intervals narrow.
+   */
+  public long computeStableBoundOutside(ItemsetSelection top) {
+    long bound = Math.max(getUpperBoundOutside(top), source.getUnlistedUpperBound());
+    ItemsetTable.Bounds bounds = table.getIntervals();
+    for (int row :
+        IntStream.of(top.copyRows(0, top.getRowCount()))
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> bounds.lower()[index]))
+            .toList()) {
+      bound = bounds.lower()[row] <= bound ? Math.max(bound, bounds.upper()[row]) : bound;
+    }
+    return bound;
   }
 
   /**
