@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,6 +34,10 @@ import tools.jackson.databind.JsonNode;
 public final class BordermineClient implements AutoCloseable {
   private static final Duration DEFAULT_QUERY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration QUERY_TIMEOUT_MARGIN = Duration.ofSeconds(10);
+
+  /** A stream that breaks after a line this late has met a new failure. */
+  private static final Duration MIN_HEALTHY_STREAM_TIME = Duration.ofSeconds(1);
+
   private static final Duration SITE_IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final int MAX_DOWNLOAD_ATTEMPTS = 3;
 
@@ -253,8 +258,12 @@ public final class BordermineClient implements AutoCloseable {
             : DEFAULT_QUERY_TIMEOUT;
     long startNanos = System.nanoTime();
     AtomicBoolean sent = new AtomicBoolean();
+    AtomicLong attemptNanos = new AtomicLong();
+    AtomicBoolean healthy = new AtomicBoolean();
     return coordinators.sendRequest(
         () -> {
+          attemptNanos.set(System.nanoTime());
+          healthy.set(false);
           Map<String, Object> fields = new HashMap<>(query);
           if (sent.getAndSet(true)) {
             Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
@@ -268,6 +277,10 @@ public final class BordermineClient implements AutoCloseable {
         body -> {
           JsonLineReader reader = new JsonLineReader(body);
           for (JsonNode line = reader.readLine(); line != null; line = reader.readLine()) {
+            long nowNanos = System.nanoTime();
+            healthy.set(
+                nowNanos - attemptNanos.get() >= MIN_HEALTHY_STREAM_TIME.toNanos()
+                    && nowNanos - startNanos < timeout.toNanos());
             if (line.has("progress")) {
               progressListener.accept(
                   Json.MAPPER.treeToValue(line.get("progress"), QueryProgress.class));
@@ -282,7 +295,8 @@ public final class BordermineClient implements AutoCloseable {
             }
           }
           throw new EOFException("the stream ended before the exact answer");
-        });
+        },
+        healthy::get);
   }
 
   /**

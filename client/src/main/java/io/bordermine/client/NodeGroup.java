@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -54,6 +55,15 @@ final class NodeGroup {
    */
   <T> T sendRequest(
       Supplier<ApiRequest> requestFactory, Duration idleTimeout, ResponseReader<T> reader) {
+    return sendRequest(requestFactory, idleTimeout, reader, () -> false);
+  }
+
+  /** Starts {@code retryTimeout} again after each failed attempt for which {@code wasHealthy}. */
+  <T> T sendRequest(
+      Supplier<ApiRequest> requestFactory,
+      Duration idleTimeout,
+      ResponseReader<T> reader,
+      BooleanSupplier wasHealthy) {
     int firstIndex = preferredIndex;
     long deadlineNanos = 0;
     BordermineException[] failures = new BordermineException[urls.size()];
@@ -95,7 +105,7 @@ final class NodeGroup {
         }
         failureListener.accept(failure);
         failures[attempt % urls.size()] = failure;
-        if (attempt == 0) {
+        if (attempt == 0 || wasHealthy.getAsBoolean()) {
           deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
         }
         long remainingMillis = Math.max(0, (deadlineNanos - System.nanoTime()) / 1_000_000);

@@ -271,6 +271,24 @@ final class BordermineClientTest {
   }
 
   @Test
+  void laterFailureOfALongQueryIsRetriedToo() throws IOException {
+    HttpHandler longStream =
+        exchange -> {
+          try {
+            Thread.sleep(1200);
+          } catch (InterruptedException e) {
+            throw new IOException(e);
+          }
+          createReply(200, APPROXIMATE).handle(exchange);
+        };
+    URI url = startServer(createReply(200, APPROXIMATE), longStream, createReply(200, EXACT));
+    try (BordermineClient client = createClient(url)) {
+      assertTrue(
+          client.withRetryTimeout(Duration.ofSeconds(1)).runQuery(Map.of(), _ -> {}).isExact());
+    }
+  }
+
+  @Test
   void watchReportsEachChangeOfExactness() throws IOException {
     String line =
         "{\"status\":\"change\",\"resumeToken\":\"t\",\"unreachableSites\":[\"s\"],\"added\":[],\"removed\":[]%s}\n";

@@ -63,12 +63,19 @@ public record LeaderRouter(
   /** Returns false, and does not redirect, if {@code id} is local, unknown or has stopped. */
   boolean redirectToCoordinator(Context context, String id) {
     URI url = urlsById.get(id);
-    boolean leading = leaderId.get().equals(Optional.of(id));
+    if (url == null || id.equals(localId)) {
+      return false;
+    }
+    Optional<String> leader = leaderId.get();
+    boolean leading = leader.equals(Optional.of(id));
     // The kernel of a frozen process still accepts connections.
-    if (url == null
-        || id.equals(localId)
-        || (!leading && isSilent.test(id))
-        || isStopped(url, leading)) {
+    if ((!leading && isSilent.test(id)) || isStopped(url, leading)) {
+      if (leader.isEmpty()) {
+        // This coordinator may be the one that is cut off.
+        throw new BordermineException(
+            ErrorCode.UNAVAILABLE,
+            localId + " reaches neither " + id + " nor a leading coordinator");
+      }
       return false;
     }
     Requests.redirectRequest(context, url.toString());

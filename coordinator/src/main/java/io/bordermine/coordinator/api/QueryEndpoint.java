@@ -7,6 +7,7 @@ import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.ItemsetSelection;
@@ -83,6 +84,7 @@ final class QueryEndpoint {
       metrics.counter("bordermine.query.errors", "code", code).increment();
       execution.stream.writeError(error);
     } finally {
+      execution.replaceSentResult(null);
       execution
           .stages
           .getStageNanos()
@@ -114,6 +116,9 @@ final class QueryEndpoint {
     private @Nullable Cancellable lastQuery;
     private boolean answered;
 
+    /** The result of the last line, which the client may need if the query fails much later. */
+    private ResultStore.@Nullable Lease sentResult;
+
     Execution(Context context, QueryRequest request) {
       this.context = context;
       this.request = request;
@@ -121,6 +126,13 @@ final class QueryEndpoint {
       connection = ClientConnection.of(context);
       stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
       disclosure = services.disclosure().getDisclosure(context);
+    }
+
+    void replaceSentResult(ResultStore.@Nullable Lease lease) {
+      if (sentResult != null) {
+        sentResult.close();
+      }
+      sentResult = lease;
     }
 
     void runQuery() {
@@ -319,6 +331,7 @@ final class QueryEndpoint {
           exactAnswerTimer.record(getElapsedTime());
         }
         answered = true;
+        replaceSentResult(services.leaseNewResult(answer.resultId()));
       }
     }
 
