@@ -67,6 +67,8 @@ final class RootCommand {
   static int runCommand(String... arguments) {
     return createCommandLine(arguments.length == 0 ? "" : arguments[0])
         .setCaseInsensitiveEnumValuesAllowed(true)
+        // An item or a batch id may start with @.
+        .setExpandAtFiles(false)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, _, _) -> Main.reportFailure(failure))
         .execute(arguments);

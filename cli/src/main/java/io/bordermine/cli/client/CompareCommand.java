@@ -85,6 +85,12 @@ public final class CompareCommand implements Runnable {
   }
 
   private Map<String, Object> createBaseScope() {
+    Validation.checkArgument(
+        !allSites || (sites == null && siteGroup == null),
+        "--base-all-sites takes neither --base-sites nor --base-site-group");
+    Validation.checkArgument(
+        !allDates || (fromDate == null && toDate == null),
+        "--base-all-dates takes neither --base-from-date nor --base-to-date");
     Map<String, Object> fields = selection.getScope().toFields();
     if (allSites || sites != null || siteGroup != null) {
       fields.keySet().removeAll(Set.of("sites", "siteGroup"));

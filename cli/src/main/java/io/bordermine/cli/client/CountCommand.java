@@ -3,6 +3,7 @@ package io.bordermine.cli.client;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.client.ApiRequest;
+import io.bordermine.core.Validation;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.HashMap;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** The command {@code count}. */
@@ -38,6 +41,7 @@ public final class CountCommand implements Runnable {
   @Mixin private ScopeOptions scope;
   @Mixin private TimeoutOption timeout;
   @Mixin private ConnectionOptions connection;
+  @Spec private CommandSpec spec;
 
   @Override
   public void run() {
@@ -45,9 +49,29 @@ public final class CountCommand implements Runnable {
     fields.put("itemsets", List.of(items));
     fields.put("scope", scope.toFields());
     fields.put("allowLag", allowLag);
+    checkItemsAreNoSites();
     ItemSpellings.resolveItems(connection, fields);
+    ItemSpellings.checkItems(connection, fields);
     JsonNode reply = connection.callCoordinator(ApiRequest.createPost("/v1/counts", fields));
     OutputOptions.printText(json ? reply + "\n" : formatTable(reply));
+  }
+
+  /** With {@code --sites A B}, B would be an item, and the count 0. */
+  private void checkItemsAreNoSites() {
+    List<String> arguments = spec.commandLine().getParseResult().originalArgs();
+    for (int index = 0; index < arguments.size(); index++) {
+      String option = arguments.get(index);
+      int next = index + (option.equals("--sites") ? 2 : 1);
+      if (option.matches("--sites(=.*)?")
+          && next < arguments.size()
+          && items.contains(arguments.get(next))) {
+        JsonNode status = connection.callCoordinator(ApiRequest.createGet("/v1/status", Map.of()));
+        Validation.checkArgument(
+            !status.path("sites").findValuesAsString("site").contains(arguments.get(next)),
+            "'%s' is a site; separate the values of --sites by commas only, or put -- before the items"
+                .formatted(arguments.get(next)));
+      }
+    }
   }
 
   static String formatTable(JsonNode reply) {

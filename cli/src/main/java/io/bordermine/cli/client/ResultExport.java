@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -136,6 +137,12 @@ final class ResultExport {
     (savedName == null ? fields : downloadFields).putAll(selection.toFilterFields());
     ItemSpellings.resolveItems(connection, fields);
     ItemSpellings.resolveItems(connection, downloadFields);
+    if (savedName == null) {
+      ItemSpellings.checkItems(connection, fields);
+      if (!ItemSpellings.hasLevel(fields)) {
+        ItemSpellings.checkItems(connection, downloadFields);
+      }
+    }
     fields.put("limit", 0);
     fields.put("heartbeats", true);
 
@@ -150,10 +157,22 @@ final class ResultExport {
                   saveIfRequested(client, resultId, SavedViews.createView(type, downloadFields)),
                   type,
                   downloadFields);
+      Supplier<List<byte[]>> queryAndDownload =
+          () -> download.apply(obtainResult(client, type, fields, downloadFields));
       try {
         writeBlocks(
-            BordermineClient.repeatIfExpired(
-                () -> download.apply(obtainResult(client, type, fields, downloadFields))));
+            BordermineClient.repeatIfExpired(() -> {
+              try {
+                return queryAndDownload.get();
+              } catch (BordermineException e) {
+                if (!hasRefusedSubsets(type, fields, e)) {
+                  throw e;
+                }
+                // The rules of an unrestricted result need no further counts.
+                downloadFields.put("include", fields.remove("include"));
+                return queryAndDownload.get();
+              }
+            }));
       } catch (BordermineException e) {
         if (approximateAllowed
             && lastAnswer != null
@@ -163,6 +182,17 @@ final class ResultExport {
         throw e;
       }
     }
+  }
+
+  /** Returns whether {@code failure} may concern the subsets of a result with included items. */
+  private boolean hasRefusedSubsets(
+      RowType type, Map<String, Object> fields, BordermineException failure) {
+    return type == RowType.RULES
+        && saveName == null
+        && fields.containsKey("include")
+        && lastAnswer != null
+        && (lastAnswer.isExact() || lastAnswer.converged())
+        && failure.getCode() == ErrorCode.RESULT_TOO_LARGE;
   }
 
   /** Returns the id of the result, and adds the view of a saved one to {@code downloadFields}. */

@@ -1,6 +1,7 @@
 package io.bordermine.cli.client;
 
 import io.bordermine.core.Validation;
+import java.math.BigDecimal;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -11,15 +12,15 @@ final class TimeoutOption {
       names = "--timeout-seconds",
       paramLabel = "N",
       description = "Time allowed for the answer. Default: 300.")
-  private @Nullable Double timeoutSeconds;
+  private @Nullable BigDecimal timeoutSeconds;
 
   Map<String, Object> toFields() {
     if (timeoutSeconds == null) {
       return Map.of();
     }
     Validation.checkArgument(
-        timeoutSeconds >= 0.001,
+        timeoutSeconds.doubleValue() >= 0.001,
         "--timeout-seconds must be at least 0.001, but is " + timeoutSeconds);
-    return Map.of("timeoutMs", Math.round(1000 * timeoutSeconds));
+    return Map.of("timeoutMs", Math.round(1000 * timeoutSeconds.doubleValue()));
   }
 }

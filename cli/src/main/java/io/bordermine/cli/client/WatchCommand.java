@@ -47,6 +47,7 @@ public final class WatchCommand implements Runnable {
     fields.putAll(selection.toSearchFields(true));
     fields.put("allowLag", allowLag);
     ItemSpellings.resolveItems(connection, fields);
+    ItemSpellings.checkItems(connection, fields);
     if (resumeToken != null) {
       fields.put("resumeToken", resumeToken);
     }

@@ -25,6 +25,7 @@ final class FileScope {
     Validation.checkArgument(
         !options.toFields().containsKey("siteGroup"), "--site-group needs a cluster; pass --sites");
     sites = options.getSites() == null ? null : new TreeSet<>(options.getSites());
+    Validation.checkArgument(sites == null || !sites.isEmpty(), "--sites names no site");
     baskets = options.toPlanScope(catalog);
   }
 

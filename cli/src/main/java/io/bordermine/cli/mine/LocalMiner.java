@@ -60,6 +60,10 @@ final class LocalMiner {
     }
   }
 
+  boolean hasItem(String item) {
+    return dictionary.findCode(item) != 0;
+  }
+
   /** Mines a sample and discards the result, so that the JIT compiles while the input is read. */
   private void warmUpKernel(Segment segment) {
     List<Segment> sample = List.of(Segment.sample(List.of(segment), WARM_UP_BASKET_COUNT));

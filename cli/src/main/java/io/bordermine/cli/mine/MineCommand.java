@@ -5,6 +5,7 @@ import static io.bordermine.core.Validation.checkRange;
 import io.bordermine.cli.options.CatalogCoverage;
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.InputOptions;
+import io.bordermine.cli.options.ItemArguments;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.RuleOptions;
 import io.bordermine.cli.options.ScopeOptions;
@@ -158,6 +159,17 @@ public final class MineCommand implements Runnable {
           Validation.checkArgument(coverage.hasMatch() || scopeOptions.getLevel() == null, problem);
           System.err.println("warning: " + problem);
         });
+    if (scopeOptions.getLevel() == null) {
+      List<String> namedItems = new ArrayList<>(filter.include());
+      namedItems.addAll(filter.exclude());
+      if (ruleQuery != null) {
+        namedItems.addAll(ruleQuery.antecedent());
+        namedItems.addAll(ruleQuery.consequent());
+      }
+      for (String item : namedItems) {
+        ItemArguments.checkItem(item, miner::hasItem);
+      }
+    }
     long readTime = System.nanoTime();
     ItemsetSelection selection = selectItemsets(miner, threshold, filter);
     FrequentItemsets source = selection.getSource();
