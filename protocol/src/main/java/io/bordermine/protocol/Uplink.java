@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ public final class Uplink {
   private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
   private static final int MAX_RECONNECT_DELAY_MILLIS = 1000;
 
+  /** The former parent relays the last heartbeat once more, and later ones must supersede it. */
+  private static final Duration DRAIN_DURATION = HEARTBEAT_INTERVAL.multipliedBy(3);
+
   private final NodeRuntime runtime;
   private final Parents parents;
   private final Listener listener;
@@ -44,9 +48,19 @@ public final class Uplink {
   /**
    * The nodes above this one.
    *
-   * @param connectToAll true for coordinators; false for aggregators, which are tried in order
+   * @param connectToAll true for coordinators; false for aggregators, which are tried in order. The
+   *     node returns to the first once that hears a leader again.
    */
   public record Parents(List<Address> addresses, boolean connectToAll) {}
+
+  private enum LinkState {
+    /** Carries the heartbeats, and is replaced when it closes. */
+    ACTIVE,
+    /** Waits, without heartbeats, for a message that shows the first parent to have a leader. */
+    PROBING,
+    /** No longer active, but open for the requests in flight. */
+    DRAINING
+  }
 
   /** The node's side of the protocol. Called on its event loop. */
   public interface Listener {
@@ -84,7 +98,9 @@ public final class Uplink {
   }
 
   public void sendHeartbeat(Heartbeat heartbeat) {
-    links.forEach(link -> link.sendHeartbeat(heartbeat));
+    links.stream()
+        .filter(link -> link.state == LinkState.ACTIVE)
+        .forEach(link -> link.sendHeartbeat(heartbeat));
   }
 
   /** Returns all bytes sent upward, with framing. Thread-safe. */
@@ -105,6 +121,7 @@ public final class Uplink {
             () -> {
               if (!closed) {
                 sendHeartbeat();
+                probeFirstParent();
                 scheduleHeartbeat(HEARTBEAT_INTERVAL);
               }
             });
@@ -112,15 +129,45 @@ public final class Uplink {
 
   private synchronized void connect(int parentIndex, int failureCount) {
     if (!closed) {
-      Link link = new Link(parentIndex, failureCount);
+      Link link = new Link(parentIndex, failureCount, LinkState.ACTIVE);
       links.add(link);
       link.sendHeartbeat(listener.createHeartbeat());
     }
   }
 
+  /** The copies of a site would otherwise share one aggregator after another had failed. */
+  private synchronized void probeFirstParent() {
+    if (findFallbackLink().isPresent()
+        && links.stream().noneMatch(link -> link.state == LinkState.PROBING)) {
+      links.add(new Link(0, 0, LinkState.PROBING));
+    }
+  }
+
+  private Optional<Link> findFallbackLink() {
+    return links.stream()
+        .filter(link -> link.state == LinkState.ACTIVE)
+        .filter(link -> !parents.connectToAll() && link.parentIndex != 0)
+        .findAny();
+  }
+
+  private void activateProbe(Link probe) {
+    Link fallback = findFallbackLink().orElse(null);
+    if (fallback == null) {
+      probe.connection.close();
+      return;
+    }
+    fallback.state = LinkState.DRAINING;
+    runtime.loop().schedule(DRAIN_DURATION, fallback.connection::close);
+    probe.state = LinkState.ACTIVE;
+    probe.sendHeartbeat(listener.createHeartbeat());
+  }
+
   private synchronized void replaceLink(Link link) {
     links.remove(link);
     closedLinkBytes += link.connection.getSentBytes();
+    if (link.state != LinkState.ACTIVE) {
+      return;
+    }
     boolean wasStable = runtime.loop().nanoTime() - link.startNanos > HEARTBEAT_INTERVAL.toNanos();
     int failureCount = wasStable ? 0 : Math.min(link.failureCount + 1, 10);
     int maxDelayMillis = Math.min(MAX_RECONNECT_DELAY_MILLIS, 50 << failureCount);
@@ -142,8 +189,10 @@ public final class Uplink {
     private final long startNanos = runtime.loop().nanoTime();
     private final Map<Long, Request> sharedTasks = new RecentMap<>(SHARED_TASK_CAPACITY);
     private final Connection connection;
+    private LinkState state;
 
-    private Link(int parentIndex, int failureCount) {
+    private Link(int parentIndex, int failureCount, LinkState state) {
+      this.state = state;
       this.parentIndex = parentIndex;
       this.failureCount = failureCount;
       this.connection =
@@ -192,7 +241,11 @@ public final class Uplink {
         reject(e.toString());
         return;
       }
-      if (message.getLeaderLost()) {
+      if (state == LinkState.PROBING) {
+        if (message.hasActivePlans()) {
+          activateProbe(this);
+        }
+      } else if (message.getLeaderLost()) {
         if (parents.addresses().size() > 1) {
           connection.close();
         }

@@ -53,6 +53,18 @@ class SiteAvailabilityTest extends SimulatedClusterTest {
   }
 
   @Test
+  void aggregatorsFailInTurnWithoutCuttingOffASite() {
+    for (SimulatedNode aggregator : cluster.simulation.getNodes().subList(0, 2)) {
+      aggregator.losePower();
+      insertAtEverySite("tea");
+      assertEquals(List.of(), queryWithinThreeSeconds(AllowLag.NONE).laggingSites());
+      runSeconds(15);
+      cluster.startIfStopped(aggregator);
+      runSeconds(15);
+    }
+  }
+
+  @Test
   void slowSiteIsHeldAndNamed() {
     applyToBothCopies(SimulatedNode::pause);
     client.insertBatch(0, "tea");
