@@ -109,6 +109,7 @@ final class RaftGroupFixture implements AutoCloseable {
   final class Member implements Network {
     final String id;
     final Path dataDirectory;
+    final Path memoryDirectory;
     final FailingDisk.Faults faults = new FailingDisk.Faults();
     volatile boolean isolated;
     private final TcpNetwork tcp = new TcpNetwork("test", null, 1);
@@ -124,6 +125,7 @@ final class RaftGroupFixture implements AutoCloseable {
     Member(String id) throws IOException {
       this.id = id;
       dataDirectory = directory.resolve(id);
+      memoryDirectory = directory.resolve(id + "-memory");
       endpoint =
           NodeEndpoint.newBuilder()
               .setId(id)
@@ -144,7 +146,7 @@ final class RaftGroupFixture implements AutoCloseable {
               executors.createRuntime(this, new FailingDisk(new FileDisk(dataDirectory), faults)),
               createSettings(),
               StoreFixtures.createSites(siteCount),
-              new FileDisk(directory.resolve(id + "-memory")));
+              new FileDisk(memoryDirectory));
       run = Optional.of(new Run(executors, store, new StoreFixtures.RoleRecorder(store)));
     }
 

@@ -171,6 +171,48 @@ class ReplicatedStoreTest {
     }
   }
 
+  /** The two members' disks and memories are those of a joint restart that has lost nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoRestartedMembersWaitForTheThird(boolean rebooted) throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member holder = group.members.getFirst();
+      List<Member> restarted = group.getOthers(holder);
+      StoreFixtures.saveCatalog(group.waitForLeader().getStore(), new byte[] {1}).join();
+
+      // One member runs on another machine meanwhile, or its disk is restored afterwards.
+      Member moved = restarted.getFirst();
+      Member lagging = restarted.getLast();
+      moved.stop();
+      Path backup = moved.backUpDisk();
+      Path formerMemory = Files.move(moved.memoryDirectory, directory.resolve("former-memory"));
+      moved.start();
+      group.waitUntilReady();
+      lagging.stop();
+      group.publishNextCut();
+      StoreFixtures.saveCatalog(group.waitForLeader().getStore(), new byte[] {2}).join();
+      holder.stop();
+      moved.stop();
+      moved.restoreDisk(backup);
+      FileUtils.deleteFully(moved.memoryDirectory);
+      if (rebooted) {
+        FileUtils.deleteFully(lagging.memoryDirectory);
+      } else {
+        Files.move(formerMemory, moved.memoryDirectory);
+      }
+
+      moved.start();
+      lagging.start();
+      Thread.sleep(ELECTION_WINDOW.multipliedBy(2));
+      assertEquals(
+          Optional.empty(),
+          group.findLeader().map(leader -> StoreFixtures.getCatalog(leader.getStore())[0]));
+      holder.start();
+      assertArrayEquals(new byte[] {2}, StoreFixtures.getCatalog(group.waitForLeader().getStore()));
+    }
+  }
+
   @Test
   void oneIntactDiskRestoresAllThreeCoordinators() throws Exception {
     try (var group = new RaftGroupFixture(directory, 3)) {
