@@ -22,8 +22,11 @@ directory with space. Test: `NativeLibrariesTest`.
 The first version kept the copy on every node. `LocalityTest` decodes each Zstandard frame on a coordinator's disk, and failed on the magic number inside the library.
 Only sites are promised a restart without space, so coordinators and aggregators keep no copy.
 
-## Open: both copies full, beside a spare
+## Both copies full, beside a spare
 
-The leader starts a replacement, neither copy can store the new epoch, and the leader ignores copies below the membership's epoch. Exact answers wait until there is space.
-Two fixes were considered, and neither was tried. A reserved file covers one epoch, but a replacement takes two or more. Overwriting `assignment` in place can tear the only
-record of the epoch when it grows. The likely fix is a record of fixed size in two slots, which is a new format.
+The leader started a replacement, neither copy could store the new epoch, and the leader ignores copies below the membership's epoch. Exact answers waited until there was space.
+Two fixes were considered and not tried. A reserved file covers one epoch, but a replacement takes two or more. Overwriting `assignment` in place can tear the only
+record of the epoch when it grows. Either would also make a primary of a copy that cannot write.
+
+An automatic replacement now needs a survivor whose [test write](bug-c21-survivor-disk.md) has just succeeded. A disk that fills in the second after that test, or before an operator's
+`replace-node`, still stops exact answers until it has space. Test: `CopyFailoverTest.copyWhoseDiskIsFullBeforeAnyWriteStartsNoReplacement`.

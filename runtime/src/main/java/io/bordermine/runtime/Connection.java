@@ -37,6 +37,12 @@ public interface Connection {
   interface Handler {
     void onMessage(byte[] message);
 
+    /**
+     * Called a few times a second while chunks of bulk messages arrive here or at the peer, so that
+     * a timeout can distinguish a slow link from a stalled one.
+     */
+    default void onBulkProgress() {}
+
     /** Called once; no message follows. */
     void onClose(String reason);
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
   private static final Connection.Peer UNRESTRICTED_PEER =
       new Connection.Peer() {
         @Override
@@ -41,6 +42,7 @@ public final class SimulatedNetwork {
   private final Set<Link> cutLinks = new HashSet<>();
   private final Map<String, Connection.Peer> identities = new HashMap<>();
   private final Map<String, Long> releaseTimes = new HashMap<>();
+  private final Map<Link, Long> bytesPerSecondByLink = new HashMap<>();
   private final List<Consumer<Message>> taps = new ArrayList<>();
   private Predicate<Message> dropFilter = _ -> false;
   private Duration minDelay = Duration.ofMillis(1);
@@ -92,6 +94,11 @@ public final class SimulatedNetwork {
     cutLinks.add(new Link(source, target));
   }
 
+  /** Delays each message from {@code source} to {@code target} by its size over this rate. */
+  public void limitBandwidth(String source, String target, long bytesPerSecond) {
+    bytesPerSecondByLink.put(new Link(source, target), bytesPerSecond);
+  }
+
   /**
    * Holds what {@code source} sends during the next {@code duration}, and then delivers it in
    * order, even if the sender has ended. Its connections stay open meanwhile.
@@ -113,6 +120,7 @@ public final class SimulatedNetwork {
   /** Restores every link and ends loss, repeats and reordering. */
   public void clearFaults() {
     cutLinks.clear();
+    bytesPerSecondByLink.clear();
     setDropFilter(_ -> false);
     setFaultRates(0, 0, 0);
   }
@@ -223,13 +231,35 @@ public final class SimulatedNetwork {
 
     @Override
     public void send(byte[] message) {
-      transmitMessage(message, drawOrderedArrivalTime());
+      lastArrivalTime = drawOrderedArrivalTime() + getTransferNanos(message);
+      transmitMessage(message, lastArrivalTime);
     }
 
     @Override
     public void sendBulk(byte[] message) {
-      lastBulkArrivalTime = Math.max(lastBulkArrivalTime, drawLateArrivalTime(2));
+      long startTime = Math.max(lastBulkArrivalTime, drawLateArrivalTime(2));
+      lastBulkArrivalTime = startTime + getTransferNanos(message);
+      for (long time = startTime; time < lastBulkArrivalTime; time += PROGRESS_INTERVAL.toNanos()) {
+        deliverAt(time, target -> List.of(this, target).forEach(Endpoint::receiveProgress));
+      }
       transmitMessage(message, lastBulkArrivalTime);
+    }
+
+    private long getTransferNanos(byte[] message) {
+      Long bytesPerSecond = bytesPerSecondByLink.get(new Link(process.getHost(), remoteHost));
+      return bytesPerSecond == null
+          ? 0
+          : Duration.ofSeconds(message.length).toNanos() / bytesPerSecond;
+    }
+
+    private void receiveProgress() {
+      if (receivesKeepalives()) {
+        loop.execute(() -> {
+          if (!closed && handler != null) {
+            handler.onBulkProgress();
+          }
+        });
+      }
     }
 
     private void transmitMessage(byte[] payload, long arrivalTime) {

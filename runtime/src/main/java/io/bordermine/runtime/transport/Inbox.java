@@ -42,6 +42,14 @@ final class Inbox {
     });
   }
 
+  void deliverProgress() {
+    loop.execute(() -> {
+      if (handler != null && !discarding) {
+        handler.onBulkProgress();
+      }
+    });
+  }
+
   void deliverClose(String reason) {
     loop.execute(() -> {
       if (handler != null) {

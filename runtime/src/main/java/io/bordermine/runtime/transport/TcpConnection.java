@@ -34,6 +34,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private static final Logger LOGGER = LoggerFactory.getLogger(TcpConnection.class);
   private static final long MAX_QUEUED_BYTES = 2L * TcpNetwork.MAX_MESSAGE_BYTES;
   private static final int QUEUE_ENTRY_BYTES = 64;
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   // Silence is counted in ticks, so that a pause of this process does not time out its peers.
   private static final int KEEPALIVE_TICKS = 2;
@@ -63,6 +64,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private boolean helloSent;
   private boolean helloReceived;
   private int unacknowledgedChunkCount;
+  private long nextProgressNanos = System.nanoTime();
   private int ticksSinceRead;
   private int ticksSinceWrite;
 
@@ -169,6 +171,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         for (int count = payload.readInt(); count > 0; count--) {
           window.recordAcknowledgement(System.nanoTime());
         }
+        reportProgress();
       }
       case FrameType.KEEPALIVE -> {}
       case FrameType.CLOSE -> closeWithReason("peer: " + payload.toString(UTF_8));
@@ -178,6 +181,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
           throw new ProtocolException("unknown frame type " + type);
         }
         unacknowledgedChunkCount++;
+        reportProgress();
         deliverMessage(bulkLanes.get(priority).receiveChunk(payload, continued));
       }
     }
@@ -273,6 +277,14 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
           .ifPresentOrElse(
               listener -> attachHandler(listener.loop(), listener.acceptor()),
               () -> closeWithReason("no listener for service " + hello.service()));
+    }
+  }
+
+  private void reportProgress() {
+    long now = System.nanoTime();
+    if (now - nextProgressNanos >= 0) {
+      nextProgressNanos = now + PROGRESS_INTERVAL_NANOS;
+      Objects.requireNonNull(inbox).deliverProgress();
     }
   }
 

@@ -23,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,17 @@ final class TcpNetworkTest {
     server.connection().sendBulk(new byte[50_000], Connection.DEFAULT_PRIORITY - 1);
     assertEquals(50_000, client.takeMessage().length);
     assertTrue(server.connection().getSentBytes() < 3 << 20);
+  }
+
+  @Test
+  void bothSidesSeeTheProgressOfABulkMessage() throws Exception {
+    Endpoint client =
+        fixture.openConnection(network.withLinkLimit(new LinkLimit(120, 2), _ -> true), address);
+    Endpoint server = fixture.takeAccepted();
+    client.connection().sendBulk(new byte[30 << 20]);
+    assertTrue(client.events().progress().tryAcquire(3, 60, TimeUnit.SECONDS));
+    assertTrue(server.events().progress().tryAcquire(3, 60, TimeUnit.SECONDS));
+    assertTrue(server.events().messages().isEmpty());
   }
 
   @Test

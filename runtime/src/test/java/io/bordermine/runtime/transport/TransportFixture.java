@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Networks on loopback whose connections record their events. */
@@ -27,15 +28,20 @@ final class TransportFixture implements AutoCloseable {
   final BlockingQueue<Endpoint> accepted = new LinkedBlockingQueue<>();
   private final List<TcpNetwork> networks = new ArrayList<>();
 
-  record Events(BlockingQueue<byte[]> messages, BlockingQueue<String> closes)
+  record Events(BlockingQueue<byte[]> messages, BlockingQueue<String> closes, Semaphore progress)
       implements Connection.Handler {
     Events() {
-      this(new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());
+      this(new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>(), new Semaphore(0));
     }
 
     @Override
     public void onMessage(byte[] message) {
       messages.add(message);
+    }
+
+    @Override
+    public void onBulkProgress() {
+      progress.release();
     }
 
     @Override

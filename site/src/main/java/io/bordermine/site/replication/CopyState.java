@@ -40,6 +40,7 @@ final class CopyState {
   private long epoch;
   private volatile CopyHealth stage = CopyHealth.STARTING;
   private @Nullable CopyHealth peerSilence;
+  private boolean peerDiskFailed;
   private volatile CopyHealth health = CopyHealth.STARTING;
   private volatile String followedNode = "";
   private volatile State published = new State(null, 0, 0, "recovering the log");
@@ -84,9 +85,29 @@ final class CopyState {
 
   /** Records the health that the other copy's silence implies; null while it answers. */
   void setPeerSilence(@Nullable CopyHealth silence) {
+    boolean changed = peerSilence != silence;
     peerSilence = silence;
     setProblem(
         Source.PEER, silence == CopyHealth.PEER_UNREACHABLE && !reconciled ? LOST_PEER_REMEDY : "");
+    if (changed && health == CopyHealth.DISK_FAILED) {
+      // That health hides the change from the published state.
+      notifyListeners();
+    }
+  }
+
+  boolean isPeerSilent() {
+    return peerSilence != null;
+  }
+
+  boolean hasPeerDiskFailed() {
+    return peerDiskFailed;
+  }
+
+  void setPeerDiskFailed(boolean failed) {
+    if (peerDiskFailed != failed) {
+      peerDiskFailed = failed;
+      notifyListeners();
+    }
   }
 
   void clearDiskProblem() {

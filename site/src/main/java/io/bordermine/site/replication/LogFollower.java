@@ -126,6 +126,7 @@ final class LogFollower implements Cancellable {
     /** The number of the request that awaits its reply, or -1. */
     private long awaitedNumber = -1;
 
+    private long requestNanos;
     private boolean caughtUp;
 
     Session(NodeEndpoint source) {
@@ -148,6 +149,18 @@ final class LogFollower implements Cancellable {
         }
       } catch (InvalidProtocolBufferException e) {
         switchSource();
+      }
+    }
+
+    @Override
+    public void onBulkProgress() {
+      if (session != this || awaitedNumber < 0) {
+        return;
+      }
+      setTimer(CATCH_UP_TIMEOUT, this::switchSource);
+      if (copy.runtime().loop().nanoTime() - requestNanos > REPLY_TIMEOUT.toNanos()) {
+        caughtUp = false;
+        copy.state().setFollowedNode("");
       }
     }
 
@@ -184,6 +197,7 @@ final class LogFollower implements Cancellable {
 
     private void sendRequest(FollowRequest request, Duration timeout) {
       awaitedNumber = request.getNumber();
+      requestNanos = copy.runtime().loop().nanoTime();
       PeerConnections.sendMessage(connection, request.toByteArray());
       setTimer(timeout, this::switchSource);
     }

@@ -14,8 +14,8 @@ final class PeerConnections {
   static final String FOLLOW = "follow";
   static final String SURVEY = "survey";
 
-  /** Messages above this size are flow-controlled. */
-  private static final int BULK_BYTES = 256 << 10;
+  /** Messages above this size, about one chunk, are flow-controlled and report their progress. */
+  private static final int BULK_BYTES = 16_000;
 
   private final Network network;
   private final EventLoop loop;

@@ -65,6 +65,7 @@ final class PrimaryRole implements Cancellable {
   public void cancel() {
     closeSession("replication stopped");
     peerMonitor.cancel();
+    copy.state().setPeerDiskFailed(false);
   }
 
   private void openSession() {
@@ -95,6 +96,7 @@ final class PrimaryRole implements Cancellable {
         Exchange.newBuilder().setPrimaryIncarnation(copy.runtime().random().nextLong());
     private final Connection connection;
     private boolean awaitingReply;
+    private Duration replyTimeout = REPLY_TIMEOUT;
     private boolean reconciled;
 
     /** The last reply, while there is nothing to send before the next heartbeat. */
@@ -121,6 +123,14 @@ final class PrimaryRole implements Cancellable {
     }
 
     @Override
+    public void onBulkProgress() {
+      if (session == this && awaitingReply) {
+        peerMonitor.recordContact();
+        restartReplyTimer();
+      }
+    }
+
+    @Override
     public void onClose(String reason) {
       failSession(reason);
     }
@@ -134,6 +144,7 @@ final class PrimaryRole implements Cancellable {
       }
       awaitingReply = false;
       timer.cancel();
+      copy.state().setPeerDiskFailed(reply.getDiskFailed());
       if (!reply.getError().isEmpty()) {
         if (reply.getOtherPrimary()) {
           copy.state().setReconciled(false);
@@ -242,6 +253,7 @@ final class PrimaryRole implements Cancellable {
       request
           .setExchange(exchange)
           .setEpoch(assignment.getEpoch())
+          .setDiskFailed(copy.state().getHealth() == CopyHealth.DISK_FAILED)
           .setPrimaryNode(copy.settings().node().getId());
       copy.clocks()
           .estimateTime(ClockReadings.Source.TRUSTED)
@@ -252,10 +264,15 @@ final class PrimaryRole implements Cancellable {
       awaitingReply = true;
       boolean expectsRecords =
           request.getFetchSequence() != 0 || request.getTransfer().getMissingPayloadsCount() > 0;
-      Duration timeout =
+      replyTimeout =
           (expectsRecords ? FETCH_TIMEOUT : REPLY_TIMEOUT)
               .plusMillis(message.length / MIN_BYTES_PER_MILLISECOND);
-      setTimer(timeout, () -> failSession("no reply within " + timeout.toSeconds() + " s"));
+      restartReplyTimer();
+    }
+
+    private void restartReplyTimer() {
+      setTimer(
+          replyTimeout, () -> failSession("no reply within " + replyTimeout.toSeconds() + " s"));
     }
 
     private void failSession(String reason) {

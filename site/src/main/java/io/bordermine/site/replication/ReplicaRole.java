@@ -42,6 +42,7 @@ final class ReplicaRole implements Cancellable {
     listener.cancel();
     closeSession();
     peerMonitor.cancel();
+    copy.state().setPeerDiskFailed(false);
   }
 
   private void closeSession() {
@@ -104,10 +105,18 @@ final class ReplicaRole implements Cancellable {
           handleFirstRequest(request);
         } else if (session == this && request.getExchange().equals(expected.build())) {
           peerMonitor.recordContact();
+          copy.state().setPeerDiskFailed(request.getDiskFailed());
           handleRequest(request);
         }
       } catch (InvalidProtocolBufferException e) {
         connection.close();
+      }
+    }
+
+    @Override
+    public void onBulkProgress() {
+      if (session == this) {
+        peerMonitor.recordContact();
       }
     }
 
@@ -186,6 +195,7 @@ final class ReplicaRole implements Cancellable {
       reply
           .setExchange(exchange)
           .setProcessId(processIds.getOwnId())
+          .setDiskFailed(copy.state().getHealth() == CopyHealth.DISK_FAILED)
           .setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());
     }

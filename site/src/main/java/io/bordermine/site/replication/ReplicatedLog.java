@@ -31,6 +31,7 @@ public final class ReplicatedLog implements CommittedLog {
   private final WriteQueue writes;
   private final RoleController roles;
   private final LogMaintenance maintenance;
+  private final DiskProbe diskProbe;
 
   public ReplicatedLog(NodeRuntime runtime, SiteSettings settings) {
     LogStore store = new LogStore(runtime.disk(), settings.getSite(), settings.log());
@@ -48,6 +49,8 @@ public final class ReplicatedLog implements CommittedLog {
     writes = new WriteQueue(copy);
     roles = new RoleController(copy, writes);
     maintenance = new LogMaintenance(copy, writes);
+    diskProbe = new DiskProbe(copy);
+    state.addListener(diskProbe::startIfNeeded);
   }
 
   /** Starts recovery and then replication. Call it on the event loop. */
@@ -242,6 +245,7 @@ public final class ReplicatedLog implements CommittedLog {
 
   @Override
   public void describeAssignment(CopyStatus.Builder status) {
+    status.setDiskWritable(diskProbe.isWritable());
     status.setHealth(copy.state().getHealth()).setFollowedNode(copy.state().getFollowedNode());
     roles.describeAssignment(status.setCorrupt(!index.getMissingPayloads().isEmpty()));
   }

@@ -71,6 +71,43 @@ class CopyFailoverTest extends SpareSiteTest {
     assertEquals(List.of(site.nodes().get(1 - copyIndex), spare), site.getCopies());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deadCopyIsReplacedAfterTheSurvivorsDiskHasRecovered(int survivorIndex) {
+    Copy survivor = site.nodes().get(survivorIndex);
+    spare.machine.crash();
+    runSeconds(10);
+    survivor.machine.getDisk().setFull(true);
+    var _ = client.sendWrite(site, client.createBatch(site, List.of()), true);
+    runSeconds(1);
+    site.nodes().get(1 - survivorIndex).machine.crash();
+    cluster.startIfStopped(spare.machine);
+    runSeconds(30);
+    assertEquals(0, site.getAssignment().getEpoch());
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    survivor.machine.getDisk().setFull(false);
+    waitForEpoch(2, 15);
+    assertEquals(List.of(survivor, spare), site.getCopies());
+    assertSecondBatchCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyWhoseDiskIsFullBeforeAnyWriteStartsNoReplacement(boolean primaryDies) {
+    List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(true));
+    if (primaryDies) {
+      first.machine.crash();
+    } else {
+      var _ = client.sendWrite(site, client.createBatch(site, List.of()), true);
+    }
+    runSeconds(30);
+    assertEquals(0, site.getAssignment().getEpoch());
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    second.machine.getDisk().setFull(false);
+    waitForEpoch(2, 5);
+    assertSecondBatchCounts();
+  }
+
   @Test
   void spareRepairsTheSurvivorBeforeItTakesOver() {
     second

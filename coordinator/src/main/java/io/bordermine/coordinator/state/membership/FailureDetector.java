@@ -8,6 +8,7 @@ import static io.bordermine.protocol.wire.CopyHealth.PEER_UNREACHABLE;
 import static io.bordermine.protocol.wire.CopyHealth.SPARE;
 
 import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +50,7 @@ record FailureDetector(SiteNodes nodes, SiteReports reports) {
   private Optional<Failure> findFailure(NodeEndpoint survivor, NodeEndpoint peer) {
     if (nodes.spares().isEmpty()
         || !reports.isIntact(survivor)
+        || !reports.hasCurrentReport(survivor, CopyStatus::getDiskWritable)
         || reports.hasHealth(survivor, DISK_FAILED)) {
       return Optional.empty();
     }
