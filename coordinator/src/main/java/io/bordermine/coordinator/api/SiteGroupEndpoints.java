@@ -2,6 +2,8 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
@@ -10,10 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
-/** Serves {@code /v1/site-groups}. */
-record SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
+/**
+ * Serves {@code /v1/site-groups}.
+ *
+ * @param writeLock makes a change atomic with the check of its {@code expectedSites}
+ */
+record SiteGroupEndpoints(DocumentStore store, QueryEngine engine, Lock writeLock) {
   static final String PREFIX = "site-groups/";
   private static final int FORMAT_VERSION = 1;
 
@@ -21,6 +31,10 @@ record SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
 
   /** A named set of sites, some of which may have been retired since. */
   record SiteGroup(String name, List<String> sites) {}
+
+  SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
+    this(store, engine, new ReentrantLock());
+  }
 
   Optional<SiteGroup> findGroup(String name) {
     return store.findDocument(PREFIX + name).map(SiteGroupEndpoints::decodeGroup);
@@ -66,17 +80,60 @@ record SiteGroupEndpoints(DocumentStore store, QueryEngine engine) {
     String name = Documents.readName(context);
     RequestParameters parameters = RequestParameters.readBody(context);
     List<String> sites = parameters.getStrings("sites").stream().distinct().sorted().toList();
+    Optional<Set<String>> expectedSites = readExpectedSites(parameters);
     parameters.rejectUnknownNames();
     Validation.checkArgument(!sites.isEmpty(), "sites must name at least one site");
-    ClientConnection connection = ClientConnection.of(context);
-    checkMembers(connection, sites);
-    connection.awaitResult(
-        store.saveDocument(
-            PREFIX + name, Documents.encodeContent(new StoredGroup(FORMAT_VERSION, sites))));
+    checkMembers(ClientConnection.of(context), sites);
+    byte[] content = Documents.encodeContent(new StoredGroup(FORMAT_VERSION, sites));
+    changeGroup(name, expectedSites, sites, () -> store.saveDocument(PREFIX + name, content));
     context.json(new SiteGroup(name, sites));
   }
 
-  void handleDelete(Context context) throws InterruptedException, ExecutionException {
-    Documents.handleDelete(context, store, PREFIX);
+  void handleDelete(Context context) throws IOException, InterruptedException, ExecutionException {
+    Requests.rejectQueryParameters(context);
+    String name = Documents.readName(context);
+    Optional<Set<String>> expectedSites = Optional.empty();
+    if (context.contentLength() > 0 || context.header("Transfer-Encoding") != null) {
+      RequestParameters parameters = RequestParameters.readBody(context);
+      expectedSites = readExpectedSites(parameters);
+      parameters.rejectUnknownNames();
+    }
+    boolean existed =
+        changeGroup(name, expectedSites, List.of(), () -> store.deleteDocument(PREFIX + name));
+    context.json(Map.of("deleted", existed));
+  }
+
+  private static Optional<Set<String>> readExpectedSites(RequestParameters parameters) {
+    return parameters
+        .findField("expectedSites")
+        .map(_ -> Set.copyOf(parameters.getStrings("expectedSites")));
+  }
+
+  /**
+   * Returns whether the group existed. A group that already has {@code newSites} passes the check,
+   * so that a client can repeat a request whose reply was lost.
+   */
+  private boolean changeGroup(
+      String name,
+      Optional<Set<String>> expectedSites,
+      List<String> newSites,
+      Supplier<CompletableFuture<?>> change)
+      throws InterruptedException, ExecutionException {
+    writeLock.lockInterruptibly();
+    try {
+      List<String> sites = findGroup(name).map(SiteGroup::sites).orElse(List.of());
+      if (expectedSites.isPresent()
+          && !expectedSites.get().equals(Set.copyOf(sites))
+          && !newSites.equals(sites)) {
+        throw new BordermineException(
+            ErrorCode.PRECONDITION_FAILED,
+            "the sites of site group '%s' differ from expectedSites".formatted(name));
+      }
+      // The lock is held until the change completes, even if the client disconnects.
+      change.get().get();
+      return !sites.isEmpty();
+    } finally {
+      writeLock.unlock();
+    }
   }
 }
