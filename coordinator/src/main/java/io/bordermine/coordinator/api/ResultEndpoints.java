@@ -23,6 +23,7 @@ import io.javalin.http.Header;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Iterator;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
@@ -36,6 +37,10 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
   /** Matches the coding unless its quality is 0. */
   private static final Pattern ACCEPTS_ZSTD =
       Pattern.compile("(?i)\\bzstd\\b(?! *; *q=0[.0]* *(,|$))");
+
+  /** The parameters of a download that neither select nor order its rows. */
+  private static final List<String> OUTPUT_PARAMETERS =
+      List.of("format", "metadata", "names", "exactOnly");
 
   /** An id starts with its coordinator's id, so that every other coordinator can redirect. */
   static String createResultId(String coordinatorId) {
@@ -73,8 +78,9 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       parameters.rejectUnknownNames();
       ResultWorkspace.Session session = download.session;
       Result result = download.getResult();
-      String metadata = download.findMetadata();
+      ObjectNode description = download.findDescription();
       ResultWorkspace.Page page = session.browsePage(result, request);
+      String metadata = formatMetadata(description, page.matchCount());
       context.header("X-Total-Count", Integer.toString(page.matchCount()));
       context.res().addHeader(Header.VARY, Header.ACCEPT_ENCODING);
       OutputStream output = openResponse(context, request.format());
@@ -139,10 +145,11 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       JsonNode target = download.readDescription().path("item");
       Validation.checkArgument(
           target.isString(), "only a result of POST /v1/substitutes has substitutes");
-      String metadata = download.findMetadata();
+      ObjectNode description = download.findDescription();
       Substitutes page =
           SubstitutesEndpoint.readPage(
               download.session, download.getResult(), target.asString(), request, query);
+      String metadata = formatMetadata(description, page.matchCount());
       context.header("X-Total-Count", Integer.toString(page.matchCount()));
       request
           .format()
@@ -151,6 +158,10 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
               metadata,
               openResponse(context, request.format()));
     }
+  }
+
+  private static @Nullable String formatMetadata(@Nullable ObjectNode description, int matchCount) {
+    return description == null ? null : description.put("itemsetCount", matchCount).toString();
   }
 
   private static RequestParameters readParameters(Context context) throws IOException {
@@ -163,6 +174,7 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
   private final class Download implements AutoCloseable {
     final Disclosure disclosure;
     final ResultWorkspace.Session session;
+    private final RequestParameters parameters;
     private final boolean includeMetadata;
     private final String resultId;
     private final ResultStore.@Nullable Lease lease;
@@ -170,6 +182,7 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
     Download(Context context, RequestParameters parameters)
         throws IOException, InterruptedException, ExecutionException {
       disclosure = services.disclosure().getDisclosure(context);
+      this.parameters = parameters;
       includeMetadata = parameters.getBoolean("metadata");
       resultId = context.pathParam("resultId");
       lease = saved.findResult(resultId, ClientConnection.of(context));
@@ -193,15 +206,13 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       return JsonMapper.shared().readTree(getLease().getDescription());
     }
 
-    @Nullable String findMetadata() {
-      ObjectNode description = findDescription();
-      return description == null ? null : description.toString();
-    }
-
     @Nullable ObjectNode findDescription() {
-      return includeMetadata
-          ? ResultDescription.describeResult(getLease(), getResult(), session)
-          : null;
+      if (!includeMetadata) {
+        return null;
+      }
+      ObjectNode description = ResultDescription.describeResult(getLease(), getResult(), session);
+      return description.set(
+          "download", parameters.getFields().deepCopy().asObject().remove(OUTPUT_PARAMETERS));
     }
 
     private ResultStore.Lease getLease() {

@@ -32,6 +32,10 @@ final class SavedResultEndpoints {
   /** Leaves room for the catalog and the site groups. */
   private static final int MAX_DESCRIPTION_BYTES = DocumentStore.MAX_TOTAL_BYTES / 2;
 
+  /** Masking changes these fields, so they are not stored. */
+  private static final List<String> TOKEN_DEPENDENT_FIELDS =
+      List.of("hasIntervals", "itemBasketCount");
+
   private final ApiServices services;
   private final SavedResults saved;
   private final DocumentStore store;
@@ -57,14 +61,37 @@ final class SavedResultEndpoints {
                 .iterator()));
   }
 
-  void handleGet(Context context) {
+  void handleGet(Context context) throws IOException, InterruptedException, ExecutionException {
     Requests.rejectQueryParameters(context);
     String name = Documents.readName(context);
-    context.json(
-        getDescription(
-            context,
-            findDocument(name)
-                .orElseThrow(() -> Documents.createNotFoundError("saved result", name))));
+    writeDescription(
+        context,
+        findDocument(name).orElseThrow(() -> Documents.createNotFoundError("saved result", name)));
+  }
+
+  /** Replies with the stored fields, and with {@link #TOKEN_DEPENDENT_FIELDS} from the rows. */
+  private void writeDescription(Context context, DocumentStore.Document document)
+      throws IOException, InterruptedException, ExecutionException {
+    ObjectNode description = getDescription(context, document);
+    if (description.has("item") || description.has("base")) {
+      ClientConnection connection = ClientConnection.of(context);
+      String resultId = SavedResults.getResultId(document);
+      try (ResultStore.Lease lease = saved.findResult(resultId, connection);
+          var session = services.workspace().openSession(connection)) {
+        if (lease == null) {
+          throw SavedResults.createExpiredError(resultId);
+        }
+        description.setAll(describeResult(context, lease, session).retain(TOKEN_DEPENDENT_FIELDS));
+      }
+    }
+    context.json(description);
+  }
+
+  private ObjectNode describeResult(
+      Context context, ResultStore.Lease lease, ResultWorkspace.Session session) {
+    Disclosure disclosure = services.disclosure().getDisclosure(context);
+    return ResultDescription.describeResult(
+        lease, lease.getResult().applyDisclosure(disclosure), session);
   }
 
   void handleDelete(Context context) throws InterruptedException, ExecutionException {
@@ -115,6 +142,7 @@ final class SavedResultEndpoints {
     try {
       Optional<DocumentStore.Document> existing = findDocument(name);
       String sourceResultId = resultId;
+      String savedAt = ResultDescription.formatCurrentTime();
       if (existing.isPresent()) {
         ObjectNode description = getDescription(context, existing.get());
         SavedResults.StoredResult stored = SavedResults.decodeDocument(existing.get());
@@ -122,7 +150,7 @@ final class SavedResultEndpoints {
             stored.sourceResultId().equals(resultId)
                 || SavedResults.getResultId(existing.get()).equals(resultId);
         if (sameRows && String.valueOf(view).equals(String.valueOf(stored.view()))) {
-          context.json(description);
+          writeDescription(context, existing.get());
           return;
         }
         Validation.checkArgument(
@@ -133,13 +161,12 @@ final class SavedResultEndpoints {
           // The source may have expired, and a repeated request still names it.
           sourceResultId = stored.sourceResultId();
           resultId = SavedResults.getResultId(existing.get());
+          savedAt = description.path("savedAt").asString();
         }
       }
-      context.json(
-          getDescription(
-              context,
-              saveResult(
-                  context, SavedResults.DOCUMENT_PREFIX + name, resultId, sourceResultId, view)));
+      String documentName = SavedResults.DOCUMENT_PREFIX + name;
+      writeDescription(
+          context, saveResult(context, documentName, resultId, sourceResultId, savedAt, view));
     } finally {
       releaseName(name);
     }
@@ -150,6 +177,7 @@ final class SavedResultEndpoints {
       String documentName,
       String resultId,
       String sourceResultId,
+      String savedAt,
       @Nullable JsonNode view)
       throws IOException, InterruptedException, ExecutionException {
     ClientConnection connection = ClientConnection.of(context);
@@ -164,12 +192,10 @@ final class SavedResultEndpoints {
       SavedView.StoredMatches viewMatches =
           view == null ? null : SavedView.resolveView(view, result, catalog);
       ObjectNode description =
-          ResultDescription.describeResult(
-                  lease,
-                  result.applyDisclosure(services.disclosure().getDisclosure(context)),
-                  session)
-              .remove(List.of("name", "resultId", "hasIntervals", "itemBasketCount", "view"))
-              .put("savedAt", ResultDescription.formatCurrentTime());
+          describeResult(context, lease, session)
+              .remove(List.of("name", "resultId", "view"))
+              .remove(TOKEN_DEPENDENT_FIELDS)
+              .put("savedAt", savedAt);
       if (description.has("item")) {
         // Substitutes have no rows if the item's count is 0, which is a masked count.
         description.set(

@@ -206,9 +206,20 @@ final class ResultLabelsTest {
     List<JsonNode> lines = parseLines(api.sendGet(download));
     assertEquals(3, lines.size());
     assertEquals(2, lines.getFirst().at("/metadata/itemsetCount").asInt());
+    JsonNode masked = parseLines(api.sendGet("/v1/saved-results/oil")).getFirst();
+    assertEquals(2, masked.path("itemsetCount").asInt());
+    assertEquals("0 false", saved.path("itemBasketCount") + " " + saved.path("hasIntervals"));
     assertEquals(
-        2,
-        parseLines(api.sendGet("/v1/saved-results/oil")).getFirst().path("itemsetCount").asInt());
+        "4 true", masked.at("/itemBasketCount/upperBound") + " " + masked.path("hasIntervals"));
+  }
+
+  @Test
+  void metadataDescribesTheRowsOfAFilteredDownload() throws Exception {
+    String path = getPath(sendPost("/v1/queries", "{'minCount': 5}"));
+    List<JsonNode> lines = parseLines(api.sendGet(path + "?metadata=true&exclude=i000000"));
+    assertEquals(2, lines.size());
+    assertEquals(1, lines.getFirst().at("/metadata/itemsetCount").asInt());
+    assertEquals("{\"exclude\":\"i000000\"}", lines.getFirst().at("/metadata/download").toString());
   }
 
   @ParameterizedTest
