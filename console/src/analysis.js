@@ -1,21 +1,23 @@
 /** Keeps the answer, its table and the counts across sites consistent with the controls. */
 import { renderAnswerSummary, resetAnswerSummary } from "./answer-summary.js";
 import { isSettled } from "./answers.js";
+import { getAbsence } from "./catch-up.js";
 import { directory } from "./directory.js";
 import { getElement } from "./dom.js";
 import { describeError, MissingInputError } from "./errors.js";
 import { renderItemsetSites, selectionCount } from "./itemset-sites.js";
+import { readCodes } from "./link-codes.js";
 import { createTaskRunner, showNotice } from "./notice.js";
 import { createPercentHint } from "./numbers.js";
 import { getPageNumber, replacePageNumber } from "./pagination.js";
 import { ProgressLine } from "./progress.js";
 import { QuerySession } from "./query-session.js";
 import { readQuestion } from "./question.js";
-import { readSelection } from "./result-rows.js";
+import { hasTotalOrder, readSelection, waitForExactRules } from "./result-rows.js";
 import { clearResult, renderResult, selectView } from "./result-view.js";
 import { convertToFields, describeSavedResult } from "./saved-view.js";
 import { getScopeDefinitions } from "./scope.js";
-import { applySavedDefaults, getList, getValue } from "./state.js";
+import { applySavedDefaults, getValue } from "./state.js";
 
 /** @import { Answer } from "./answers.js" */
 
@@ -30,6 +32,10 @@ const inputKeys = new Map();
 let session;
 /** Changes with the data of the settled answers, which the counts across sites then follow. */
 let settledContentKey = "";
+/** The last settled answer since the user asked for a new cut. @type {Answer | undefined} */
+let settledAnswer;
+/** The answer whose rows the table has. @type {Answer | undefined} */
+let displayedAnswer;
 const progressLine = new ProgressLine("answer-progress");
 
 export function getSession() {
@@ -52,27 +58,54 @@ function updateInputs(part, readInputs) {
   return inputKeys.get(part) !== previous;
 }
 
-/** Two settled answers to one question have the same rows if this is equal. @param {Answer} answer */
-function getContentKey({ status, cut, base, itemsetCount, hasIntervals }) {
-  const cuts = [cut, base?.cut ?? {}].map((sequences) => Object.entries(sequences).sort());
-  return JSON.stringify([status, cuts, itemsetCount, hasIntervals]);
+/** @param {Answer} answer */
+function getCutKey({ cut, base }) {
+  return JSON.stringify(
+    [cut, base?.cut ?? {}].map((sequences) => Object.entries(sequences).sort()),
+  );
 }
 
-/** @param {Answer} answer @param {Answer} [previous] */
-function handleAnswer(answer, previous) {
+/** @param {Answer} answer */
+function getContentKey(answer) {
+  return JSON.stringify([answer.status, getCutKey(answer), getAbsence(answer)]);
+}
+
+/** Returns to page 1. The time tells one such notice from the next. @param {string} event */
+function reportNewRows(event) {
+  const time = new Date().toLocaleTimeString("en-GB");
+  const suffix = getPageNumber() > 1 ? ", so the table starts again at page 1" : "";
+  showNotice("result-warning", { message: `At ${time} ${event}${suffix}.` });
+  replacePageNumber(1);
+}
+
+/** @param {Answer} answer @param {Answer} previous */
+function reportReplacement(answer, previous) {
+  if (getCutKey(answer) !== getCutKey(previous)) {
+    reportNewRows("the answer was updated with newer data");
+  } else if (getPageNumber() > 1 && answer.resultId !== previous.resultId) {
+    const view = selectView(answer);
+    if (![answer, previous].every((side) => hasTotalOrder(side, view)))
+      reportNewRows("the answer was counted again");
+  }
+}
+
+function renderSummary(lacksSubsets = false) {
+  if (!session?.answer || session.failed) return;
+  const { answer, question } = session;
+  renderAnswerSummary(answer, !answer.savedAt && question.allowLag !== "unreachable", lacksSubsets);
+}
+
+/** @param {Answer} answer */
+function handleAnswer(answer) {
   if (answer.savedAt) applySavedDefaults(convertToFields(answer.view));
   if (isSettled(answer)) {
     settledContentKey = getContentKey(answer);
     progressLine.hideProgress();
+    if (settledAnswer) reportReplacement(answer, settledAnswer);
+    settledAnswer = answer;
   }
-  renderAnswerSummary(answer, !answer.savedAt && session?.question.allowLag !== "unreachable");
-  const replacesRows =
-    previous && isSettled(previous) && getContentKey(previous) !== getContentKey(answer);
-  if (replacesRows) {
-    const suffix = getPageNumber() > 1 ? ", so the table starts again at page 1" : "";
-    showNotice("result-warning", { message: `The answer was updated with newer data${suffix}.` });
-    replacePageNumber(1);
-  }
+  // The summary of displayed rows changes together with them, in `refreshResult`.
+  if (!displayedAnswer) renderSummary();
   refreshViews();
 }
 
@@ -92,7 +125,7 @@ function handleFailure(error) {
 
 function startSession() {
   session?.close();
-  session = undefined;
+  session = displayedAnswer = undefined;
   resetAnswerSummary("running");
   progressLine.hideProgress();
   for (const id of ["threshold-hint", "export-error", "share-error"]) showNotice(id);
@@ -110,15 +143,35 @@ function startSession() {
   }
 }
 
+/** @param {Answer} answer @param {AbortSignal} signal aborts when the table changes */
+async function refreshRulesWhenExact(answer, signal) {
+  const selection = readSelection(selectView(answer), answer);
+  // The table's own request handles a failure, such as an expired result.
+  await waitForExactRules(answer, selection, signal).catch(() => {});
+  if (signal.aborted) return;
+  if (getPageNumber() > 1) reportNewRows("the rules were counted again");
+  runResultTask(refreshResult);
+}
+
 /** @param {AbortSignal} signal */
 async function refreshResult(signal) {
   if (!session?.answer || session.failed) return clearResult();
   try {
-    const pageNumber = await session.useLatestAnswer((answer) => renderResult(answer, signal));
+    const pageNumber = await session.useLatestAnswer(async (answer) => {
+      const { pageNumber, lacksSubsets } = await renderResult(answer, signal);
+      displayedAnswer = answer;
+      renderSummary(lacksSubsets);
+      if (lacksSubsets && !answer.savedAt) refreshRulesWhenExact(answer, signal);
+      return pageNumber;
+    });
     // `renderResult` replaces a page number beyond the last.
     updateInputs("page", () => pageNumber);
   } catch (error) {
-    if (!signal.aborted) clearResult();
+    if (!signal.aborted) {
+      displayedAnswer = undefined;
+      clearResult();
+      renderSummary();
+    }
     throw error;
   }
 }
@@ -141,7 +194,7 @@ function refreshViews() {
   // Counts of the same subject stay visible, with their time, until the fresh ones arrive.
   if (updateInputs("subject", () => subject)) getElement("itemset-counts").hidden = true;
   if (updateInputs("counts", () => [subject, settledContentKey, selectionCount])) {
-    runCountTask((signal) => renderItemsetSites(getList("itemset"), scope, signal));
+    runCountTask(async (signal) => renderItemsetSites(readCodes("itemset"), scope, signal));
   }
   getElement("saved-description").textContent =
     `Saved result “${getValue("saved")}”` +
@@ -149,8 +202,23 @@ function refreshViews() {
   analysisEvents.dispatchEvent(new Event("change"));
 }
 
+/** Returns whether the rows, or their order, depend on the catalog. */
+function dependsOnCatalog() {
+  const fields = ["level", "search", "includeCategory", "excludeCategory"];
+  return fields.some(getValue) || getValue("sort") === "items";
+}
+
 /** Recomputes the parts whose inputs have changed. */
 export function refreshAnalysis() {
+  // Searching promises to keep the cut, even where it repeats the query.
+  const asksForNewCut = updateInputs("request", () => ({ ...readQuestion(), search: undefined }));
+  const catalogChanged = updateInputs("catalog", () => directory.catalog.catalogVersion);
+  if (asksForNewCut) {
+    settledAnswer = undefined;
+    showNotice("result-warning");
+  } else if (catalogChanged && dependsOnCatalog()) {
+    reportNewRows("the catalog was replaced");
+  }
   const questionChanged = updateInputs("question", () => {
     const question = readQuestion();
     const usesCatalog = ["includeCategory", "excludeCategory", "search"].some((name) =>

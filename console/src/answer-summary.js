@@ -1,5 +1,5 @@
 /** The summary of the current answer. */
-import { listAbsentSites } from "./answers.js";
+import { listAbsentSites } from "./catch-up.js";
 import { createDefinitions, getElement } from "./dom.js";
 import {
   COUNT,
@@ -13,6 +13,9 @@ import { formatInterval, readBasketInterval, readCountInterval } from "./interva
 import { describeScope } from "./scope.js";
 
 /** @import { Answer, Coverage, ScopeFields } from "./answers.js" */
+
+const SUBSETS_WARNING =
+  "A site has not counted the subsets that these rules need. Each range contains the true value.";
 
 let ageTimer = 0;
 
@@ -86,8 +89,8 @@ function listFacts(answer, elapsedMs) {
   const formatSides = (formatSide) =>
     (base ? [answer, base] : [answer]).map(formatSide).join(" vs ");
   return {
-    Scope: describeScope(answer.scope),
-    ...(base && { Baseline: describeScope({ ...base.scope, level: undefined }) }),
+    Scope: describeScope(answer.scope, answer.cut),
+    ...(base && { Baseline: describeScope({ ...base.scope, level: undefined }, base.cut) }),
     [item ? "Other items" : "Itemsets"]: formatCount(answer.itemsetCount),
     Baskets: formatSides((side) => formatInterval(readBasketInterval(side), COUNT)),
     ...(itemBasketCount !== undefined && {
@@ -104,15 +107,23 @@ function listFacts(answer, elapsedMs) {
   };
 }
 
-/** @param {Answer} answer @param {boolean} waitsForSites whether an answer follows when absent sites return */
-export function renderAnswerSummary(answer, waitsForSites) {
-  resetAnswerSummary(getDisplayedStatus(answer));
-  const receivedAt = Date.now();
+/**
+ * @param {Answer} answer @param {boolean} waitsForSites whether an answer follows when absent sites return
+ * @param {boolean} lacksSubsets whether the displayed rules of an exact answer are intervals
+ */
+export function renderAnswerSummary(answer, waitsForSites, lacksSubsets) {
+  resetAnswerSummary(lacksSubsets ? "approximate" : getDisplayedStatus(answer));
+  const { receivedAt = Date.now() } = answer;
   const renderFacts = () =>
     getElement("answer-facts").replaceChildren(
       ...createDefinitions(listFacts(answer, Date.now() - receivedAt)),
     );
   renderFacts();
   ageTimer = window.setInterval(renderFacts, 1000);
-  getElement("answer-warning").textContent = describeUncertainty(answer, waitsForSites);
+  getElement("answer-warning").textContent = [
+    lacksSubsets && SUBSETS_WARNING,
+    describeUncertainty(answer, waitsForSites),
+  ]
+    .filter(Boolean)
+    .join(" ");
 }

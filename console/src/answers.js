@@ -1,8 +1,9 @@
 /** Obtains the answers to a question, up to the exact one, however long sites are absent. */
 import { fetchJson, readStream, sendRequest, sleep } from "./api.js";
+import { catchUpWithSites } from "./catch-up.js";
 import { hasErrorCode } from "./errors.js";
 
-/** @typedef {{laggingSites?: string[], unreachableSites?: string[]}} Coverage */
+/** @typedef {import("./catch-up.js").Coverage} Coverage */
 /**
  * @typedef {object} ScopeFields
  * @property {import("./scope.js").Scope} [scope]
@@ -28,6 +29,7 @@ import { hasErrorCode } from "./errors.js";
  * @property {Record<string, unknown>} [query]
  * @property {import("./saved-view.js").SavedView} [view]
  * @property {boolean} [editable]
+ * @property {number} [receivedAt] in milliseconds since the epoch
  * @property {string} [ownerUrl] the coordinator that has the result, unless it is saved
  */
 /** @typedef {ScopeFields & Coverage & ResultFields} Answer */
@@ -39,20 +41,6 @@ const RESUBMIT_DELAY_MS = 500;
 /** Returns whether the reachable sites have nothing to add. @param {Answer} answer */
 export function isSettled(answer) {
   return answer.status === "exact" || Boolean(answer.converged || answer.savedAt);
-}
-
-/** Lists the sites of both scopes. @param {Coverage & {base?: Coverage}} answer @param {keyof Coverage} field */
-export function listAbsentSites(answer, field) {
-  return [...new Set([...(answer[field] ?? []), ...(answer.base?.[field] ?? [])])];
-}
-
-/** @param {Coverage & {base?: Coverage}} answer */
-export function lacksSites(answer) {
-  return (
-    listAbsentSites(answer, "unreachableSites").length +
-      listAbsentSites(answer, "laggingSites").length >
-    0
-  );
 }
 
 /** Repeats `request` whenever the server stops waiting. @template T @param {() => Promise<T>} request */
@@ -68,22 +56,29 @@ export async function repeatAfterTimeout(request) {
 }
 
 /**
- * Passes each answer of a stream to `listener`, and returns the last.
+ * Passes the unsettled answers of a stream to `listener`, and returns the settled one.
  * @param {string} path @param {object} question @param {AbortSignal} signal
  * @param {AnswerListener} listener
  * @returns {Promise<Answer>}
  */
 function streamAnswers(path, question, signal, listener) {
-  const body = { ...question, limit: 0, heartbeats: true };
+  const isQuery = path === QUERY_PATH;
+  const body = {
+    ...question,
+    limit: 0,
+    heartbeats: true,
+    ...(isQuery && { stopWhenConverged: true }),
+  };
   return repeatAfterTimeout(() =>
     sendRequest(path, { signal, body }, async (response) => {
       for await (const line of readStream(response)) {
         signal.throwIfAborted();
         if (line.progress) listener.onProgress(line.progress);
         if (line.status === "heartbeat") continue;
-        listener.onAnswer({ ...line, ownerUrl: new URL(response.url).origin });
+        const answer = { ...line, ownerUrl: new URL(response.url).origin, receivedAt: Date.now() };
         // Only a query has more than one answer.
-        if (line.status === "exact" || path !== QUERY_PATH) return line;
+        if (isSettled(answer) || !isQuery) return answer;
+        listener.onAnswer(answer);
       }
       throw new Error(`the stream of ${path} ended before the exact answer`);
     }),
@@ -103,9 +98,19 @@ export async function fetchAnswers(question, signal, listener) {
     return;
   }
   const path = baseScope ? "/v1/comparisons" : item ? "/v1/substitutes" : QUERY_PATH;
-  // The first request waits as little as it may, and a second catches up with the sites it lacks.
+  // The first request waits as little as it may, and later ones catch up with the sites it lacks.
   const first = { ...question, allowLag: path === QUERY_PATH ? allowLag : "unreachable" };
   const answer = await streamAnswers(path, first, signal, listener);
-  if (allowLag !== "unreachable" && lacksSites(answer))
-    await streamAnswers(path, { ...question, allowLag: "none" }, signal, listener);
+  listener.onAnswer(answer);
+  if (allowLag === "unreachable" && answer.status === "exact") return;
+  // A query converges without its unreachable sites, so it can always wait for the slow ones.
+  const queryLag = allowLag === "unreachable" ? allowLag : "none";
+  const replies = catchUpWithSites(answer, signal, (lag, attemptSignal) => {
+    const next = { ...question, allowLag: path === QUERY_PATH ? queryLag : lag };
+    return streamAnswers(path, next, attemptSignal, listener);
+  });
+  for await (const next of replies) {
+    listener.onAnswer(next);
+    if (allowLag === "unreachable" && next.status === "exact") return;
+  }
 }

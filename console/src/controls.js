@@ -10,15 +10,17 @@ import { directory } from "./directory.js";
 import { getElement, getInput } from "./dom.js";
 import { InputError } from "./errors.js";
 import { formatItems } from "./format.js";
-import { showNotice } from "./notice.js";
+import { checkLinkCodes } from "./link-codes.js";
 import { parseFraction } from "./numbers.js";
 import { getPageNumber, replacePageNumber } from "./pagination.js";
-import { CATEGORY_SOURCE, createItemSource, SITE_SOURCE } from "./picker-sources.js";
+import { createCategorySource, createItemSource, SITE_SOURCE } from "./picker-sources.js";
 import { Picker } from "./picker.js";
+import { readSelection } from "./result-rows.js";
 import { selectView } from "./result-view.js";
 import {
   BASELINE_FIELDS,
   deriveBaseline,
+  isBaselineDerived,
   selectDefaultBaseline,
   selectPreviousPeriod,
 } from "./scope.js";
@@ -37,6 +39,9 @@ import {
   writeFields,
 } from "./state.js";
 
+/** @typedef {Awaited<ReturnType<typeof commitView>>} CommittedView */
+
+const LINK_CHECK_TIMEOUT_MS = 60_000;
 const SEARCH_DEBOUNCE_MS = 150;
 /** A date input reports a change for each typed digit. */
 const DATE_DEBOUNCE_MS = 600;
@@ -47,11 +52,12 @@ const PAGE_INDEPENDENT_FIELDS = ["page", "itemset", "metadata"];
 
 const slider = getInput("slider");
 const getLevel = () => (getValue("saved") ? getScope()?.level : getValue("level") || undefined);
-const itemSource = createItemSource(() => ({ level: getLevel(), answer: getSession()?.answer }));
+const getContext = () => ({ level: getLevel(), answer: getSession()?.answer });
+const itemSource = createItemSource(getContext);
 const pickers = [
   ...ITEM_FIELDS.map((name) => new Picker(getField(name), itemSource)),
   ...["includeCategory", "excludeCategory"].map(
-    (name) => new Picker(getField(name), CATEGORY_SOURCE),
+    (name) => new Picker(getField(name), createCategorySource(getContext)),
   ),
   ...["sites", "base.sites"].map((name) => new Picker(getField(name), SITE_SOURCE)),
 ];
@@ -68,12 +74,14 @@ const DEPENDENT_CHANGES = {
   compare() {
     writeFields({ sort: "", order: "" });
     if (getValue("compare")) selectDefaultBaseline();
+    else if (!isBaselineDerived()) writeFields({ baseline: "edited" });
   },
   ...Object.fromEntries(BASELINE_FIELDS.map((name) => [name, () => writeFields({ baseline: "" })])),
 };
 let debounceTimer = 0;
 /** Whether the newest history entry is from typing a search, which further typing replaces. */
 let isTypingSearch = false;
+let rowsKeyBeforeClick = "";
 
 /** @param {string[][]} parameters of a URL */
 function getRowsKey(parameters) {
@@ -85,10 +93,9 @@ function applyControls(historyMethod = "pushState") {
   clearTimeout(debounceTimer);
   isTypingSearch = false;
   deriveBaseline();
-  if (getRowsKey(listChangedFields()) !== getRowsKey([...readUrlParameters()]))
-    writeFields({ page: 1 });
+  const rowsChanged = getRowsKey(listChangedFields()) !== getRowsKey([...readUrlParameters()]);
+  writeFields({ page: rowsChanged ? 1 : getPageNumber() });
   saveToUrl(historyMethod);
-  showNotice("result-warning");
   refreshAnalysis();
 }
 
@@ -129,6 +136,20 @@ export async function commitControls() {
   return session;
 }
 
+/** Returns the session and the rows that the controls select now, whatever the user changes later. */
+export async function commitView() {
+  const session = await commitControls();
+  // The view of a saved result arrives with its answer.
+  if (session.question.saved) await session.useSettledAnswer(async () => {});
+  return { session, selection: readSelection(selectView(session.answer), session.answer) };
+}
+
+/** A filter that the same click has applied starts at page 1. @param {number} step */
+function turnPage(step) {
+  if (getRowsKey([...readUrlParameters()]) === rowsKeyBeforeClick)
+    setFields({ page: getPageNumber() + step });
+}
+
 function renderControls() {
   const { name: viewName } = selectView(getSession()?.answer);
   const saved = Boolean(getValue("saved"));
@@ -140,7 +161,7 @@ function renderControls() {
     scope: !saved,
     "saved-banner": saved,
     "itemset-live-note": saved,
-    "baseline-follows": getValue("baseline"),
+    "baseline-follows": isBaselineDerived(),
     "view-tabs": viewName !== "comparison" && !(saved && viewName === "substitutes"),
     "substitutes-tab": !saved,
     "item-field": viewName === "substitutes" && !saved,
@@ -159,7 +180,7 @@ function renderControls() {
 }
 
 /** Loads the URL's state, and starts its query. */
-export function initializeControls() {
+export async function initializeControls() {
   form.addEventListener("change", (event) =>
     handleChange(/** @type {HTMLInputElement} */ (event.target)),
   );
@@ -175,6 +196,7 @@ export function initializeControls() {
       type,
       (event) => {
         const button = /** @type {Element} */ (event.target).closest("button");
+        rowsKeyBeforeClick = getRowsKey([...readUrlParameters()]);
         if (type === "click") button?.focus();
         else if (button) event.preventDefault();
       },
@@ -187,6 +209,9 @@ export function initializeControls() {
   slider.addEventListener("input", () =>
     writeFields({ threshold: `${Number((10 ** slider.valueAsNumber).toPrecision(2))}%` }),
   );
+  // A drag that ends where it began has no `change` event, but has rewritten the threshold.
+  for (const type of ["pointerup", "pointercancel"])
+    slider.addEventListener(type, () => applyControls());
   getElement("run").addEventListener("click", () => {
     replacePageNumber(1);
     restartAnalysis();
@@ -195,12 +220,14 @@ export function initializeControls() {
     selectPreviousPeriod();
     applyControls();
   });
-  getElement("previous-page").addEventListener("click", () =>
-    setFields({ page: getPageNumber() - 1 }),
-  );
-  getElement("next-page").addEventListener("click", () => setFields({ page: getPageNumber() + 1 }));
+  getElement("previous-page").addEventListener("click", () => turnPage(-1));
+  getElement("next-page").addEventListener("click", () => turnPage(1));
   analysisEvents.addEventListener("change", renderControls);
   window.addEventListener("popstate", applyUrl);
+  loadFromUrl();
+  await checkLinkCodes(itemSource, AbortSignal.timeout(LINK_CHECK_TIMEOUT_MS)).catch((error) =>
+    console.warn("Cannot check the codes of the link", error),
+  );
   applyUrl();
   form.inert = false;
 }

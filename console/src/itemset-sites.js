@@ -1,7 +1,8 @@
 /** The count of one itemset at every site in scope. */
 import { describeAbsentSites } from "./answer-summary.js";
-import { lacksSites, repeatAfterTimeout } from "./answers.js";
+import { repeatAfterTimeout } from "./answers.js";
 import { fetchJson } from "./api.js";
+import { catchUpWithSites } from "./catch-up.js";
 import { renderFigure } from "./chart.js";
 import { createDefinitions, getElement } from "./dom.js";
 import { compareNames, COUNT, formatCount, formatItems, PERCENT } from "./format.js";
@@ -128,15 +129,17 @@ function renderCounts(counts, scope) {
  */
 export async function renderItemsetSites(items, scope, signal) {
   if (items.length === 0 || !scope) return;
-  /** @param {string} allowLag */
-  const fetchCounts = (allowLag) =>
+  /** @param {string} allowLag @param {AbortSignal} signal */
+  const fetchCounts = (allowLag, signal) =>
     repeatAfterTimeout(() =>
       fetchJson("/v1/counts", { signal, body: { itemsets: [items], scope, allowLag } }),
     );
-  const counts = await fetchCounts("unreachable");
+  const counts = await fetchCounts("unreachable", signal);
   renderCounts(counts, scope);
-  if (!lacksSites(counts)) return;
-  // This reply has the other sites' counts from before the wait.
-  await fetchCounts("none");
-  renderCounts(await fetchCounts("none"), scope);
+  const replies = catchUpWithSites(counts, signal, async (allowLag, attemptSignal) => {
+    // The reply after a wait has the other sites' counts from before it.
+    if (allowLag === "none") await fetchCounts(allowLag, attemptSignal);
+    return fetchCounts(allowLag, attemptSignal);
+  });
+  for await (const next of replies) renderCounts(next, scope);
 }

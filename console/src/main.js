@@ -1,7 +1,7 @@
 /** Starts the console. */
 import { analysisEvents, getSession, refreshAnalysis, restartAnalysis } from "./analysis.js";
 import { describeAwaitedSites } from "./awaited-sites.js";
-import { commitControls, initializeControls } from "./controls.js";
+import { commitControls, commitView, initializeControls } from "./controls.js";
 import { directoryEvents } from "./directory.js";
 import { getElement } from "./dom.js";
 import { initializeExport } from "./export.js";
@@ -31,15 +31,15 @@ function renderAwaitedSites() {
 initializeFocus();
 initializeSignIn();
 initializeSiteGroups();
-initializeSavedResults(commitControls);
-initializeExport(commitControls);
+initializeSavedResults(commitView);
+initializeExport(commitView);
 const runShareTask = createTaskRunner("share", "share-error");
 getElement("share").addEventListener("click", () => runShareTask(copyLink));
 directoryEvents.addEventListener("change", renderScopeOptions);
 monitorEvents.addEventListener("status", renderAwaitedSites);
 analysisEvents.addEventListener("change", renderAwaitedSites);
 await startMonitor();
-initializeControls();
+await initializeControls();
 initializeReload();
 // A failed question may have named a site, group or category that exists now.
 directoryEvents.addEventListener("change", () =>

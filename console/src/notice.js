@@ -36,3 +36,27 @@ export function createTaskRunner(busyId, errorId) {
     showNotice(errorId, notice);
   };
 }
+
+/**
+ * Returns a function that runs a write to its end, whatever starts later. Its error stays until the
+ * next write, and is also shown on the page if the dialog of `formId` has been closed.
+ * @param {string} formId the element that is marked busy while a write runs
+ * @param {string} errorId @param {string} pageErrorId
+ */
+export function createWriteRunner(formId, errorId, pageErrorId) {
+  let pendingCount = 0;
+  /** @param {string} failure what has not happened if `write` fails @param {(signal: AbortSignal) => Promise<void>} write */
+  return async (failure, write) => {
+    const form = getElement(formId);
+    form.ariaBusy = `${++pendingCount > 0}`;
+    for (const id of [errorId, pageErrorId]) showNotice(id);
+    try {
+      await write(new AbortController().signal);
+    } catch (error) {
+      const message = `${failure} ${describeError(error).message}`;
+      for (const id of form.checkVisibility() ? [errorId] : [errorId, pageErrorId])
+        showNotice(id, { message: `${getElement(id).textContent} ${message}`.trim() });
+    }
+    form.ariaBusy = `${--pendingCount > 0}`;
+  };
+}

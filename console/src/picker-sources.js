@@ -5,6 +5,8 @@ import { containsWords, normalizeText } from "./format.js";
 import { readCountInterval } from "./interval.js";
 
 /** @import { Answer } from "./answers.js" */
+/** @import { Scope } from "./scope.js" */
+/** @typedef {() => {level?: string, answer?: Answer}} ContextGetter */
 /** @typedef {{code: string, name?: string | null, category?: string | null, count?: number}} Entry */
 /** @typedef {{items: Entry[], matchCount: number}} Matches the first entries, and the number of all */
 /**
@@ -23,7 +25,9 @@ const MAX_RANKED_COUNT = 200;
 const RANKING_DELAY_MS = 150;
 const RANKING_TIMEOUT_MS = 3000;
 /** Keeps a URL within the server's limit. */
-const CODES_PER_REQUEST = 40;
+const MAX_CODES_LENGTH = 4000;
+/** The server returns no more entries. */
+const MAX_SEARCH_LIMIT = 1000;
 
 /** @param {string[][]} parameters @param {string | undefined} level @param {AbortSignal} signal @returns {Promise<Matches>} */
 async function searchCatalog(parameters, level, signal, limit = MAX_MATCH_COUNT) {
@@ -31,6 +35,23 @@ async function searchCatalog(parameters, level, signal, limit = MAX_MATCH_COUNT)
   const query = new URLSearchParams([...parameters, ["limit", `${limit}`]]);
   if (level) query.set("level", level);
   return fetchJson(`/v1/catalog/search?${query}`, { signal });
+}
+
+/** Splits `codes` into the parameters of URLs. @param {string[]} codes */
+function splitCodes(codes) {
+  /** @type {string[][][]} */
+  const batches = [];
+  let length = Infinity;
+  for (const code of codes) {
+    const codeLength = `&${new URLSearchParams({ code })}`.length;
+    if (length + codeLength > MAX_CODES_LENGTH) {
+      batches.push([]);
+      length = 0;
+    }
+    batches[batches.length - 1].push(["code", code]);
+    length += codeLength;
+  }
+  return batches;
 }
 
 /**
@@ -69,26 +90,60 @@ async function countItems(codes, parameters, signal) {
 }
 
 /**
- * Of many products with one name, the analyst most likely means one that sells.
- * @param {Entry[]} entries @param {Answer | undefined} answer @param {AbortSignal} signal
+ * Finds the best sellers among more matches than can be counted one by one.
+ * @param {string} text @param {Scope} scope @param {AbortSignal} signal @returns {Promise<Entry[]>}
  */
-async function rankEntries(entries, answer, signal) {
-  const ambiguous = entries.filter(
-    (entry) =>
-      !entry.count &&
-      entries.some((other) => other !== entry && other.name && other.name === entry.name),
+async function findBestSellers(text, scope, signal) {
+  const body = {
+    ...{ topK: MAX_MATCH_COUNT, maxLength: 1, search: text, scope, names: true },
+    ...{ allowLag: "unreachable", exactOnly: true, stopWhenConverged: true },
+    timeoutMs: RANKING_TIMEOUT_MS,
+  };
+  const { rows } = await fetchRows("/v1/queries", { signal, body });
+  /** @type {import("./itemsets.js").Itemset[]} */
+  const itemsets = rows.at(-1).itemsets ?? [];
+  return itemsets.map((itemset) => ({
+    code: itemset.items[0],
+    name: itemset.names[0],
+    count: readCountInterval(itemset).lower,
+  }));
+}
+
+/**
+ * Puts the best sellers first. After a failure, the order of `matches` remains.
+ * @param {Matches} matches @param {string} text @param {Scope} scope @param {AbortSignal} signal
+ * @returns {Promise<Matches>}
+ */
+async function rankMatches({ items, matchCount }, text, scope, signal) {
+  const uncounted = items.filter(({ count }) => !count);
+  /** @type {Entry[]} */
+  let counted = [];
+  if (text && items.length > 1 && uncounted.length > 0) {
+    await sleep(RANKING_DELAY_MS);
+    const codes = uncounted.map(({ code }) => code);
+    counted = await (
+      matchCount > MAX_RANKED_COUNT
+        ? findBestSellers(text, scope, signal)
+        : countItems(codes, { scope, timeoutMs: RANKING_TIMEOUT_MS }, signal).then((counts) =>
+            codes.map((code, index) => ({ code, count: counts[index] })),
+          )
+    ).catch(() => []);
+  }
+  const ranked = mergeEntries([...items, ...counted]).sort(
+    (first, second) => (second.count ?? 0) - (first.count ?? 0),
   );
-  if (ambiguous.length === 0) return entries;
-  await sleep(RANKING_DELAY_MS);
-  const parameters = { scope: answer?.scope, timeoutMs: RANKING_TIMEOUT_MS };
-  // After a failure, the catalog's order remains.
-  const counts = await countItems(
-    ambiguous.map(({ code }) => code),
-    parameters,
-    signal,
-  ).catch(() => []);
-  counts.forEach((count, index) => (ambiguous[index].count = count));
-  return entries.toSorted((first, second) => (second.count ?? 0) - (first.count ?? 0));
+  return {
+    items: ranked.slice(0, MAX_MATCH_COUNT),
+    matchCount: Math.max(ranked.length, matchCount),
+  };
+}
+
+/** Returns one entry for each code, in the order of first occurrence. @param {Entry[]} entries */
+function mergeEntries(entries) {
+  /** @type {Map<string, Entry>} */
+  const merged = new Map();
+  for (const entry of entries) merged.set(entry.code, { ...merged.get(entry.code), ...entry });
+  return [...merged.values()];
 }
 
 /** @param {string[]} codes @param {string} text @returns {Matches} */
@@ -97,7 +152,7 @@ function filterCodes(codes, text) {
   return { items, matchCount: items.length };
 }
 
-/** @param {() => {level?: string, answer?: Answer}} getContext @returns {Source} */
+/** @param {ContextGetter} getContext @returns {Source & Required<Pick<Source, "findEntries" | "findUnlistedCodes">>} */
 export function createItemSource(getContext) {
   return {
     getNoun: () => getContext().level ?? "product",
@@ -108,26 +163,13 @@ export function createItemSource(getContext) {
         searchCatalog([["text", text]], level, signal, MAX_RANKED_COUNT),
         answer ? searchResult(answer, text, signal) : [],
       ]);
-      /** @type {Map<string, Entry>} */
-      const entries = new Map();
-      for (const entry of [...frequent, ...listed.items])
-        entries.set(entry.code, { ...entries.get(entry.code), ...entry });
-      const items = text
-        ? await rankEntries([...entries.values()], answer, signal)
-        : [...entries.values()];
-      return {
-        items: items.slice(0, MAX_MATCH_COUNT),
-        matchCount: Math.max(entries.size, listed.matchCount),
-      };
+      const items = mergeEntries([...frequent, ...listed.items]);
+      return rankMatches({ ...listed, items }, text, { ...answer?.scope, level }, signal);
     },
     async findEntries(codes, signal) {
       const entries = [];
-      for (let start = 0; start < codes.length && !getContext().level; start += CODES_PER_REQUEST) {
-        const parameters = codes
-          .slice(start, start + CODES_PER_REQUEST)
-          .map((code) => ["code", code]);
-        entries.push(...(await searchCatalog(parameters, undefined, signal)).items);
-      }
+      for (const batch of getContext().level ? [] : splitCodes(codes))
+        entries.push(...(await searchCatalog(batch, undefined, signal, batch.length)).items);
       return entries;
     },
     async findUnlistedCodes(text, signal) {
@@ -135,7 +177,7 @@ export function createItemSource(getContext) {
       if (level) return [];
       const frequent = (answer ? await searchResult(answer, text, signal) : [])
         .map(({ code }) => code)
-        .filter((code) => normalizeText(code) === normalizeText(text));
+        .filter((code) => matchesName(code, text));
       const spellings = [...new Set([text, text.toLowerCase(), text.toUpperCase(), ...frequent])];
       const counts = await countItems(spellings, {}, signal);
       return counts[0] > 0 ? [text] : spellings.filter((_, index) => counts[index] > 0);
@@ -143,11 +185,28 @@ export function createItemSource(getContext) {
   };
 }
 
-/** @type {Source} */
-export const CATEGORY_SOURCE = {
-  getNoun: () => "category",
-  findMatches: (text, signal) => searchCatalog([["text", text]], "category", signal),
-};
+/** @param {ContextGetter} getContext @returns {Source} */
+export function createCategorySource(getContext) {
+  /** A level has only the categories of its values. @type {Source["findMatches"]} */
+  const findMatches = async (text, signal) => {
+    const { level } = getContext();
+    if (!level || level === "category")
+      return searchCatalog([["text", text]], "category", signal, MAX_RANKED_COUNT);
+    const { items } = await searchCatalog([["text", text]], level, signal, MAX_SEARCH_LIMIT);
+    return filterCodes([...new Set(items.flatMap(({ category }) => category ?? []))], text);
+  };
+  return {
+    getNoun: () => "category",
+    findMatches,
+    async findSuggestions(text, signal) {
+      const { level, answer } = getContext();
+      const matches = await findMatches(text, signal);
+      // The counts of whole categories would not describe a level's values.
+      if (level && level !== "category") return matches;
+      return rankMatches(matches, text, { ...answer?.scope, level: "category" }, signal);
+    },
+  };
+}
 
 /** @type {Source} */
 export const SITE_SOURCE = {
@@ -156,19 +215,32 @@ export const SITE_SOURCE = {
   allowsSelectAll: true,
 };
 
+/** A name matches `text` only if it has the commas of `text`, which may be a list. @param {string} name @param {string} text */
+function matchesName(name, text) {
+  const normalize = (/** @type {string} */ value) =>
+    text.includes(",") ? value.split(",").map(normalizeText).join(",") : normalizeText(value);
+  return normalize(name) === normalize(text);
+}
+
 /**
- * Returns the entries that `text` names: by code, by name, or by both as a table shows them.
+ * Returns the listed entries that `text` names: by code, by name, or by both as a table shows them.
  * @param {Source} source @param {string} text @param {AbortSignal} signal @returns {Promise<Entry[]>}
  */
-export async function findExactMatches(source, text, signal) {
+export async function findCatalogMatches(source, text, signal) {
   const { items } = await source.findMatches(text, signal);
-  const byCode = items.filter(({ code }) => code === text);
-  if (byCode.length > 0) return byCode;
-  const byName = items.filter(({ code, name }) =>
-    (name ? [code, name, `${name} ${code}`] : [code])
-      .map(normalizeText)
-      .includes(normalizeText(text)),
-  );
-  if (byName.length > 0) return byName;
+  // An exact code outranks other spellings of a code, but not the name of another product.
+  const isCode = items.some(({ code }) => code === text);
+  return items.filter(({ code, name }) => {
+    const names = name && name !== code ? [name, `${name} ${code}`] : [];
+    return (
+      code === text || (isCode ? names : [code, ...names]).some((other) => matchesName(other, text))
+    );
+  });
+}
+
+/** Like `findCatalogMatches`, but also finds the items that only baskets have. @type {typeof findCatalogMatches} */
+export async function findExactMatches(source, text, signal) {
+  const entries = await findCatalogMatches(source, text, signal);
+  if (entries.length > 0) return entries;
   return ((await source.findUnlistedCodes?.(text, signal)) ?? []).map((code) => ({ code }));
 }

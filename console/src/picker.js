@@ -8,6 +8,8 @@ import { SuggestionList } from "./suggestion-list.js";
 /** @import { Entry, Source } from "./picker-sources.js" */
 
 const LOOKUP_TIMEOUT_MS = 60_000;
+/** Leaves half of the browser's connections to other requests. */
+const CONCURRENT_LOOKUP_COUNT = 3;
 /** Longer text is a pasted list. */
 const MAX_NAME_LENGTH = 300;
 
@@ -58,10 +60,10 @@ export class Picker {
     this.#showMessage("");
   }
 
-  /** Resolves once typed text has become codes, and fails if it names nothing. */
+  /** Resolves once typed text has become codes, and fails if a visible field names nothing. */
   async waitForCommit() {
     await this.#pendingCommit;
-    if (this.#message.textContent) {
+    if (this.#message.textContent && !this.#field.closest("[hidden]")) {
       throw new InputError(`${this.#field.dataset.label}: ${this.#message.textContent}`);
     }
   }
@@ -202,7 +204,8 @@ export class Picker {
     const cells = (event.clipboardData?.getData("text") ?? "").trim().split(/\s*[\t\n\r]\s*/);
     if (cells.length < 2) return;
     event.preventDefault();
-    this.#input.value = formatItems(cells);
+    // Quoted cells cannot be taken for one name with commas.
+    this.#input.value = cells.map((cell) => JSON.stringify(cell)).join(", ");
     this.#commitText();
   }
 
@@ -217,22 +220,21 @@ export class Picker {
   async #resolveText() {
     const text = this.#input.value.trim();
     if (!text) return;
-    const signal = AbortSignal.timeout(LOOKUP_TIMEOUT_MS);
     /** @param {string} name */
     const resolveName = async (name) => ({
       name,
       entries:
-        name.length > MAX_NAME_LENGTH ? [] : await findExactMatches(this.#source, name, signal),
+        name.length > MAX_NAME_LENGTH
+          ? []
+          : await findExactMatches(this.#source, name, AbortSignal.timeout(LOOKUP_TIMEOUT_MS)),
     });
     let results = [await resolveName(text)];
     if (results[0].entries.length === 0 && parseItems(text)[0] !== text) {
       const names = parseItems(text);
-      const knownEntries = (await this.#source.findEntries?.(names, signal)) ?? [];
       results = [];
-      // Concurrent lookups would occupy all of the browser's connections.
-      for (const name of names) {
-        const entries = knownEntries.filter(({ code }) => code === name);
-        results.push(entries.length > 0 ? { name, entries } : await resolveName(name));
+      for (let start = 0; start < names.length; start += CONCURRENT_LOOKUP_COUNT) {
+        const batch = names.slice(start, start + CONCURRENT_LOOKUP_COUNT);
+        results.push(...(await Promise.all(batch.map(resolveName))));
       }
     }
     if (this.#input.value.trim() !== text) return;

@@ -22,7 +22,7 @@ export class QuerySession {
 
   /**
    * @param {import("./question.js").Question} question
-   * @param {{onAnswer: (answer: Answer, previous?: Answer) => void, onProgress: import("./answers.js").AnswerListener["onProgress"], onError: (error: unknown) => void}} listener
+   * @param {{onAnswer: (answer: Answer) => void, onProgress: import("./answers.js").AnswerListener["onProgress"], onError: (error: unknown) => void}} listener
    */
   constructor(question, listener) {
     this.question = question;
@@ -93,7 +93,7 @@ export class QuerySession {
     if (isSettled(answer)) this.#settlement.resolve();
     else if (previous && isSettled(previous)) return;
     this.answer = answer;
-    this.#listener.onAnswer(answer, previous);
+    this.#listener.onAnswer(answer);
   }
 
   #retainResult() {

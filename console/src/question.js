@@ -1,8 +1,9 @@
 /** Translates the controls into the parameters of the API. */
 import { InputError, MissingInputError } from "./errors.js";
+import { readCodes } from "./link-codes.js";
 import { parseFraction, readFraction, readInteger } from "./numbers.js";
 import { readScope } from "./scope.js";
-import { getList, getValue } from "./state.js";
+import { getValue } from "./state.js";
 
 /** @import { Scope } from "./scope.js" */
 /**
@@ -24,7 +25,7 @@ export const FILTER_FIELDS = [
 
 /** @param {string} name */
 export function readList(name) {
-  return getValue(name) ? getList(name) : undefined;
+  return getValue(name) ? readCodes(name) : undefined;
 }
 
 function readThreshold() {
@@ -80,7 +81,7 @@ export function readQuestion() {
     );
   }
   if (findsSubstitutes) {
-    const [item] = getList("item");
+    const [item] = readCodes("item");
     if (!item) throw new MissingInputError("Pick an item under “Instead of”.");
     return { ...query, item };
   }

@@ -1,5 +1,6 @@
 /** Reads the rows of a result. The server filters, sorts and pages, whatever the result's size. */
-import { fetchRows } from "./api.js";
+import { fetchRows, sleep } from "./api.js";
+import { waitForSites } from "./catch-up.js";
 import { directory } from "./directory.js";
 import { PAGE_SIZE } from "./pagination.js";
 import { readResultFilters, readSorting } from "./question.js";
@@ -30,6 +31,7 @@ import { getFixedParameters } from "./saved-view.js";
 const TOP_RULE_COUNT = 2000;
 /** The server refuses a page of rules beyond this offset. */
 const MAX_RULE_OFFSET = 5_000_000 - 2 * PAGE_SIZE;
+const RULE_RETRY_DELAY_MS = 3000;
 
 let topRuleCache = { key: "", topRules: /** @type {unknown[]} */ ([]), hasMore: false };
 
@@ -55,12 +57,45 @@ export function getResultPath(answer, view) {
 }
 
 /**
+ * Returns whether every result with the cut of `answer` has the same pages. Only the API's sort key
+ * `rank` defines the order of ties; the others keep that of the tier that answered.
+ * @param {Answer} answer @param {View<any>} view
+ */
+export function hasTotalOrder(answer, view) {
+  const isExactQuery = answer.status === "exact" && !answer.savedAt;
+  return isExactQuery && view.name === "itemsets" && readSorting(view).sort === "count";
+}
+
+/**
  * @param {Answer} answer @param {Selection} selection @param {number} offset @param {AbortSignal} signal
  * @returns {Promise<Page>}
  */
 export function fetchPage(answer, { view, parameters }, offset, signal, limit = PAGE_SIZE) {
-  const body = { ...parameters, names: true, offset, limit };
+  const sort = hasTotalOrder(answer, view) ? "rank" : parameters.sort;
+  const body = { ...parameters, sort, names: true, offset, limit };
   return fetchRows(getResultPath(answer, view), { signal, body, ownerUrl: answer.ownerUrl });
+}
+
+/** Even an exact answer has such rules, if a site has not counted their subsets. @param {any[]} rows */
+export function hasRuleIntervals(rows) {
+  return rows.some((row) => "confidenceLowerBound" in row);
+}
+
+/**
+ * Resolves once the rules of an exact answer are exact too, and discards the cached ones.
+ * @param {Answer} answer @param {Selection} selection @param {AbortSignal} signal
+ */
+export async function waitForExactRules(answer, selection, signal) {
+  const fetchRules = async () =>
+    (await fetchPage(answer, selection, 0, signal, TOP_RULE_COUNT)).rows;
+  try {
+    do {
+      await sleep(RULE_RETRY_DELAY_MS);
+      await waitForSites(answer, signal);
+    } while (hasRuleIntervals(await fetchRules()));
+  } finally {
+    if (!signal.aborted) topRuleCache.key = "";
+  }
 }
 
 /**

@@ -14,7 +14,7 @@ import {
   replacePageNumber,
 } from "./pagination.js";
 import { FILTER_FIELDS } from "./question.js";
-import { fetchPage, fetchRulePage, readSelection } from "./result-rows.js";
+import { fetchPage, fetchRulePage, hasRuleIntervals, readSelection } from "./result-rows.js";
 import { renderRulePlot } from "./rule-plot.js";
 import { RULES_VIEW } from "./rules.js";
 import { getDefaults, getValue, setFields } from "./state.js";
@@ -53,7 +53,10 @@ function describeEmptyResult(answer) {
   return `${subject} ${verb} in at least ${formatCount(answer.minCount)} of ${formatQuantity(answer.basketCount, "basket")}.`;
 }
 
-/** @param {Answer} answer @param {AbortSignal} signal @returns {Promise<number>} the displayed page number */
+/**
+ * @param {Answer} answer @param {AbortSignal} signal
+ * @returns {Promise<{pageNumber: number, lacksSubsets?: boolean}>} what is displayed
+ */
 export async function renderResult(answer, signal) {
   const view = selectView(answer);
   const selection = readSelection(view, answer);
@@ -61,7 +64,7 @@ export async function renderResult(answer, signal) {
   // The server refuses such a comparison, but an older release may have saved one.
   if (answer.base && readBasketInterval(answer.base).upper === 0) {
     clearResult("The baseline has no baskets.");
-    return pageNumber;
+    return { pageNumber };
   }
   const page = await (view === RULES_VIEW ? fetchRulePage : fetchPage)(
     answer,
@@ -76,7 +79,7 @@ export async function renderResult(answer, signal) {
   }
   if (page.rows.length === 0) {
     clearResult(describeEmptyResult(answer));
-    return pageNumber;
+    return { pageNumber };
   }
   const onSelect = (/** @type {unknown} */ row) => selectItemset(view.getItems(row, answer));
   renderTable(getElement("result-table"), view.createColumns(answer, page.rows), page.rows, {
@@ -89,5 +92,5 @@ export async function renderResult(answer, signal) {
   );
   renderPageControls(view.noun, page.totalCount, page.hasMore);
   renderRulePlot(page.topRules ?? [], onSelect);
-  return pageNumber;
+  return { pageNumber, lacksSubsets: answer.status === "exact" && hasRuleIntervals(page.rows) };
 }

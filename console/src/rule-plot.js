@@ -1,7 +1,14 @@
 /** The scatter plot of rules: support, confidence, and lift as color. */
 import { createChart, createLabel, renderFigure } from "./chart.js";
 import { createElement, createSvg, getElement } from "./dom.js";
-import { formatPercent, formatQuantity, formatRatio, PERCENT, RATIO } from "./format.js";
+import {
+  formatCount,
+  formatPercent,
+  formatQuantity,
+  formatRatio,
+  PERCENT,
+  RATIO,
+} from "./format.js";
 import { formatInterval, readInterval } from "./interval.js";
 
 /** @import { Rule } from "./rules.js" */
@@ -44,9 +51,10 @@ function describePoint({ rule, support, confidence, lift }) {
   );
 }
 
-/** @param {Point[]} points @param {number} width @param {(rule: Rule) => void} onSelect */
-function drawPlot(points, width, onSelect) {
-  const title = `Confidence by support, first ${formatQuantity(points.length, "rule")}`;
+/** @param {Point[]} points @param {number} ruleCount @param {number} width @param {(rule: Rule) => void} onSelect */
+function drawPlot(points, ruleCount, width, onSelect) {
+  const prefix = points.length < ruleCount ? `${formatCount(points.length)} of the ` : "";
+  const title = `Confidence by support, ${prefix}first ${formatQuantity(ruleCount, "rule")}`;
   const { svg, toX, toY, labelY } = createChart(width, 220, title, 1);
   const supportScale = createLogScale(points.map((point) => point.support.lower));
   const liftScale = createLogScale(points.map((point) => point.lift.lower));
@@ -87,7 +95,10 @@ export function renderRulePlot(rules, onSelect) {
   const points = rules
     .map(createPoint)
     .filter(({ support, lift }) => support.lower * lift.lower > 0);
-  renderFigure(getElement("rule-plot"), (width) =>
-    points.length > 0 ? drawPlot(points, width, onSelect) : [],
-  );
+  const omitted = formatQuantity(rules.length - points.length, "rule");
+  const note = `The plot omits ${omitted} with a lower bound of 0.`;
+  renderFigure(getElement("rule-plot"), (width) => [
+    ...(points.length > 0 ? drawPlot(points, rules.length, width, onSelect) : []),
+    ...(points.length < rules.length ? [createElement("p", { class: "muted" }, note)] : []),
+  ]);
 }

@@ -1,12 +1,11 @@
 /** The dialog that saves, lists, opens and deletes results. */
 import { restartAnalysis } from "./analysis.js";
+import { getDisplayedStatus } from "./answer-summary.js";
 import { fetchJson } from "./api.js";
 import { createButton, getDialog, getElement, getInput } from "./dom.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
-import { createTaskRunner } from "./notice.js";
+import { createTaskRunner, createWriteRunner } from "./notice.js";
 import { ProgressLine } from "./progress.js";
-import { readSelection } from "./result-rows.js";
-import { selectView } from "./result-view.js";
 import { createSavedView, describeSavedResult } from "./saved-view.js";
 import { describeScope } from "./scope.js";
 import { getDefaults, getValue, setFields, VIEW_FIELDS, writeFields } from "./state.js";
@@ -15,7 +14,8 @@ import { renderTable } from "./table.js";
 /** @typedef {import("./answers.js").Answer & {name: string, savedAt: string}} SavedResult */
 
 const dialog = getDialog("saved-results");
-const runTask = createTaskRunner("saved-list", "saved-error");
+const runTask = createTaskRunner("saved-list", "saved-list-error");
+const runWrite = createWriteRunner("save-result", "saved-error", "saved-page-error");
 const progressLine = new ProgressLine("saved-progress");
 
 /** @param {string} name */
@@ -26,6 +26,7 @@ function getPath(name) {
 /** The tab remembers the view of live data meanwhile. @param {string} name is "" for live data */
 function openResult(name) {
   dialog.close();
+  const wasOpen = getValue("saved") === name;
   if (!getValue("saved")) {
     const fields = Object.fromEntries(VIEW_FIELDS.map((field) => [field, getValue(field)]));
     sessionStorage.setItem("liveView", JSON.stringify(fields));
@@ -33,15 +34,17 @@ function openResult(name) {
   writeFields({ saved: name });
   const liveFields = name ? {} : JSON.parse(sessionStorage.getItem("liveView") ?? "{}");
   setFields({ ...getDefaults(VIEW_FIELDS), ...liveFields });
+  // Another analyst may have replaced it.
+  if (wasOpen) restartAnalysis();
 }
 
 /** @param {string} name */
 function deleteResult(name) {
   if (!confirm(`Delete “${name}” for every analyst?`)) return;
-  runTask(async (signal) => {
+  runWrite(`“${name}” was not deleted.`, async (signal) => {
     await fetchJson(getPath(name), { signal, method: "DELETE" });
     if (getValue("saved") === name) openResult("");
-    await renderList(signal);
+    await runTask(renderList);
   });
 }
 
@@ -50,7 +53,7 @@ function describeResult(result) {
   const scopes = [result, ...(result.base ? [result.base] : [])].map(({ scope }) =>
     describeScope(scope),
   );
-  return `${scopes.join(" vs ")}; ${describeSavedResult(result)}${result.status === "exact" ? "" : "; approximate"}`;
+  return `${scopes.join(" vs ")}; ${describeSavedResult(result)}${getDisplayedStatus(result) === "exact" ? "" : "; approximate"}`;
 }
 
 /** @param {AbortSignal} signal @returns {Promise<SavedResult[]>} */
@@ -86,9 +89,8 @@ async function renderList(signal) {
   );
 }
 
-/** @param {import("./query-session.js").QuerySession} session @param {AbortSignal} signal */
-async function saveResult(session, signal) {
-  const name = getInput("saved-name").value.trim();
+/** @param {string} name @param {import("./controls.js").CommittedView} committed @param {AbortSignal} signal */
+async function saveResult(name, { session, selection }, signal) {
   const replace = (await fetchList(signal)).some((result) => result.name === name);
   if (replace && !confirm(`Replace the saved result “${name}”?`)) return;
   try {
@@ -98,7 +100,7 @@ async function saveResult(session, signal) {
         stage: `Storing ${formatQuantity(answer.itemsetCount, "itemset")} on the coordinators`,
       });
       const { resultId, ownerUrl } = answer;
-      const view = createSavedView(readSelection(selectView(answer), answer));
+      const view = createSavedView(selection);
       return fetchJson(getPath(name), {
         signal,
         method: "PUT",
@@ -110,12 +112,12 @@ async function saveResult(session, signal) {
     progressLine.hideProgress();
   }
   if (getValue("saved") === name) restartAnalysis();
-  getInput("saved-name").value = "";
-  await renderList(signal);
+  if (getInput("saved-name").value.trim() === name) getInput("saved-name").value = "";
+  await runTask(renderList);
 }
 
-/** @param {() => Promise<import("./query-session.js").QuerySession>} getSession applies pending input first */
-export function initializeSavedResults(getSession) {
+/** @param {() => Promise<import("./controls.js").CommittedView>} commitView */
+export function initializeSavedResults(commitView) {
   getElement("open-saved-results").addEventListener("click", () => {
     dialog.showModal();
     runTask(renderList);
@@ -123,6 +125,9 @@ export function initializeSavedResults(getSession) {
   getElement("close-saved-result").addEventListener("click", () => openResult(""));
   getElement("save-result").addEventListener("submit", (event) => {
     event.preventDefault();
-    runTask(async (signal) => saveResult(await getSession(), signal));
+    const name = getInput("saved-name").value.trim();
+    runWrite(`“${name}” was not saved.`, async (signal) =>
+      saveResult(name, await commitView(), signal),
+    );
   });
 }

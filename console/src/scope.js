@@ -27,7 +27,8 @@ export function readScope(prefix = "") {
   const fromDate = readDate(prefix, "fromDate");
   const toDate = readDate(prefix, "toDate");
   if (fromDate && toDate && fromDate > toDate) {
-    throw new InputError(`The first day, ${fromDate}, is after the last day, ${toDate}.`);
+    const owner = prefix ? "The baseline’s" : "The";
+    throw new InputError(`${owner} first day, ${fromDate}, is after the last day, ${toDate}.`);
   }
   return {
     sites: sites.length > 0 ? sites : undefined,
@@ -53,11 +54,21 @@ function describeDates({ fromDate, toDate }) {
   return toDate ? `until ${DATE_FORMAT.format(new Date(toDate))}` : "all dates";
 }
 
-/** @param {Scope} scope */
-export function describeScope(scope = {}) {
-  const sites = [scope.sites && formatNames(scope.sites, 3), scope.siteGroup].filter(Boolean);
+/** A scope with both sites and a group counts their intersection. @param {Scope} scope @param {object} [cut] */
+function describeSites({ sites, siteGroup }, cut) {
+  if (!sites || !siteGroup) return sites ? formatNames(sites, 3) : (siteGroup ?? "All sites");
+  return cut
+    ? `${formatNames(
+        sites.filter((site) => Object.hasOwn(cut, site)),
+        3,
+      )} in ${siteGroup}`
+    : `Those of ${formatNames(sites, 3)} that are in ${siteGroup}`;
+}
+
+/** @param {Scope} scope @param {object} [cut] has a key for each counted site */
+export function describeScope(scope = {}, cut) {
   const level = scope.level ? `, by ${scope.level}` : "";
-  return `${sites.join(" in ") || "All sites"}, ${describeDates(scope)}${level}`;
+  return `${describeSites(scope, cut)}, ${describeDates(scope)}${level}`;
 }
 
 /** @param {number} milliseconds since the epoch */
@@ -81,12 +92,16 @@ export function selectPreviousPeriod() {
   });
 }
 
+export function isBaselineDerived() {
+  return getValue("baseline") === "auto";
+}
+
 /** Keeps a baseline that the user has edited. */
 export function selectDefaultBaseline() {
   const isSet = (/** @type {string[]} */ ...names) => names.some(getValue);
-  if (!getValue("baseline") && isSet(...BASELINE_FIELDS)) return;
+  if (!isBaselineDerived() && isSet("baseline", ...BASELINE_FIELDS)) return;
   writeFields({ baseline: "auto" });
-  if (isSet("fromDate", "toDate") || !isSet("sites", "siteGroup")) selectPreviousPeriod();
+  if (isSet("fromDate") || !isSet("sites", "siteGroup")) selectPreviousPeriod();
 }
 
 /**
@@ -94,7 +109,7 @@ export function selectDefaultBaseline() {
  * period or, without a first day, the whole chain.
  */
 export function deriveBaseline() {
-  if (!getValue("baseline")) return;
+  if (!isBaselineDerived()) return;
   const [first, last] = [Date.parse(getValue("fromDate")), getLastDay()];
   const hasPeriod = first <= last && getField("fromDate").validity.valid;
   writeFields({

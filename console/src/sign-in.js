@@ -39,7 +39,33 @@ function signOut() {
   else location.replace(`${getLeader().url}/?${parameters}${location.hash}`);
 }
 
+/** Returns whether the tab's previous page had this origin. Without the Navigation API, only a reload is known to. */
+function continuesVisit() {
+  const { activation } = Reflect.get(window, "navigation") ?? {};
+  if (activation) return Boolean(activation.from);
+  const [entry] = performance.getEntriesByType("navigation");
+  return /** @type {PerformanceNavigationTiming} */ (entry)?.type === "reload";
+}
+
+/**
+ * Each coordinator's origin has its own storage, which a sign-out at another cannot clear. So the
+ * token ends when the tab leaves the origin, or at the latest when it returns.
+ */
+function limitTokenToVisit() {
+  if (!continuesVisit()) sessionStorage.removeItem("token");
+  window.addEventListener("pageswap", (event) => {
+    if (!event.activation) sessionStorage.removeItem("token");
+  });
+  // A page from the back/forward cache still shows its data.
+  window.addEventListener("pageshow", (event) => {
+    if (!event.persisted) return;
+    if (!continuesVisit()) sessionStorage.removeItem("token");
+    if (!getToken() && !getElement("sign-out").hidden) location.reload();
+  });
+}
+
 export function initializeSignIn() {
+  limitTokenToVisit();
   if (new URLSearchParams(location.search).has("signOut")) sessionStorage.removeItem("token");
   dialog.addEventListener("submit", (event) => {
     const token = getInput("token").value.trim();

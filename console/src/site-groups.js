@@ -4,21 +4,26 @@ import { directory, directoryEvents, refreshDirectory } from "./directory.js";
 import { createButton, getDialog, getElement, getInput } from "./dom.js";
 import { hasErrorCode, InputError } from "./errors.js";
 import { formatItems, formatNames, parseItems } from "./format.js";
-import { createTaskRunner } from "./notice.js";
+import { createTaskRunner, createWriteRunner } from "./notice.js";
 import { SITE_SOURCE } from "./picker-sources.js";
 import { Picker } from "./picker.js";
 import { isWellFormedToken } from "./sign-in.js";
 import { getList, getValue, setFields } from "./state.js";
 import { renderTable } from "./table.js";
 
+/** @import { SiteGroup } from "./directory.js" */
+
 const dialog = getDialog("site-groups");
 const picker = new Picker(getInput("group-sites"), SITE_SOURCE);
-const runTask = createTaskRunner("group-list", "group-error");
-let editedName = "";
+const runTask = createTaskRunner("group-list", "group-list-error");
+const runWrite = createWriteRunner("save-group", "group-error", "group-page-error");
+/** The group as it was when the form was filled. Its name is "" if it is new. @type {SiteGroup} */
+let editedGroup = { name: "", sites: [] };
 
-/** The server refuses retired sites, so they are dropped. @param {import("./directory.js").SiteGroup} group */
+/** The server refuses retired sites, so they are dropped. @param {SiteGroup} group */
 function editGroup({ name, sites }) {
-  editedName = getInput("group-name").value = name;
+  editedGroup = { name, sites };
+  getInput("group-name").value = name;
   getInput("group-sites").value = formatItems(
     sites.filter((site) => directory.sites.includes(site)),
   );
@@ -28,21 +33,39 @@ function editGroup({ name, sites }) {
   getElement("group-editing-text").textContent = `Editing “${name}”. Another name renames it.`;
 }
 
-/** Moves this page's scopes to the new name first. @param {string} name @param {AbortSignal} signal */
-async function completeRename(name, signal) {
-  const fields = ["siteGroup", "base.siteGroup"].filter((field) => getValue(field) === editedName);
-  setFields(Object.fromEntries(fields.map((field) => [field, name])));
-  await changeGroup(editedName, { signal, method: "DELETE" });
+function readForm() {
+  const text = getInput("group-name").value;
+  return {
+    original: editedGroup,
+    name: text === editedGroup.name ? text : text.trim(),
+    sites: parseItems(getInput("group-sites").value),
+    token: getInput("group-token").value.trim() || undefined,
+  };
+}
+
+/** @param {string} name */
+function findSites(name) {
+  return directory.siteGroups.find((group) => group.name === name)?.sites ?? [];
+}
+
+/** @param {string} name */
+function createConflictError(name) {
+  return new InputError(
+    `“${name}” was changed by someone else meanwhile. Check the list, and select it again.`,
+  );
 }
 
 /** @param {string} name @param {import("./api.js").RequestOptions} options */
 async function changeGroup(name, options) {
-  const token = getInput("group-token").value.trim() || undefined;
   const refusal = new InputError("Changing site groups needs a valid administrator token.");
   try {
-    if (token && !isWellFormedToken(token)) throw refusal;
-    await fetchJson(`/v1/site-groups/${encodeURIComponent(name)}`, { ...options, token });
+    if (options.token && !isWellFormedToken(options.token)) throw refusal;
+    await fetchJson(`/v1/site-groups/${encodeURIComponent(name)}`, options);
   } catch (error) {
+    if (hasErrorCode(error, "PRECONDITION_FAILED")) {
+      await refreshDirectory(options.signal);
+      throw createConflictError(name);
+    }
     if (error !== refusal && !hasErrorCode(error, "PERMISSION_DENIED", "UNAUTHENTICATED"))
       throw error;
     getElement("group-token-field").hidden = false;
@@ -53,25 +76,43 @@ async function changeGroup(name, options) {
   await refreshDirectory(options.signal);
 }
 
-/** @param {AbortSignal} signal */
+/** The form may change at any `await`, so it is read once. @param {AbortSignal} signal */
 async function saveGroup(signal) {
+  // Sites are resolved without a request, so no user event precedes `readForm`.
   await picker.waitForCommit();
-  const name = getInput("group-name").value.trim();
-  const sites = parseItems(getInput("group-sites").value);
+  const submitted = readForm();
+  const { original, name, sites, token } = submitted;
   if (sites.length === 0) throw new InputError("Choose at least one site.");
-  const replacesOther =
-    name !== editedName && directory.siteGroups.some((group) => group.name === name);
+  const expectedSites = name === original.name ? original.sites : findSites(name);
+  const replacesOther = name !== original.name && expectedSites.length > 0;
   if (replacesOther && !confirm(`Replace the site group “${name}”?`)) return;
-  await changeGroup(name, { signal, method: "PUT", body: { sites } });
-  if (editedName && editedName !== name) await completeRename(name, signal);
-  editGroup({ name: "", sites: [] });
+  const renames = original.name && original.name !== name;
+  if (renames) {
+    await refreshDirectory(signal);
+    if (formatItems(findSites(original.name)) !== formatItems(original.sites))
+      throw createConflictError(original.name);
+  }
+  await changeGroup(name, { signal, token, method: "PUT", body: { sites, expectedSites } });
+  if (renames) {
+    const fields = ["siteGroup", "base.siteGroup"].filter(
+      (field) => getValue(field) === original.name,
+    );
+    setFields(Object.fromEntries(fields.map((field) => [field, name])));
+    const body = { expectedSites: original.sites };
+    await changeGroup(original.name, { signal, token, method: "DELETE", body });
+  }
+  if (editedGroup !== original) return;
+  if (JSON.stringify(readForm()) === JSON.stringify(submitted)) editGroup({ name: "", sites: [] });
+  else if (name === original.name) editedGroup = { name, sites: sites.toSorted() };
 }
 
 /** @param {string} name */
 function deleteGroup(name) {
-  if (confirm(`Delete the site group “${name}” for every analyst?`)) {
-    runTask((signal) => changeGroup(name, { signal, method: "DELETE" }));
-  }
+  if (!confirm(`Delete the site group “${name}” for every analyst?`)) return;
+  const { token } = readForm();
+  runWrite(`“${name}” was not deleted.`, (signal) =>
+    changeGroup(name, { signal, token, method: "DELETE" }),
+  );
 }
 
 function renderList() {
@@ -109,6 +150,6 @@ export function initializeSiteGroups() {
   dialog.addEventListener("close", () => (getInput("group-token").value = ""));
   getElement("save-group").addEventListener("submit", (event) => {
     event.preventDefault();
-    runTask(saveGroup);
+    runWrite(`Saving “${readForm().name}” failed.`, saveGroup);
   });
 }

@@ -55,7 +55,9 @@ export function getField(name) {
 /** A checkbox is "true" or "". @param {string} name */
 export function getValue(name) {
   const field = getField(name);
-  return field.type === "checkbox" ? (field.checked ? "true" : "") : field.value.trim();
+  if (field.type === "checkbox") return field.checked ? "true" : "";
+  // The name of a group, level or saved result may end with a space.
+  return ["select-one", "hidden"].includes(field.type) ? field.value : field.value.trim();
 }
 
 /** @param {string} name */
@@ -75,7 +77,10 @@ export function writeFields(values) {
     if (field.type === "checkbox") field.checked = value === "true";
     else field.value = `${value}`;
     // Dropping an impossible day, or an unknown group or level, would widen the scope without notice.
-    if (field.type === "date") field.setCustomValidity(field.value === value ? "" : "No such day");
+    if (field.type === "date") {
+      field.setCustomValidity(field.value === value ? "" : "No such day");
+      field.dataset.writtenText = `${value}`;
+    }
     if (field.type === "select-one" && field.value !== value) {
       field.append(createElement("option", { value }, `${value}`));
       field.value = `${value}`;
@@ -105,6 +110,13 @@ export function loadFromUrl() {
   }
 }
 
+/** A date input has no value for an invalid day, but a link must keep the error. @param {string} name */
+function getUrlValue(name) {
+  const { type, validity, dataset } = getField(name);
+  if (getValue(name) || type !== "date" || validity.valid) return getValue(name);
+  return (validity.customError && dataset.writtenText) || "invalid";
+}
+
 /** Returns the fields that differ from their defaults, as the parameters of a URL. */
 export function listChangedFields() {
   const url = readUrlParameters();
@@ -112,9 +124,9 @@ export function listChangedFields() {
   const keepsUrl =
     url.get("saved") === getValue("saved") && getValue("saved") !== savedDefaults.name;
   return [...defaults.keys()]
-    .filter((name) => getValue(name) !== getDefault(name) || (keepsUrl && url.has(name)))
+    .filter((name) => getUrlValue(name) !== getDefault(name) || (keepsUrl && url.has(name)))
     .flatMap((name) =>
-      (CATEGORY_FIELDS.includes(name) && getValue(name) ? getList(name) : [getValue(name)]).map(
+      (CATEGORY_FIELDS.includes(name) && getValue(name) ? getList(name) : [getUrlValue(name)]).map(
         (value) => [name, value],
       ),
     );

@@ -24,7 +24,7 @@ export let page;
 let pageErrors = [];
 
 beforeEach(async () => {
-  page = await browser.newPage();
+  page = await (await browser.newContext()).newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
   pageErrors = [];
   page.on("pageerror", (error) => pageErrors.push(error));
@@ -32,7 +32,7 @@ beforeEach(async () => {
 });
 afterEach(async () => {
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await page.close();
+  await page.context().close();
   assert.deepEqual(pageErrors, []);
 });
 after(() => browser.close());
@@ -99,4 +99,48 @@ export async function downloadFile(buttonName) {
     .trimEnd()
     .split(/\r?\n/);
   return { name: download.suggestedFilename(), lines };
+}
+
+/**
+ * Holds the requests to `url` that `filter` accepts, until `release` is called.
+ * @param {string} url @param {(request: import("playwright-core").Request) => boolean} filter
+ */
+export async function holdRequests(url, filter = () => true) {
+  let release = () => {};
+  const released = new Promise((resolve) => (release = () => resolve(undefined)));
+  let heldCount = 0;
+  await page.route(url, async (route) => {
+    if (filter(route.request())) {
+      heldCount++;
+      await released;
+    }
+    await route.fallback();
+  });
+  const waitForRequest = () => retryOperation(async () => assert.ok(heldCount > 0, url));
+  return { release, waitForRequest };
+}
+
+/** Opens a query, and waits for the rows of its exact answer. @param {string} query */
+export async function openExactAnswer(query, role = "analyst") {
+  await openConsole(query, role);
+  await waitForText("#answer-status", "Exact");
+  await page.locator("#result-table[aria-busy=false] tbody").waitFor();
+}
+
+/** Refuses the result that the next request reads, as the server does after 60 s. */
+export async function expireResult() {
+  const json = { error: { code: "RESULT_EXPIRED", message: "expired" } };
+  await page.route(
+    (url) => url.pathname.startsWith("/v1/results/") && !url.search,
+    (route) => route.fulfill({ status: 410, json }),
+    { times: 1 },
+  );
+}
+
+/** @param {string} label of a field @param {string} text */
+export async function pasteText(label, text) {
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await getField(label).focus();
+  await page.evaluate((value) => navigator.clipboard.writeText(value), text);
+  await page.keyboard.press("ControlOrMeta+V");
 }

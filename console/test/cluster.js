@@ -99,6 +99,22 @@ export function insertTemporaryBaskets(context, site, date, repeatedBaskets) {
   return insertBaskets(site, date, repeatedBaskets, batchId);
 }
 
+/**
+ * Creates a site group that is deleted at the end of the test.
+ * @param {import("node:test").TestContext} context @param {string} name @param {string[]} sites
+ */
+export function createTemporaryGroup(context, name, sites) {
+  const path = `/v1/site-groups/${encodeURIComponent(name)}`;
+  context.after(() => callLeader("DELETE", path));
+  return callLeader("PUT", path, { sites });
+}
+
+/** Adds catalog items until the end of the test. @param {import("node:test").TestContext} context @param {object[]} items */
+export function extendCatalog(context, items) {
+  context.after(() => callLeader("PUT", "/v1/catalog", { items: CATALOG }));
+  return callLeader("PUT", "/v1/catalog", { items: [...items, ...CATALOG] });
+}
+
 /** @param {string} idPrefix @param {"SIGSTOP" | "SIGCONT" | "SIGKILL"} signal */
 export function signalProcesses(idPrefix, signal) {
   for (const { pidFile } of cluster.processes.filter(({ id }) => id.startsWith(idPrefix))) {

@@ -96,11 +96,12 @@ test("shows intervals while a site is absent, and becomes exact when it returns"
 });
 
 test("compares with intervals while a site is absent, beyond the server's timeout", async (context) => {
+  let timeoutCount = 0;
   await page.route("**/v1/comparisons", (route) => {
-    const body = route.request().postDataJSON();
-    return route.continue(
-      body.allowLag === "unreachable" ? {} : { postData: { ...body, timeoutMs: 2000 } },
-    );
+    const json = { error: { code: "TIMEOUT", message: "timeout" } };
+    return route.request().postDataJSON().allowLag === "none" && timeoutCount++ === 0
+      ? route.fulfill({ status: 504, json })
+      : route.continue();
   });
   await openConsole("threshold=30%&sites=north&compare=true&base.sites=south");
   await waitForText("#answer-status", "Exact");
@@ -109,7 +110,6 @@ test("compares with intervals while a site is absent, beyond the server's timeou
   await clickButton("Run query");
   await waitForText("#answer", /^Approximate.*could not be reached: south/);
   await waitForText("#result-table", /Bananas 4011 1 0 – \d+ 20 0% – \d+% 40% \S+ – ∞/);
-  await page.waitForRequest("**/v1/comparisons");
 
   resumeSite();
   await waitForText(
@@ -117,6 +117,7 @@ test("compares with intervals while a site is absent, beyond the server's timeou
     "Bananas 4011 1 0 – 4 20 0% – 8% 40% 5.00 – ∞ +32 pts – +40 pts",
   );
   await waitForText("#answer", /^Exact.* s Small counts are hidden from analysts/);
+  assert.ok(timeoutCount >= 2, "the request that timed out was not repeated");
 });
 
 test("names the sites that a comparison awaits, and compares the others", async (context) => {

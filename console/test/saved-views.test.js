@@ -6,11 +6,12 @@ import {
   enterText,
   getField,
   openConsole,
+  openExactAnswer,
   page,
   saveView,
   waitForText,
 } from "./browser.js";
-import { callLeader } from "./cluster.js";
+import { callLeader, extendCatalog, retryOperation } from "./cluster.js";
 
 /** @param {string} name */
 async function openSavedResult(name) {
@@ -59,6 +60,44 @@ test("saves an open result under its own name, and stays on its view", async (co
   await clickButton("Next");
   await waitForText("#page-summary", "51–100 of 249 itemsets");
   assert.deepEqual(await page.locator(".error:visible").allInnerTexts(), []);
+});
+
+test("keeps the time of a result that is saved under its own name", async (context) => {
+  await openConsole("threshold=10%");
+  await saveView(context, "draft");
+  const { savedAt } = await callLeader("GET", "/v1/saved-results/draft");
+  await openSavedResult("draft");
+  await enterText("Min items", "2");
+  // The time has whole seconds.
+  await retryOperation(async () => assert.ok(Date.now() > Date.parse(savedAt) + 1000));
+
+  await saveView(context, "draft");
+
+  const saved = await callLeader("GET", "/v1/saved-results/draft");
+  assert.deepEqual([saved.savedAt, saved.view.minLength], [savedAt, 2]);
+});
+
+test("keeps the rows of a saved search after a product is renamed", async (context) => {
+  await extendCatalog(context, [{ code: "c", name: "Bananas, dried" }]);
+  await openExactAnswer("threshold=5%&search=banan");
+  await waitForText("#page-summary", "of 130 itemsets");
+  await saveView(context, "bananas");
+
+  await extendCatalog(context, [{ code: "c", name: "Chips" }]);
+  await page.goto(new URL("/?saved=bananas", page.url()).href);
+
+  await waitForText("#page-summary", "of 130 itemsets");
+});
+
+test("keeps the item's count and the note on masked counts of saved substitutes", async (context) => {
+  await openExactAnswer("threshold=10%&view=substitutes&item=4011");
+  const facts = /With 4011 20 .*Small counts are hidden/;
+  await waitForText("#answer", facts);
+  await saveView(context, "instead of bananas");
+
+  await page.goto(new URL("/?saved=instead of bananas", page.url()).href);
+
+  await waitForText("#answer", facts);
 });
 
 test("keeps the filters of substitutes", async (context) => {

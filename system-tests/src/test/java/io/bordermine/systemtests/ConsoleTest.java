@@ -6,9 +6,12 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the web console's linters, and its browser tests against a cluster that requires tokens. */
 final class ConsoleTest {
@@ -22,9 +25,13 @@ final class ConsoleTest {
     assumeTrue(installed || System.getenv("CI") != null, remedy);
   }
 
+  /** These pause or kill processes, and take as long as all other files together. */
+  private static final Set<String> FAULT_TEST_FILES =
+      Set.of("absent-sites.test.js", "outages.test.js");
+
   private static ProcessBuilder createNpmCommand(String script) {
     skipUnless(Files.exists(CONSOLE_DIRECTORY.resolve("node_modules")), "run 'npm ci' in console/");
-    return new ProcessBuilder("npm", "run", script).directory(CONSOLE_DIRECTORY.toFile());
+    return new ProcessBuilder("npm", "run", script, "--").directory(CONSOLE_DIRECTORY.toFile());
   }
 
   @Test
@@ -32,9 +39,18 @@ final class ConsoleTest {
     Commands.runProcess(createNpmCommand("lint")).assertSuccess();
   }
 
-  @Test
-  void worksInChromium(@TempDir Path directory) throws Exception {
+  @ParameterizedTest(name = "withFaults={0}")
+  @ValueSource(booleans = {false, true})
+  void worksInChromium(boolean withFaults, @TempDir Path directory) throws Exception {
     ProcessBuilder command = createNpmCommand("test");
+    try (Stream<Path> files = Files.list(CONSOLE_DIRECTORY.resolve("test"))) {
+      files
+          .map(file -> file.getFileName().toString())
+          .filter(
+              name -> name.endsWith(".test.js") && FAULT_TEST_FILES.contains(name) == withFaults)
+          .sorted()
+          .forEach(name -> command.command().add("test/" + name));
+    }
     String executable = System.getenv().getOrDefault("CHROMIUM", "chromium");
     Optional<Path> chromium =
         Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))

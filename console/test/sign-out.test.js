@@ -1,0 +1,27 @@
+/** The token of a tab that visits several coordinators. */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { clickButton, enterText, openExactAnswer, page, waitForText } from "./browser.js";
+import { findLeader, QUERY_URLS, readToken } from "./cluster.js";
+
+/** @type {Record<string, (url: string) => Promise<unknown>>} */
+const NAVIGATIONS = { Back: () => page.goBack(), "its URL": (url) => page.goto(url) };
+
+for (const [method, navigate] of Object.entries(NAVIGATIONS)) {
+  test(`signs out of another coordinator too, which ${method} opens`, async () => {
+    const leader = await findLeader();
+    const url = `${QUERY_URLS.find((other) => other !== leader.url)}/?threshold=10%25`;
+    await page.goto(url);
+    await enterText("Analyst token", readToken("analyst"));
+    await waitForText("#answer-status", "Exact");
+    await openExactAnswer("threshold=10%");
+    await clickButton("Sign out");
+    await waitForText("#sign-in", "This cluster requires a token");
+
+    await navigate(url);
+
+    await waitForText("#sign-in", "This cluster requires a token");
+    assert.equal(page.url(), url);
+    assert.equal(await page.evaluate(() => sessionStorage.getItem("token")), null);
+  });
+}
