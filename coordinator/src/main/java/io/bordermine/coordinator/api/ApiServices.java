@@ -6,6 +6,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.javalin.http.Context;
 import java.io.IOException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** What the endpoints of one coordinator share. */
 record ApiServices(
@@ -17,7 +18,13 @@ record ApiServices(
     AuditLog audit) {
   /** Reads the body of a request for counts, and records it before it is checked. */
   RequestParameters readAuditedBody(Context context) throws IOException {
-    RequestParameters parameters = RequestParameters.readBody(context);
+    RequestParameters parameters;
+    try {
+      parameters = RequestParameters.readBody(context);
+    } catch (BordermineException e) {
+      audit.recordRequest(context, JsonMapper.shared().createObjectNode());
+      throw e;
+    }
     audit.recordRequest(context, parameters.getFields());
     return parameters;
   }

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.api;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.security.Token;
+import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,12 @@ final class AuditLog {
   /** A longer field is truncated, so that few requests cannot displace the earlier lines. */
   private static final int MAX_FIELD_LENGTH = 8192;
 
+  /** A request with more fields, or a longer name, is refused. */
+  private static final int MAX_FIELD_COUNT = 32;
+
+  private static final int MAX_NAME_LENGTH = 100;
+
+  private final AuditQuota quota = new AuditQuota(System::nanoTime);
   private final Path file;
   private final long maxFileBytes;
 
@@ -59,26 +66,6 @@ final class AuditLog {
 
   /** Fails with {@code UNAVAILABLE} if the line cannot be written. */
   void recordRequest(Token token, String address, String path, JsonNode body) {
-    Map<String, Object> fields = new LinkedHashMap<>();
-    int remainingLength = 4 * MAX_FIELD_LENGTH;
-    // The scopes come first, so that other fields cannot displace them.
-    for (Map.Entry<String, JsonNode> field :
-        body.propertyStream()
-            .sorted(
-                Comparator.comparing(
-                    entry -> !Set.of("scope", "baseScope").contains(entry.getKey())))
-            .toList()) {
-      String text = field.getValue().toString();
-      remainingLength -= field.getKey().length();
-      if (remainingLength > 0) {
-        fields.put(
-            field.getKey(),
-            text.length() <= MAX_FIELD_LENGTH
-                ? field.getValue()
-                : text.substring(0, MAX_FIELD_LENGTH) + "...");
-      }
-      remainingLength -= Math.min(text.length(), MAX_FIELD_LENGTH);
-    }
     var line =
         new Line(
             Instant.now().toString(),
@@ -86,9 +73,11 @@ final class AuditLog {
             token.role().toString(),
             address,
             path,
-            fields);
+            truncateFields(body, true));
+    String text = JsonMapper.shared().writeValueAsString(line) + "\n";
+    quota.chargeBytes(line.serial() + "@" + address, text.getBytes(StandardCharsets.UTF_8).length);
     try {
-      appendLine(JsonMapper.shared().writeValueAsString(line) + "\n");
+      appendLine(text);
     } catch (IOException e) {
       LOGGER.warn("cannot append to {}: {}", file, e.toString());
       throw new BordermineException(
@@ -96,7 +85,47 @@ final class AuditLog {
     }
   }
 
-  private synchronized void appendLine(String line) throws IOException {
+  /** Truncates each field by itself, so that padding in one cannot hide another. */
+  private static Map<String, Object> truncateFields(JsonNode object, boolean hasScopes) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    object
+        .propertyStream()
+        .limit(MAX_FIELD_COUNT)
+        .forEach(field -> {
+          String name = field.getKey();
+          JsonNode value = field.getValue();
+          fields.put(
+              name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)),
+              hasScopes && Set.of("scope", "baseScope").contains(name) && value.isObject()
+                  ? truncateFields(value, false)
+                  : truncateValue(value));
+        });
+    return fields;
+  }
+
+  private static Object truncateValue(JsonNode value) {
+    // Repeated entries of a list do not change a request.
+    Set<String> seen = new HashSet<>();
+    JsonNode distinct =
+        value.isArray() && value.toString().length() > MAX_FIELD_LENGTH
+            ? JsonMapper.shared()
+                .createArrayNode()
+                .addAll(value.valueStream().filter(entry -> seen.add(entry.toString())).toList())
+            : value;
+    String text = distinct.toString();
+    return text.length() <= MAX_FIELD_LENGTH
+        ? distinct
+        : text.substring(0, MAX_FIELD_LENGTH) + "...";
+  }
+
+  /** Syncs outside the lock, so that concurrent requests share a flush of the disk. */
+  private void appendLine(String line) throws IOException {
+    try (RandomAccessFile output = writeLine(line)) {
+      output.getChannel().force(false);
+    }
+  }
+
+  private synchronized RandomAccessFile writeLine(String line) throws IOException {
     if (file.toFile().length() >= maxFileBytes) {
       for (int index = MAX_FILE_COUNT - 1; index > 0; index--) {
         if (Files.exists(getFile(index - 1))) {
@@ -104,12 +133,20 @@ final class AuditLog {
         }
       }
     }
-    try (var output = new RandomAccessFile(file.toFile(), "rw")) {
+    var output = new RandomAccessFile(file.toFile(), "rw");
+    try {
+      if (output.length() == 0) {
+        FileDisk.syncPath(file.toAbsolutePath().resolveSibling(""));
+      }
       // A power loss or a full disk can leave a partial line, which must not swallow this one.
       output.seek(Math.max(0, output.length() - 1));
       int lastByte = output.read();
       output.write(
           ((lastByte < 0 || lastByte == '\n' ? "" : "\n") + line).getBytes(StandardCharsets.UTF_8));
+      return output;
+    } catch (IOException e) {
+      output.close();
+      throw e;
     }
   }
 
